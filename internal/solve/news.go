@@ -1,0 +1,44 @@
+package solve
+
+import (
+	"net/netip"
+	"slices"
+
+	"hopscope/internal/model/seam"
+)
+
+// isNews reports whether an end's harm is a fault. A sick agent hurts no traffic. Nor does a target
+// that was always lossy, one that is an agent, or one that is short of replies, as a router's own address is.
+func (v *view) isNews(end *rival) bool {
+	switch {
+	case end.Kind == agent, end.Kind != site && !slices.ContainsFunc(end.on, func(c crossing) bool { return !c.Flow.Peer }):
+		return false
+	case v.Symptom == delay:
+		return end.Kind != target
+	case end.Kind == target && (v.Limits[end.Far] > 0 || v.amongRouters(end.Far) || len(v.gauges.from[end.Far]) > 0):
+		return false
+	}
+	var before count
+	for _, c := range end.on {
+		before.add(c.Before, 1)
+	}
+	if !v.Live && end.Kind == target && !v.silenced() && !v.steadyBefore(end, before) {
+		return false
+	}
+	return before.versus(v.base, v.over(v.p*0.7)) >= v.Margin || end.Kind != target && before.N == 0
+}
+
+// amongRouters reports whether an address is likely a router's: it shares a link's /30 or /126 with one, or lies
+// where links are numbered from. A router that answers from its loopback shows none of its own.
+func (c *court) amongRouters(addr netip.Addr) bool {
+	const several = 3
+	link, block, seen := netip.PrefixFrom(addr, addr.BitLen()-2), netip.PrefixFrom(addr, addr.BitLen()-8).Masked(), 0
+	for a := block.Addr(); block.Contains(a); a = a.Next() {
+		if len(c.gauges.into[a]) > 0 || c.Routers[a] != (seam.Router{}) {
+			if seen++; seen > several || link.Contains(a) {
+				return true
+			}
+		}
+	}
+	return false
+}
