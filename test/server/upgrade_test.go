@@ -67,8 +67,8 @@ func saveFixture(t *testing.T, dir string) {
 	c.expect("import old.jsonl", 0, "")
 	must(admin.post(saved(1, 5), backlog))
 	must(admin.post(saved(2, 5), backlog))
-	f := c.fleet(admin, networkWith(`{at_s: 12, until_s: 22, kind: link_loss, link: m3-core, from: m3, loss: 0.3},
-		{at_s: 25, kind: link_loss, link: m1-core, from: m1, loss: 0.2}`))
+	f := c.fleet(admin, networkWith(`{at_s: 12, until_s: 30, kind: link_loss, link: m3-core, from: m3, loss: 0.3},
+		{at_s: 33, kind: link_loss, link: m1-core, from: m1, loss: 0.2}`))
 	stop := f.fly(admin, f.roster, nil)
 	var before told
 	c.awaitNamed(admin, eastLink)
