@@ -4,15 +4,33 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"hopscope/internal/client"
 	"hopscope/internal/client/cli"
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/auth"
 )
 
 // clusterFlags are shared by every command that talks to a cluster.
-type clusterFlags struct{ cli.Cluster }
+type clusterFlags struct {
+	cli.Cluster
+	// only, if set, is the one node to call.
+	only string
+}
+
+// Client returns a client of the cluster, which must be closed.
+func (f *clusterFlags) Client() (*client.Client, error) {
+	if f.only == "" {
+		return f.Cluster.Client()
+	}
+	credential, err := auth.Load(f.SecretFile)
+	if err != nil {
+		return nil, err
+	}
+	return client.NewOfOne(f.only, f.Server, credential)
+}
 
 // get reads from whichever node answers.
 func (f *clusterFlags) get(ctx context.Context, path string, out any) error {
@@ -28,9 +46,9 @@ func (f *clusterFlags) send(ctx context.Context, request client.Request, out any
 	return cluster.Call(ctx, request, out)
 }
 
-// at returns the flags for talking to one node alone.
+// at returns the flags for talking to one node alone. The others still say whether it is revoked.
 func (f *clusterFlags) at(node string) *clusterFlags {
-	return &clusterFlags{cli.Cluster{Server: []string{node}, SecretFile: f.SecretFile}}
+	return &clusterFlags{f.Cluster, node}
 }
 
 // command gives an order that may take long, to the first node that shows that it
@@ -38,9 +56,11 @@ func (f *clusterFlags) at(node string) *clusterFlags {
 func (f *clusterFlags) command(ctx context.Context, method, path string, body []byte, out any) error {
 	var errs []error
 	for _, node := range f.Server {
-		err := f.at(node).get(ctx, api.PathStatus, nil)
+		var status api.Status
+		err := f.at(node).get(ctx, api.PathStatus, &status)
 		if err == nil {
-			return f.at(node).send(ctx, client.Request{Method: method, Path: path, Body: body, Timeout: time.Hour}, out)
+			after := func(h http.Header) { h.Set(api.HeaderAfter, strconv.FormatUint(status.Commands, 10)) }
+			return f.at(node).send(ctx, client.Request{Method: method, Path: path, Body: body, Header: after, Timeout: time.Hour}, out)
 		}
 		errs = append(errs, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -70,6 +71,17 @@ func New(servers []string, credential *auth.Credential) (*Client, error) {
 		transport.TLSClientConfig.VerifyConnection = c.vetter.check
 	}
 	return c, nil
+}
+
+// NewOfOne makes a client that calls only node, and asks the other servers whether that node is revoked.
+func NewOfOne(node string, servers []string, credential *auth.Credential) (*Client, error) {
+	node = strings.TrimSpace(node)
+	others := slices.DeleteFunc(slices.Clone(servers), func(server string) bool { return strings.TrimSpace(server) == node })
+	c, err := New(append(others, node), credential)
+	if err == nil {
+		c.nodes = newRota([]string{node})
+	}
+	return c, err
 }
 
 // Intercept passes every attempt through wrap. It must come before the first call.

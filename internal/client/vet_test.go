@@ -85,3 +85,26 @@ func TestARevokedNodeIsShunnedWhateverItSays(t *testing.T) {
 		t.Error("a client with an open connection still trusts it")
 	}
 }
+
+func TestACallToOneNodeIsVettedByTheRest(t *testing.T) {
+	secret, _ := auth.Parse(bytes.Repeat([]byte{1}, 32))
+	admin, _ := secret.Issue(auth.Admin, "ops")
+	revoked := newCredentialed(t, secret, func(string) bool { return false })
+	honest := func(id string) bool { return id == revoked.id }
+	nodes := []*credentialed{revoked, newCredentialed(t, secret, honest), newCredentialed(t, secret, honest)}
+	for _, node := range nodes {
+		c, err := NewOfOne(node.addr, []string{nodes[0].addr, nodes[1].addr, nodes[2].addr}, admin)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		c.vetter.timeout = defaultTimeout
+		var id string
+		if err := c.Do(t.Context(), http.MethodPost, api.PathDrain, nil, &id); (err != nil) != (node == revoked) || err == nil && id != node.id {
+			t.Errorf("%s answered for %s: %v", id, node.id, err)
+		}
+	}
+	if revoked.tokens.Load() > 0 {
+		t.Error("the revoked node was shown a token")
+	}
+}

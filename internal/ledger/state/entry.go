@@ -28,6 +28,7 @@ const (
 	kindSettingPart
 	kindChange
 	kindTier
+	kindCommand
 )
 
 // ErrNewerEntry means that a later version of the program wrote an entry. A

@@ -64,8 +64,7 @@ func (u Upload) Entry(ticket Ticket, part int) []byte {
 	return append(appendNumbers(entry, int64(u.id), int64(part), int64(len(u.parts))), u.parts[part]...)
 }
 
-// upload is remembered for a while after it ends, so that a late repeat of it
-// cannot undo a newer one.
+// upload is remembered for a while after it ends, so that a repeat of it gets the same answer.
 type upload struct {
 	ID     int64
 	Next   int64

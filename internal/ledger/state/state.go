@@ -6,7 +6,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"time"
 
 	"hopscope/internal/model/api"
@@ -45,6 +44,9 @@ type data struct {
 	Settings map[api.Setting]Setting
 	Uploads  []*upload
 	Revoked  map[string]bool
+	// Commands counts those that have taken effect, and Overwrites holds the last on each subject.
+	Commands   uint64
+	Overwrites map[string]overwrite
 	// SiteOf holds the first site that each agent's credential claimed, if it names none itself.
 	SiteOf map[string]string
 	// ClockOffsets holds each voter's clock less the cluster's.
@@ -64,6 +66,7 @@ func New() *State {
 		Imports:      recordSet{},
 		Settings:     map[api.Setting]Setting{},
 		Revoked:      map[string]bool{},
+		Overwrites:   map[string]overwrite{},
 		SiteOf:       map[string]string{},
 		ClockOffsets: map[string]time.Duration{},
 	}}
@@ -119,7 +122,13 @@ func (s *State) Apply(entry []byte) Outcome {
 		heritage = s.upgrade()
 	}
 	s.Version = entry[0]
-	var out Outcome
+	out := s.applyBody(entry)
+	out.Work.Heritage, out.Work.Bygone = heritage, s.upgrading() && out.Err == nil
+	out.Ticket = ticketOf(entry)
+	return out
+}
+
+func (s *State) applyBody(entry []byte) (out Outcome) {
 	switch body := entry[entryHeaderSize:]; kind(entry[1]) {
 	case kindBatch:
 		if s.upgrading() {
@@ -139,11 +148,11 @@ func (s *State) Apply(entry []byte) Outcome {
 		out = s.applyChange(body)
 	case kindTier:
 		out.Work.Tier = body
+	case kindCommand:
+		out = s.applyCommand(body)
 	default:
 		out.Err = ErrNewerEntry
 	}
-	out.Work.Heritage, out.Work.Bygone = heritage, s.upgrading() && out.Err == nil
-	out.Ticket = Ticket(binary.LittleEndian.Uint64(entry[2:]))
 	return out
 }
 

@@ -24,6 +24,8 @@ type Status struct {
 	Leader string  `json:"leader"`
 	Nodes  []Node  `json:"nodes"`
 	Shards []Shard `json:"shards"`
+	// Commands counts the operators' commands that have taken effect. See HeaderAfter.
+	Commands uint64 `json:"commands"`
 	// RawSince is how far back this node's raw evidence goes.
 	RawSince clock.Time `json:"raw_since,omitzero"`
 }
@@ -61,6 +63,10 @@ type History struct {
 	// state or what it names.
 	Changes []verdict.Verdict `json:"changes"`
 }
+
+// HeaderAfter gives the Status.Commands that a command's sender last saw.
+// The command is refused if what it overwrites has been changed since.
+const HeaderAfter = "Hopscope-After"
 
 // Saved answers a PUT of a setting.
 type Saved struct {

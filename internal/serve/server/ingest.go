@@ -115,7 +115,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	var out state.Outcome
 	awaitPlan := n.findPlan(receipt.ID, from)
 	if entry != nil {
-		if out, err = n.saveEvidence(r.Context(), receipt.ID.Agent, from.Backlog, ticket, entry); err != nil {
+		if out, err = n.saveEvidence(r.Context(), caller, receipt.ID.Agent, from.Backlog, ticket, entry); err != nil {
 			return err
 		}
 	}
@@ -145,7 +145,11 @@ func (n *Node) judge(r *state.Receipt, encoded []byte) (answered bool, err error
 }
 
 // saveEvidence commits an entry, if there is room for it.
-func (n *Node) saveEvidence(ctx context.Context, sender string, backlog bool, ticket state.Ticket, entry []byte) (state.Outcome, error) {
+func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, sender string, backlog bool, ticket state.Ticket, entry []byte) (state.Outcome, error) {
+	// The body may have been slow to come.
+	if err := n.recheck(caller); err != nil {
+		return state.Outcome{}, err
+	}
 	if n.draining.Load() {
 		return state.Outcome{}, errDraining
 	}
@@ -224,7 +228,7 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		return nil
 	})
 	if err == nil && entry != nil {
-		out, err = n.saveEvidence(r.Context(), importer, true, ticket, entry)
+		out, err = n.saveEvidence(r.Context(), caller, importer, true, ticket, entry)
 	}
 	if err != nil {
 		return err

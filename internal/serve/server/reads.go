@@ -141,7 +141,7 @@ func (v *View) Status() api.Status {
 		ResultsAcknowledged: v.Acknowledged.Results, BatchesAcknowledged: v.Acknowledged.Batches,
 		Stale: v.Stale(v.Now), Sites: v.Sites, SitesBehind: v.Answer(v.Now).SitesBehind,
 	}
-	n.inspect(func(s *state.State) { status.Agents = s.AgentCount() })
+	n.inspect(func(s *state.State) { status.Agents, status.Commands = s.AgentCount(), s.Commands })
 	n.describeMembers(&status)
 	status.Shards = n.host.Shards()
 	return status

@@ -34,10 +34,11 @@ func (n *Node) setting(name api.Setting) ([]byte, error) {
 }
 
 func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	if _, err := n.ReadAs(r.Context(), caller); err != nil {
+	name := api.Setting(r.PathValue("name"))
+	command, err := n.beginCommand(r, caller, state.ListSubject(name))
+	if err != nil {
 		return err
 	}
-	name := api.Setting(r.PathValue("name"))
 	return n.withBody(w, r, settingBody, new(bytes.Buffer), func(text []byte) error {
 		entries, err := state.CheckSetting(name, string(name), text)
 		if err != nil {
@@ -46,7 +47,7 @@ func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 		if name == api.Targets && entries == 0 && !r.URL.Query().Has(api.AllowEmpty) {
 			return api.Errorf(api.Invalid, "the list has no targets, so the cluster would watch none; if that is meant, give --%s (or ?%[1]s)", api.AllowEmpty)
 		}
-		if err := n.saveSetting(r.Context(), name, text); err != nil {
+		if err := n.saveSetting(r.Context(), command, name, text); err != nil {
 			return err
 		}
 		n.log.Info("changed a setting", "setting", name, "entries", entries, "by", caller)
@@ -54,14 +55,12 @@ func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 	})
 }
 
-func (n *Node) saveSetting(ctx context.Context, name api.Setting, text []byte) error {
-	if old, err := n.setting(name); err == nil && bytes.Equal(old, text) {
-		return nil
-	}
+func (n *Node) saveSetting(ctx context.Context, command state.Command, name api.Setting, text []byte) error {
 	upload := state.NewUpload(uint64(newTicket()), name, text)
 	for part := range upload.Parts() {
 		ticket := newTicket()
-		if _, err := n.commit(ctx, commandPatience, ticket, upload.Entry(ticket, part)); err != nil {
+		command.Partial = part < upload.Parts()-1
+		if err := n.commitCommand(ctx, command, ticket, upload.Entry(ticket, part)); err != nil {
 			return err
 		}
 	}
@@ -69,13 +68,28 @@ func (n *Node) saveSetting(ctx context.Context, name api.Setting, text []byte) e
 }
 
 // offerNetworks puts the node's AS file in the log, so that every replica uses it.
+// It gives way to a list that was set after this node started.
 func (n *Node) offerNetworks(ctx context.Context) {
 	text := n.config.Networks
-	for text != nil && wait.Sleep(ctx, 50*time.Millisecond) {
-		if _, err := n.Read(ctx); err == nil && n.saveSetting(ctx, api.Networks, text) == nil {
-			return
+	if text == nil || !n.awaitCurrent(ctx) {
+		return
+	}
+	command := state.Command{Subject: state.ListSubject(api.Networks), After: n.commandCount()}
+	for pending := true; pending && wait.Sleep(ctx, 50*time.Millisecond); {
+		old, err := n.setting(api.Networks)
+		n.inspect(func(s *state.State) { pending = !s.Overtaken(command) })
+		pending = pending && (err != nil || !bytes.Equal(old, text)) && n.saveSetting(ctx, command, api.Networks, text) != nil
+	}
+}
+
+// awaitCurrent reports whether the node caught up with the cluster before ctx ended.
+func (n *Node) awaitCurrent(ctx context.Context) bool {
+	for wait.Sleep(ctx, 50*time.Millisecond) {
+		if _, err := n.Read(ctx); err == nil {
+			return true
 		}
 	}
+	return false
 }
 
 func (n *Node) getRevocations(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
@@ -107,21 +121,28 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request, caller auth.Princi
 	if err := auth.CheckRevocable(id); err != nil {
 		return api.Errorf(api.Invalid, "%v", err)
 	}
-	return n.change(w, r, caller, state.Change{Revoke: id})
-}
-
-func (n *Node) retireSite(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	return n.change(w, r, caller, state.Change{RetireSite: r.PathValue("name")})
-}
-
-func (n *Node) change(w http.ResponseWriter, r *http.Request, caller auth.Principal, c state.Change) error {
 	if _, err := n.ReadAs(r.Context(), caller); err != nil {
 		return err
 	}
+	// It overwrites nothing, so it is no Command, and holds however late it comes.
 	ticket := newTicket()
-	entry, err := state.ChangeEntry(ticket, c)
+	entry, err := state.ChangeEntry(ticket, state.Change{Revoke: id})
 	if err == nil {
 		_, err = n.commit(r.Context(), commandPatience, ticket, entry)
+	}
+	return n.confirm(w, r, caller, err)
+}
+
+func (n *Node) retireSite(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
+	site := r.PathValue("name")
+	command, err := n.beginCommand(r, caller, "site "+site)
+	if err != nil {
+		return err
+	}
+	ticket := newTicket()
+	entry, err := state.ChangeEntry(ticket, state.Change{RetireSite: site})
+	if err == nil {
+		err = n.commitCommand(r.Context(), command, ticket, entry)
 	}
 	return n.confirm(w, r, caller, err)
 }

@@ -44,6 +44,10 @@ func (n *Node) moveShard(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	if err != nil {
 		return err
 	}
+	command, err := n.beginCommand(r, caller, "the place of "+id.String())
+	if err != nil {
+		return err
+	}
 	move := tier.Move{Shard: id}
 	err = n.withBody(w, r, commandBody, new(bytes.Buffer), func(body []byte) error {
 		if err := json.Unmarshal(body, &move.Move); err != nil {
@@ -54,14 +58,11 @@ func (n *Node) moveShard(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	if err != nil {
 		return err
 	}
-	if _, err := n.ReadAs(r.Context(), caller); err != nil {
-		return err
-	}
 	if !slices.ContainsFunc(n.ledger.Status().Members, func(m ledger.Member) bool { return m.Addr == move.To }) {
 		return api.Errorf(api.Invalid, "%q is not a member; `hopscope cluster list` shows them", move.To)
 	}
 	ticket := newTicket()
-	if _, err := n.commit(r.Context(), commandPatience, ticket, tier.Command{Move: &move}.Entry(ticket)); err != nil {
+	if err := n.commitCommand(r.Context(), command, ticket, tier.Command{Move: &move}.Entry(ticket)); err != nil {
 		return err
 	}
 	extend(w, time.Time{})
