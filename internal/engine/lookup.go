@@ -33,10 +33,13 @@ type Atlas struct {
 	watched planner.Watched
 }
 
+// Router returns one address for all those that may be one router's.
+func (a *Atlas) Router(addr netip.Addr) netip.Addr { return cmp.Or(a.globals.Routers[addr].Kin, addr) }
+
 func (a *Atlas) hop(addr netip.Addr) api.Hop {
 	owner := a.globals.Owners.Of(addr, a.lists.Network)
 	return api.Hop{
-		Router: cmp.Or(a.globals.Routers[addr].Kin, addr), RepliesPerS: float64(a.globals.Limits[addr]),
+		Router: a.Router(addr), RepliesPerS: float64(a.globals.Limits[addr]),
 		ASN: owner.ASN, Network: owner.Name, OrASN: owner.Or.ASN,
 	}
 }
@@ -227,8 +230,8 @@ func (l Lookup) Replies() *api.Replies {
 	return r
 }
 
-// LastProbed returns, to within a few seconds, when a probe last crossed the link, or 0 if none is
-// known to have. With one end unset, it takes any link at the other.
+// LastProbed returns, to within a few seconds, when a probe was last seen to cross the link, or 0.
+// With one end unset, it takes any link at the other.
 func (l Lookup) LastProbed(near, far netip.Addr) (at clock.Time) {
 	findings := l.Ask(&shard.Question{Topic: shard.AboutProbed, Query: api.Query{Near: near, Far: far}})
 	exact := slices.ContainsFunc(findings, func(f *shard.Finding) bool { return f.Found })

@@ -23,6 +23,9 @@ func (s *Shard) exposure(q api.Query, places []verdict.Place) *api.Exposure {
 				last[place], x.Flows[place] = id, x.Flows[place]+1
 			}
 		})
+		if int(id) < len(s.tally.Flows) {
+			x.Probed = max(x.Probed, s.tally.Flows[id].Newest.Time())
+		}
 		if counted < api.MaxLookupFlows && s.tally.Usable(id) {
 			counted++
 			for i := range line.Len() {

@@ -48,7 +48,7 @@ func (a *Solved) Stale(now clock.Time) string {
 		return "no site has sent recent evidence"
 	case now > a.FreshUntil:
 		return fmt.Sprintf("over half of the %d active sites have sent nothing newer than %v",
-			a.Sites, (now.Sub(a.FreshUntil) + StaleAfter).Round(time.Second))
+			a.Sites-a.Outvoted, (now.Sub(a.FreshUntil) + StaleAfter).Round(time.Second))
 	case a.TargetsProbed != 0 && now.Sub(a.TargetsProbed) > StaleAfter:
 		return fmt.Sprintf("no target has been probed for %v: the list of targets is empty, or all are forbidden or have never answered",
 			now.Sub(a.TargetsProbed).Round(time.Second))

@@ -106,9 +106,9 @@ func (s *State) noteAgent(agent *agentRecord, r *Receipt, newest clock.Time, dat
 	}
 }
 
-// awaitSite lists a site as behind, unless it is active already.
+// awaitSite lists a site as behind, unless its agents have made it active already.
 func (s *State) awaitSite(site string, newest, now clock.Time) {
-	if site != "" && s.Sites[site] == nil {
+	if known := s.Sites[site]; site != "" && (known == nil || !known.Live) {
 		s.noteSite(site, min(newest, now.Add(-StaleAfter)), true)
 	}
 }

@@ -35,6 +35,8 @@ type Cut struct {
 	// stays as it was, and at first it is 0.
 	FreshUntil clock.Time `json:"fresh_until"`
 	Sites      int        `json:"sites"`
+	// Outvoted counts those of Sites that have no say in FreshUntil.
+	Outvoted int `json:"outvoted,omitzero"`
 	// TargetsProbed is when a target was last probed, or 0 if none were ever listed.
 	TargetsProbed clock.Time `json:"targets_probed,omitzero"`
 	// Lagging lists the sites that are behind or may soon be, by name.
@@ -66,11 +68,23 @@ func (s *State) noteTargets(probed clock.Time) {
 
 func (s *State) noteSite(name string, newest clock.Time, live bool) {
 	site := s.Sites[name]
-	if site == nil {
-		site = &siteRecord{}
+	if site == nil || live && !site.Live {
+		site = &siteRecord{Live: live}
 		s.Sites[name] = site
 	}
-	site.Newest, site.Live = max(site.Newest, newest), site.Live || live
+	// A file does not show that a site's agents are alive.
+	if site.Live == live {
+		site.Newest = max(site.Newest, newest)
+	}
+}
+
+func (s *State) hasFleet() bool {
+	for _, site := range s.Sites {
+		if site.Live {
+			return true
+		}
+	}
+	return false
 }
 
 // CutDue reports whether the leader, asking every CutInterval, should cut now.
@@ -111,8 +125,12 @@ func (s *State) applyCut(body []byte) Outcome {
 		}
 	}
 	slices.SortFunc(cut.Lagging, func(a, b SiteTime) int { return cmp.Compare(a.Site, b.Site) })
-	// Importing a file with many sites must not outvote a healthy fleet.
-	cut.Sites, cut.FreshUntil = len(all), cmp.Or(max(freshUntil(all), freshUntil(live)), s.Committed.FreshUntil)
+	// Where there is a fleet, imports speak neither for nor against it.
+	voting := live
+	if live == nil {
+		voting = all
+	}
+	cut.Sites, cut.Outvoted, cut.FreshUntil = len(all), len(all)-len(voting), cmp.Or(freshUntil(voting), s.Committed.FreshUntil)
 	return Outcome{Took: true, Work: Work{Cut: cut}}
 }
 

@@ -126,6 +126,23 @@ func TestWhenReadsAreRefused(t *testing.T) {
 			l.load("c", 120)
 			l.load("d", 86400)
 		}, "[b c]"},
+		"recent imports beside a dead fleet": {func(l *timeline) {
+			l.report("a", 0, 0, 0)
+			l.load("b", 1)
+			l.load("c", 1)
+		}, "stale"},
+		"a recent import under a dead site's name": {func(l *timeline) {
+			l.report("a", 0, 0, 0)
+			l.load("a", 1)
+		}, "stale"},
+		"a recent import beside a fleet that probes no target": {func(l *timeline) {
+			l.solve(1)
+			l.Apply(NewUpload(1, api.Targets, []byte("198.18.9.0/24\n")).Entry(1, 0))
+			b := agentBatch("a", 1, 1, at(99))
+			b.Probes[0].OneWay = true
+			l.Apply(batchEntry(b, api.Sender{}, at(99)))
+			l.load("b", 1)
+		}, "stale"},
 	} {
 		l := &timeline{State: New()}
 		c.before(l)

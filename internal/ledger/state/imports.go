@@ -86,9 +86,11 @@ func (s *State) applyChunk(body []byte) Outcome {
 		s.Imports.add(id)
 	}
 	s.count(results, c.Batch)
+	fleet := s.hasFleet()
 	for _, site := range sites {
-		s.noteSite(site.Site, site.Newest, false)
-		s.noteTargets(site.Newest)
+		if s.noteSite(site.Site, site.Newest, false); !fleet {
+			s.noteTargets(site.Newest)
+		}
 	}
 	return Outcome{Took: true, Work: Work{Batch: c.Batch}}
 }

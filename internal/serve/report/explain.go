@@ -117,11 +117,12 @@ func (s *sheet) measurements(v *verdict.Verdict) {
 
 func (s *sheet) flows(v *verdict.Verdict, crossing bool, title string) {
 	namedOn := func(f verdict.FlowEvidence) []bool {
-		return NamedHops(v.Place, f.Path, func(_, _ netip.Addr) bool { return crossing })
+		return NamedHops(v.Place, f, func(addr netip.Addr) netip.Addr { return addr })
 	}
 	// A flow that crosses only beside the named place would send the provider down another branch.
+	// Nor does one go round the place if its path shows it.
 	flows := slices.DeleteFunc(slices.Clone(v.Evidence.Flows), func(f verdict.FlowEvidence) bool {
-		return f.Crosses != crossing || crossing && len(v.Links) > 0 && !slices.Contains(namedOn(f), true)
+		return f.Crosses != crossing || len(v.Links) > 0 && slices.Contains(namedOn(f), true) != crossing
 	})
 	if crossing {
 		// These are for the provider to try, and a flow with no harm yet would show them nothing.

@@ -96,20 +96,35 @@ func Hop(addr netip.Addr) string {
 	return addr.String()
 }
 
-// NamedHops marks the hops of a path that a place names: its routers, or else
-// both ends of its links and the silent hops between them. A link's near router
-// may answer this flow from another address, so same says which are one router.
-func NamedHops(p verdict.Place, path []netip.Addr, same func(a, b netip.Addr) bool) []bool {
-	named := make([]bool, len(path))
-	near := -1
+// NamedHops marks the hops of a flow's path that a place names: its routers, or else both ends of its links
+// and the silent hops between them. Router gives one address for all that are known to be one router's.
+func NamedHops(p verdict.Place, f verdict.FlowEvidence, router func(netip.Addr) netip.Addr) []bool {
+	if len(p.Routers) > 0 {
+		named := make([]bool, len(f.Path))
+		for i, addr := range f.Path {
+			named[i] = slices.Contains(p.Routers, addr)
+		}
+		return named
+	}
+	named := hopsOn(p.Links, f.Path, func(l verdict.Link, near netip.Addr) bool { return router(l.Near) == router(near) })
+	if !f.Crosses || slices.Contains(named, true) {
+		return named
+	}
+	// It crosses somewhere, so a near router answers it from an address that is not known to be its.
+	// But a link's way back is listed by the same two addresses, and some other link leads into the first.
+	return hopsOn(p.Links, f.Path, func(l verdict.Link, _ netip.Addr) bool {
+		back := slices.IndexFunc(p.Links, func(other verdict.Link) bool { return other.Near == l.Far && other.Far == l.Near })
+		return !slices.Contains(f.Path, l.Near) && (back < 0 || back > slices.Index(p.Links, l))
+	})
+}
+
+func hopsOn(links []verdict.Link, path []netip.Addr, startsAt func(verdict.Link, netip.Addr) bool) []bool {
+	named, near := make([]bool, len(path)), -1
 	for i, addr := range path {
 		if !addr.IsValid() {
 			continue
 		}
-		named[i] = slices.Contains(p.Routers, addr)
-		if near >= 0 && len(p.Routers) == 0 && slices.ContainsFunc(p.Links, func(l verdict.Link) bool {
-			return l.Far == addr && same(l.Near, path[near])
-		}) {
+		if near >= 0 && slices.ContainsFunc(links, func(l verdict.Link) bool { return l.Far == addr && startsAt(l, path[near]) }) {
 			for hop := near; hop <= i; hop++ {
 				named[hop] = true
 			}

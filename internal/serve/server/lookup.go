@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"hopscope/internal/engine"
+	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
@@ -35,7 +37,7 @@ func (v *View) stamp(asOf clock.Time) api.Stamp {
 	return api.Stamp{Watermark: v.Time, AsOf: asOf, EvidenceThrough: v.EvidenceThrough(), SitesBehind: v.Answer(v.Now).SitesBehind}
 }
 
-// Paths returns a page of flows. It refuses if all that match are from sites that are behind.
+// Paths returns a page of flows. It refuses if they have no open incident, and nothing fresh watches them.
 func (v *View) Paths(ctx context.Context, q api.Query) (api.Paths, error) {
 	if err := v.Fresh(); err != nil {
 		return api.Paths{}, err
@@ -53,11 +55,26 @@ func (v *View) Paths(ctx context.Context, q api.Query) (api.Paths, error) {
 	if len(sites) > 0 && !slices.ContainsFunc(sites, func(site string) bool { return !slices.Contains(paths.SitesBehind, site) }) {
 		return api.Paths{}, api.Errorf(api.Stale, "only sites that are behind watch these paths: %q", sites)
 	}
-	return paths, v.addIncidents(ctx, q, &paths)
+	probed, err := v.addIncidents(ctx, q, &paths)
+	if err != nil || paths.Total == 0 || slices.ContainsFunc(paths.Incidents, isOpen) {
+		return paths, err
+	}
+	// An address with no link at it is a destination.
+	if _, isHop := paths.Hops[q.Addr]; isHop || q.Near.IsValid() || q.Far.IsValid() {
+		err = v.FreshFor(ctx, cmp.Or(q.Near, q.Addr), cmp.Or(q.Far, q.Addr))
+	}
+	if err == nil && probed != 0 && v.Now.Sub(probed) > state.StaleAfter {
+		err = api.Errorf(api.Stale, "these paths are not watched: none has been probed in the last %v", state.StaleAfter)
+	}
+	if err != nil {
+		return api.Paths{}, err
+	}
+	return paths, nil
 }
 
-// addIncidents finds the verdicts on the way of any of the query's flows, whichever page is shown.
-func (v *View) addIncidents(ctx context.Context, q api.Query, paths *api.Paths) error {
+// addIncidents finds the verdicts on the way of any of the query's flows, whichever page is shown,
+// and those at its address. It returns when those flows were last probed.
+func (v *View) addIncidents(ctx context.Context, q api.Query, paths *api.Paths) (clock.Time, error) {
 	q.Offset, q.Limit = 0, 0
 	// The evidence's ends change all the time, so the key leaves them out, and the answer names verdicts by id.
 	key := sha256.New()
@@ -78,16 +95,26 @@ func (v *View) addIncidents(ctx context.Context, q api.Query, paths *api.Paths) 
 		}
 		x := exposed{e.Exposure(q, places), map[string]bool{}}
 		for i, flows := range x.Flows {
-			x.ids[owners[i]] = x.ids[owners[i]] || flows > 0
+			x.ids[owners[i]] = x.ids[owners[i]] || flows > 0 || isAt(places[i], q, e.Atlas.Router)
 		}
 		return x
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	paths.Sent, paths.Lost = found.Sent, found.Lost
 	paths.Incidents = slices.DeleteFunc(v.Answer(v.Now).Brief().Verdicts, func(other verdict.Verdict) bool { return !found.ids[other.ID] })
-	return nil
+	return found.Probed, nil
+}
+
+// isAt reports whether a query is about an address that sends into the place, or is its router's.
+// Traces show such an address only on flows that come the other way, which the fault may spare.
+func isAt(p verdict.Place, q api.Query, router routerOf) bool {
+	addr := cmp.Or(q.Addr, q.Near)
+	if !addr.IsValid() || q.Far.IsValid() || q.Site != "" || q.Prefix.IsValid() {
+		return false
+	}
+	return router.among(p.Routers, addr) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return router.startsAt(l, addr) })
 }
 
 // Around returns the branches between the ends of a verdict's flows.

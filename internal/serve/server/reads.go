@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -36,58 +35,18 @@ func (n *Node) encodeAnswer(a verdict.Answer) (json.RawMessage, error) {
 	return text, nil
 }
 
-// linkFilter selects by either end of a link. An unset end matches any.
-type linkFilter struct {
-	near, far netip.Addr
-}
-
-func parseLinkFilter(r *http.Request) (f linkFilter, err error) {
-	for name, end := range map[string]*netip.Addr{"near": &f.near, "far": &f.far} {
-		if err := end.UnmarshalText([]byte(r.FormValue(name))); err != nil {
-			return f, api.Errorf(api.Invalid, "the %s parameter is not an address: %v", name, err)
-		}
-	}
-	return f, nil
-}
-
-// keep returns the verdicts that name or suspect the link, or a router at its ends.
-func (f linkFilter) keep(verdicts []verdict.Verdict) []verdict.Verdict {
-	return slices.DeleteFunc(append([]verdict.Verdict{}, verdicts...), func(v verdict.Verdict) bool {
-		return f != linkFilter{} && !f.touches(v.Place) && !slices.ContainsFunc(v.Candidates, f.touches)
-	})
-}
-
-func (f linkFilter) touches(p verdict.Place) bool {
-	return slices.Contains(p.Routers, f.near) || slices.Contains(p.Routers, f.far) ||
-		slices.ContainsFunc(p.Links, func(l verdict.Link) bool {
-			return (!f.near.IsValid() || l.Near == f.near) && (!f.far.IsValid() || l.Far == f.far)
-		})
-}
-
-// freshFilter parses a request's filter, and refuses it if what it selects is stale. A link
-// that is not watched still shows what is known to be wrong with it, but never an all clear.
-func freshFilter(r *http.Request, v *View, known []verdict.Verdict) (linkFilter, error) {
-	f, err := parseLinkFilter(r)
-	if err != nil {
-		return f, err
-	}
-	open := func(v verdict.Verdict) bool { return v.State != verdict.Cleared }
-	if f == (linkFilter{}) || len(v.Answer(v.Now).SitesBehind) == 0 && slices.ContainsFunc(f.keep(known), open) {
-		return f, v.Fresh()
-	}
-	return f, v.FreshFor(r.Context(), f.near, f.far)
-}
-
 func (n *Node) getVerdicts(r *http.Request, v *View) (any, error) {
-	f, err := freshFilter(r, v, v.Verdicts)
+	f, err := parseLinkFilter(r)
 	if err != nil {
 		return nil, err
 	}
 	answer := v.Answer(v.Now)
+	if answer.Verdicts, err = v.freshOn(r.Context(), f, answer.Verdicts); err != nil {
+		return nil, err
+	}
 	if f == (linkFilter{}) {
 		return n.encodeAnswer(answer)
 	}
-	answer.Verdicts = f.keep(answer.Verdicts)
 	return answer.Brief(), nil
 }
 
@@ -108,7 +67,11 @@ func (v *View) FreshVerdict(id string) (verdict.Verdict, error) {
 }
 
 func (n *Node) getHistory(r *http.Request, v *View) (any, error) {
-	f, err := freshFilter(r, v, v.Changes)
+	f, err := parseLinkFilter(r)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := v.freshOn(r.Context(), f, v.Changes)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +80,7 @@ func (n *Node) getHistory(r *http.Request, v *View) (any, error) {
 		return nil, api.Errorf(api.Invalid, "the after parameter must be an RFC 3339 time")
 	}
 	id := r.FormValue("id")
-	changes := slices.DeleteFunc(f.keep(v.Changes), func(c verdict.Verdict) bool {
+	changes = slices.DeleteFunc(append([]verdict.Verdict{}, changes...), func(c verdict.Verdict) bool {
 		return c.Watermark <= after || id != "" && c.ID != id
 	})
 	return api.History{Watermark: v.Time, Changes: changes}, nil

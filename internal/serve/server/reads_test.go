@@ -119,7 +119,7 @@ func TestVerdictByIDByLinkInHistoryAndWatched(t *testing.T) {
 			t.Errorf("%q: %+v", query, answer)
 		}
 	}
-	if reverse := (linkFilter{near: link.Far, far: link.Near}); len(reverse.keep([]verdict.Verdict{v})) > 0 {
+	if reverse := (linkFilter{near: link.Far, far: link.Near}); len(reverse.keep([]verdict.Verdict{v}, itself)) > 0 {
 		t.Error("the verdict is given for the other direction too")
 	}
 	var one verdict.Verdict

@@ -109,7 +109,7 @@ func (v *View) FreshFor(ctx context.Context, near, far netip.Addr) error {
 	if near == far || !near.IsValid() || !far.IsValid() {
 		place = cmp.Or(near, far).String()
 	}
-	why := fmt.Sprintf("%s is not watched: no probe has crossed it in the last %v", place, state.StaleAfter)
+	why := fmt.Sprintf("%s is not watched: no probe was seen to cross it in the last %v", place, state.StaleAfter)
 	if len(v.Answer(v.Now).SitesBehind) > 0 {
 		why += "; perhaps only sites that are behind can reach it"
 	}

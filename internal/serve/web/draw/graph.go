@@ -149,7 +149,7 @@ func (b *builder) add(f verdict.FlowEvidence) {
 }
 
 func (b *builder) mark(place verdict.Place, f verdict.FlowEvidence, chain []*Node) {
-	named := report.NamedHops(place, f.Path, func(x, y netip.Addr) bool { return f.Crosses || b.router(x) == b.router(y) })
+	named := report.NamedHops(place, f, b.router)
 	for i := range named {
 		if !named[i] {
 			continue

@@ -30,9 +30,8 @@ func (p *Picture) Route() []Stop {
 			}
 		}
 		stops = append(stops, Stop{Label: f.Dst.Addr().String(), Note: "destination"})
-		same := func(x, y netip.Addr) bool { return f.Crosses || p.router(x) == p.router(y) }
 		for _, place := range p.Places {
-			for i, named := range report.NamedHops(place, f.Path, same) {
+			for i, named := range report.NamedHops(place, f, p.router) {
 				s := &stops[i+1]
 				s.Marked, s.Into = s.Marked || named, s.Into || named && stops[i].Marked && len(place.Routers) == 0
 			}
