@@ -232,13 +232,29 @@ func (l Lookup) Replies() *api.Replies {
 
 // LastProbed returns, to within a few seconds, when a probe was last seen to cross the link, or 0.
 // With one end unset, it takes any link at the other.
-func (l Lookup) LastProbed(near, far netip.Addr) (at clock.Time) {
-	findings := l.Ask(&shard.Question{Topic: shard.AboutProbed, Query: api.Query{Near: near, Far: far}})
-	exact := slices.ContainsFunc(findings, func(f *shard.Finding) bool { return f.Found })
-	for _, f := range findings {
-		if f.Found == exact {
-			at = max(at, f.Probed)
+func (l Lookup) LastProbed(near, far netip.Addr) clock.Time {
+	var last shard.Crossing
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutProbed, Query: api.Query{Near: near, Far: far}}) {
+		last = surer(last, shard.Crossing{At: f.Probed, Exact: f.Found})
+	}
+	return last.At
+}
+
+// EachProbed is LastProbed for many links in one question.
+func (l Lookup) EachProbed(links []verdict.Link) []shard.Crossing {
+	last := make([]shard.Crossing, len(links))
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutEachProbed, Links: links}) {
+		for i, c := range f.Each {
+			last[i] = surer(last[i], c)
 		}
 	}
-	return at
+	return last
+}
+
+// surer prefers a shard that knows just that link, and then the later probe.
+func surer(a, b shard.Crossing) shard.Crossing {
+	if b.Exact && !a.Exact || b.Exact == a.Exact && b.At > a.At {
+		return b
+	}
+	return a
 }

@@ -30,6 +30,8 @@ const (
 	AboutReplies
 	// AboutProbed asks when a probe last crossed from Query.Near to Query.Far: Probed, and Found if just that link is known.
 	AboutProbed
+	// AboutEachProbed asks that of each of Links: Each.
+	AboutEachProbed
 )
 
 // Question is one step of a look-up. Every shard is asked it.
@@ -59,6 +61,13 @@ type Finding struct {
 	Uplinks  []api.Uplink
 	Answered []netip.Addr
 	Probed   clock.Time
+	Each     []Crossing
+}
+
+// Crossing is when a probe last crossed a link. It is Exact if just that link is known.
+type Crossing struct {
+	At    clock.Time
+	Exact bool
 }
 
 // Answer reads the shard, and changes nothing that it will report.
@@ -86,6 +95,11 @@ func (s *Shard) Answer(q *Question) *Finding {
 		f.Answered = s.answered()
 	case AboutProbed:
 		f.Probed, f.Found = s.lastProbed(q.Query.Near, q.Query.Far)
+	case AboutEachProbed:
+		f.Each = make([]Crossing, len(q.Links))
+		for i, l := range q.Links {
+			f.Each[i].At, f.Each[i].Exact = s.lastProbed(l.Near, l.Far)
+		}
 	}
 	return f
 }

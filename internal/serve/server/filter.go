@@ -65,14 +65,16 @@ func (v *View) freshOn(ctx context.Context, f linkFilter, verdicts []verdict.Ver
 		return verdicts, err
 	}
 	router := routerOf(itself)
+	hurt := func() bool { return slices.ContainsFunc(f.keep(v.Verdicts, router), isOpen) }
 	if len(f.keep(verdicts, itself)) < len(verdicts) {
-		known, _, err := glance(ctx, v, "routers", func(e engine.Lookup) routerOf { return e.Atlas.Router })
-		if err != nil {
+		switch known, _, err := glance(ctx, v, routersKey, func(e engine.Lookup) routerOf { return e.Atlas.Router }); {
+		case err == nil:
+			router = known
+		case !hurt():
 			return nil, err
 		}
-		router = known
 	}
-	if len(v.Answer(v.Now).SitesBehind) > 0 || !slices.ContainsFunc(f.keep(v.Verdicts, router), isOpen) {
+	if len(v.Answer(v.Now).SitesBehind) > 0 || !hurt() {
 		if err := v.FreshFor(ctx, f.near, f.far); err != nil {
 			return nil, err
 		}

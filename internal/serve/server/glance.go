@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"time"
 
@@ -23,8 +22,8 @@ const (
 	restFactor  = 9
 	maxRest     = time.Second
 	lookTimeout = 3 * time.Second
-	// probedKey starts the key of the one glance that needs no lists, which a node without shards need not parse.
-	probedKey = "probed "
+	// routersKey is that of the one glance that asks no shard, and so needs no turn.
+	routersKey = "routers"
 )
 
 // glances keeps readers from holding up inference. Those with the same question
@@ -71,22 +70,32 @@ func glance[T any](ctx context.Context, v *View, key string, look func(engine.Lo
 }
 
 func (g *glances) take(v *View, key string, look func(engine.Lookup) any) (seen glimpse, err error) {
-	select {
-	case g.turn <- struct{}{}:
-	case <-time.After(quorumTimeout):
-		return seen, throttled(1, "this node has too many look-ups waiting")
-	}
 	var took time.Duration
-	defer func() { time.AfterFunc(min(restFactor*took, maxRest), func() { <-g.turn }) }()
-	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
-	defer cancel()
+	if key != routersKey {
+		select {
+		case g.turn <- struct{}{}:
+		case <-time.After(quorumTimeout):
+			return seen, throttled(1, "this node has too many look-ups waiting")
+		}
+		defer func() { time.AfterFunc(min(restFactor*took, maxRest), func() { <-g.turn }) }()
+	}
 	began := time.Now()
-	if err = v.node.host.Look(ctx, v.Time, !strings.HasPrefix(key, probedKey), func(e engine.Lookup) { seen = glimpse{look(e), v.Time} }); err != nil {
-		return glimpse{}, api.Errorf(api.NoQuorum, "a shard is being loaded, or is out of this node's reach: %v", err)
+	if err = v.node.look(v.Time, true, func(e engine.Lookup) { seen = glimpse{look(e), v.Time} }); err != nil {
+		return glimpse{}, err
 	}
 	took = time.Since(began)
 	g.keep(key, seen)
 	return seen, err
+}
+
+// look is host.Look with a time limit, and a refusal for its failure.
+func (n *Node) look(cut clock.Time, names bool, look func(engine.Lookup)) error {
+	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
+	defer cancel()
+	if err := n.host.Look(ctx, cut, names, look); err != nil {
+		return api.Errorf(api.NoQuorum, "a shard is being loaded, or is out of this node's reach: %v", err)
+	}
+	return nil
 }
 
 func (g *glances) keep(key string, seen glimpse) {

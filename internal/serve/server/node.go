@@ -103,6 +103,7 @@ type Node struct {
 	// cutResults is how many results the newest cut covers.
 	cutResults atomic.Uint64
 	glances    *glances
+	crossings  crossings
 
 	answered, leaderChanged wait.Beacon
 	faults                  chan error

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"hopscope/internal/base/wait"
-	"hopscope/internal/engine"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
 )
 
 // quorumTimeout outlasts an election, and leaves a busy node time to refuse
@@ -99,9 +99,7 @@ func (v *View) FreshFor(ctx context.Context, near, far netip.Addr) error {
 	if err := v.Fresh(); err != nil {
 		return err
 	}
-	probed, _, err := glance(ctx, v, probedKey+near.String()+" "+far.String(), func(e engine.Lookup) clock.Time {
-		return e.LastProbed(near, far)
-	})
+	probed, err := v.node.crossings.last(ctx, v, verdict.Link{Near: near, Far: far})
 	if err != nil || v.Now.Sub(probed) <= state.StaleAfter {
 		return err
 	}
