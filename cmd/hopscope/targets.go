@@ -68,6 +68,9 @@ func (c *targetsShowCommand) Run(ctx context.Context) error {
 	if err := c.get(ctx, api.PathSettings+string(c.List), &text); err != nil {
 		return readFailure(err, false)
 	}
+	if doubt := state.Doubt(c.List, text); doubt != nil {
+		fmt.Fprintln(os.Stderr, "Warning:", doubt)
+	}
 	_, err := os.Stdout.Write(text)
 	return err
 }

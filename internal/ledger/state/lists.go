@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 
 	"hopscope/internal/model/api"
@@ -12,17 +13,13 @@ import (
 // A listReader parses a setting, and returns its length and how to install it.
 type listReader func(source string, text []byte) (int, func(*shard.Lists) *shard.Lists, error)
 
-var listReaders = map[api.Setting]listReader{
-	api.Targets:   readList(listfile.Targets, shard.Lists.WithTargets),
-	api.Forbidden: readList(listfile.Forbidden, shard.Lists.WithForbidden),
-	api.Networks:  readList(listfile.Networks, shard.Lists.WithNetworks),
-	api.Aliases:   readList(listfile.Aliases, shard.Lists.WithAliases),
-}
-
-// storedReaders take the place of those that now refuse some of what an earlier release put in the log.
-var storedReaders = map[api.Setting]listReader{
-	api.Targets:  readList(listfile.StoredTargets, shard.Lists.WithTargets),
-	api.Networks: readList(listfile.StoredNetworks, shard.Lists.WithNetworks),
+// listReaders holds each list's reader for a new text, and the one for a text in the log. That refuses nothing,
+// since an earlier release may have taken what this one would not.
+var listReaders = map[api.Setting]struct{ offered, stored listReader }{
+	api.Targets:   {readList(listfile.Targets, shard.Lists.WithTargets), readList(listfile.StoredTargets, shard.Lists.WithTargets)},
+	api.Forbidden: {readList(listfile.Forbidden, shard.Lists.WithForbidden), readList(listfile.StoredForbidden, shard.Lists.WithForbidden)},
+	api.Networks:  {readList(listfile.Networks, shard.Lists.WithNetworks), readList(listfile.StoredNetworks, shard.Lists.WithNetworks)},
+	api.Aliases:   {readList(listfile.Aliases, shard.Lists.WithAliases), readList(listfile.StoredAliases, shard.Lists.WithAliases)},
 }
 
 func readList[T any](parse func(string, io.Reader) ([]T, error), with func(shard.Lists, []T) *shard.Lists) listReader {
@@ -35,7 +32,7 @@ func readList[T any](parse func(string, io.Reader) ([]T, error), with func(shard
 // CheckSetting parses a setting's text, and returns its number of entries.
 // Errors call the text by the name source.
 func CheckSetting(name api.Setting, source string, text []byte) (int, error) {
-	read := listReaders[name]
+	read := listReaders[name].offered
 	if read == nil {
 		return 0, api.Errorf(api.NotFound, "there is no setting %q", name)
 	}
@@ -51,10 +48,7 @@ func CheckSetting(name api.Setting, source string, text []byte) (int, error) {
 
 // Parse returns a function that replaces this list among the others.
 func (s Setting) Parse() (func(*shard.Lists) *shard.Lists, error) {
-	read := storedReaders[s.Name]
-	if read == nil {
-		read = listReaders[s.Name]
-	}
+	read := listReaders[s.Name].stored
 	if read == nil {
 		return nil, ErrNewerEntry
 	}
@@ -64,4 +58,27 @@ func (s Setting) Parse() (func(*shard.Lists) *shard.Lists, error) {
 	}
 	_, install, err := read(string(s.Name), text)
 	return install, err
+}
+
+// Doubt says why a stored list would be refused today, and so may not mean what it meant. It is nil for a sound one.
+func Doubt(name api.Setting, text []byte) error {
+	_, err := CheckSetting(name, string(name), text)
+	if err == nil {
+		return nil
+	}
+	reading := "as well as it can be"
+	if name == api.Forbidden {
+		reading = "for the most that each line may mean"
+	}
+	return fmt.Errorf("the stored %s list would be refused today, and is read %s; mend it and set it again: %w", name, reading, err)
+}
+
+// InheritedSettings returns the lists that no command of this release has set.
+func (s *State) InheritedSettings() (inherited []Setting) {
+	for name, setting := range s.Settings {
+		if !s.Overtaken(Command{Subject: ListSubject(name)}) {
+			inherited = append(inherited, setting)
+		}
+	}
+	return inherited
 }

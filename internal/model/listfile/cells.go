@@ -18,36 +18,61 @@ func padding(separator rune) func(rune) bool {
 
 // split cuts a line into cells, without its comment and its empty last cells.
 // The separator is the header's, or else whatever follows the first word.
-func split(line string, usual rune) (row, error) {
+// With an error it returns the cells before the one at fault.
+func (l *list) split(line string, usual rune) (row, error) {
 	if usual == ' ' || !strings.ContainsRune(line, usual) {
 		usual = separatorOf(strings.TrimFunc(line, isBlank))
 	}
-	return splitAt(line, usual)
+	return l.splitAt(line, usual)
 }
 
-func splitAt(line string, separator rune) (row, error) {
-	line = strings.TrimFunc(line, padding(separator))
-	if strings.ContainsRune(line, 0) {
-		return row{}, errors.New("this is not text: it holds a NUL byte; save the file as UTF-8")
+func (l *list) splitAt(text string, separator rune) (r row, err error) {
+	r = row{separator: separator, text: text}
+	whole := strings.TrimFunc(text, padding(separator))
+	if strings.ContainsRune(whole, 0) {
+		return r, errors.New("this is not text: it holds a NUL byte; save the file as UTF-8")
 	}
-	r := row{separator: separator, tabs: strings.Count(line, "\t")}
-	for line != "" && line[0] != '#' && !strings.HasPrefix(line, "//") {
-		cell, rest, err := cutCell(line, r.separator)
-		if err != nil {
-			return r, err
+	// Each is told how much of the line is left.
+	comment := func(left int) bool { return !l.named || !inName(whole[:len(whole)-left], whole[len(whole)-left:]) }
+	line := whole
+	for line != "" && (line[0] != '#' || !comment(len(line))) && !strings.HasPrefix(line, "//") {
+		quoted, rest, closed := cutQuoted(line)
+		// Tab-separated files quote nothing, and a name of several words may have a quote in it.
+		if !closed && (!l.named || !strings.Contains(text, "\t") && (separator != ' ' || len(r.cells) <= 2)) {
+			err = errors.New("a quote is not closed")
+			break
 		}
-		if len(r.cells) == 0 && strings.HasPrefix(cell, "#") {
+		cell, rest := cutCell(rest, separator, comment)
+		if cell = strings.TrimFunc(quoted+cell, isBlank); len(r.cells) == 0 && strings.HasPrefix(cell, "#") {
 			break
 		}
 		r.cells, line = append(r.cells, cell), rest
 	}
 	if len(r.cells) > 0 && spreadsheetError.MatchString(line) {
-		return r, fmt.Errorf("%s is a spreadsheet's error; put a value there", spreadsheetError.FindString(line))
+		err = fmt.Errorf("%s is a spreadsheet's error; put a value there", spreadsheetError.FindString(line))
 	}
 	for len(r.cells) > 0 && r.cells[len(r.cells)-1] == "" {
 		r.cells = r.cells[:len(r.cells)-1]
 	}
-	return r, nil
+	return r, err
+}
+
+var (
+	endsInWord = regexp.MustCompile(`(^|[\s,;|])[^\s,;|:]*\pL\.? ?$`)
+	// remark matches the comments of block lists. A row whose first cell is empty starts the same way.
+	remark = regexp.MustCompile(`^;+\s*([^\d\s;"][^;]*)?$`)
+)
+
+// inName reports whether a # is part of a name, as in "District #12" or "C# Hosting".
+func inName(before, rest string) bool {
+	numbered := len(rest) > 1 && rest[1] >= '0' && rest[1] <= '9'
+	const longestWord = 64
+	return endsInWord.MatchString(before[max(0, len(before)-longestWord):]) && (numbered || !strings.HasSuffix(before, " "))
+}
+
+func isRemark(line string) bool {
+	line = strings.TrimLeftFunc(line, isBlank)
+	return strings.HasPrefix(line, ";") && remark.MatchString(line) && !addressLike.MatchString(line)
 }
 
 // These would otherwise pass for comments.
@@ -65,26 +90,32 @@ func separatorOf(line string) rune {
 	return ' '
 }
 
-// cutCell takes the first cell off a line that does not start with white space.
-func cutCell(line string, separator rune) (cell, rest string, err error) {
-	if quote := line[:1]; quote == `"` || quote == "'" && strings.Count(line, quote) > 1 {
-		for rest = line; strings.HasPrefix(rest, quote); {
-			part, after, closed := strings.Cut(rest[1:], quote)
-			if !closed {
-				return "", "", errors.New("a quote is not closed")
-			}
-			// A doubled quote stands for one.
-			cell, rest = cell+quote+part, after
+// cutQuoted takes any quoted text off the start of a line. It takes nothing if the quote is not closed.
+func cutQuoted(line string) (text, rest string, closed bool) {
+	quote := line[:1]
+	if quote != `"` && (quote != "'" || strings.Count(line, quote) < 2) {
+		return "", line, true
+	}
+	for rest = line; strings.HasPrefix(rest, quote); {
+		var part string
+		if part, rest, closed = strings.Cut(rest[1:], quote); !closed {
+			return "", line, false
 		}
-		cell, line = cell[1:], rest
+		// A doubled quote stands for one.
+		text += quote + part
 	}
-	end := strings.IndexFunc(line, func(r rune) bool { return r == separator || separator == ' ' && isBlank(r) })
-	if end < 0 {
-		end = len(line)
+	return text[1:], rest, true
+}
+
+// cutCell takes what is before the next separator or comment.
+func cutCell(line string, separator rune, comment func(left int) bool) (cell, rest string) {
+	for i, r := range line {
+		switch {
+		case r == separator || separator == ' ' && isBlank(r):
+			return line[:i], strings.TrimLeftFunc(strings.TrimPrefix(line[i:], string(separator)), padding(separator))
+		case r == '#' && comment(len(line)-i):
+			return line[:i], ""
+		}
 	}
-	if text, _, comment := strings.Cut(line[:end], "#"); comment {
-		return strings.TrimFunc(cell+text, isBlank), "", nil
-	}
-	rest = strings.TrimLeftFunc(strings.TrimPrefix(line[end:], string(separator)), padding(separator))
-	return strings.TrimFunc(cell+line[:end], isBlank), rest, nil
+	return line, ""
 }

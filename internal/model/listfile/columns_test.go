@@ -103,3 +103,50 @@ func TestColumnsInDoubtAreRefusedUnlessStoredAlready(t *testing.T) {
 		}
 	}
 }
+
+func TestOrdinaryTablesOfNetworksAreRead(t *testing.T) {
+	for text, name := range map[string]string{
+		"start_ip,stop_ip,asn\n100.64.0.0,100.64.255.255,64500":                                                 "",
+		"100.64.0.0,100.64.255.255,64500,School District #12":                                                   "School District #12",
+		"100.64.0.0/16 64500 C# Hosting #2 # a note":                                                            "C# Hosting #2",
+		"100.64.0.0\t100.64.255.255\t64500\tNL\tLtd \"Example Net":                                              "Ltd \"Example Net",
+		"100.64.0.0 0.0.255.255 64500":                                                                          "",
+		"100.64.0.0/16\t64500\t360 Net":                                                                         "360 Net",
+		`"0","16777215","0.0.0.0/8","-","-"` + "\n" + `"1681915904","1681981439","100.64.0.0/16","64500","Net"`: "Net",
+		"1681915904\t1681981439\t64500\tNL\tNet":                                                                "Net",
+		"ip_from,ip_to,cidr,asn\n281472363659264,281472363724799,100.64.0.0/16,64500":                           "",
+		"281472363659264,281472363724799,64500":                                                                 "",
+		"network,country,asn,as_name\n198.51.100.0/24,NL,,\n100.64.0.0/16,NL,AS64500,\"Net, Inc.\"\n; EOF":      "Net, Inc.",
+	} {
+		if got := networks(text); got != "[{100.64.0.0/16 64500 "+name+"}]" {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+}
+
+func TestRangesAndMasksAreReadWholeOrRefused(t *testing.T) {
+	const whole = "[{203.0.113.0/24 invalid IP 5}]"
+	for _, c := range []struct {
+		read       func(string) string
+		text, want string
+	}{
+		{targets, "DST_NET,DST_MASK,weight\n203.0.113.0,24,5", whole},
+		{targets, "203.0.113.0 255.255.255.0 5", whole},
+		{targets, "start,end,weight\n203.0.113.0,203.0.113.255,5", whole},
+		{targets, "start,end,weight\n203.0.113.0,203.0.113.254,5", "f:2: 203.0.113.0 to 203.0.113.254 is not one prefix"},
+		{targets, "203.0.113.0 203.0.113.255 5", "f:1: 203.0.113.255 may be the end of a range, or the address to probe; write 203.0.113.0/24"},
+		{targets, "203.0.113.0/24 255.255.255.0 5", "f:1: 255.255.255.0 is a mask"},
+		{targets, "203.0.113.0 24\n198.51.100.0 25", "f:1: 24 may be a length or a weight; write 203.0.113.0/24, or else 203.0.113.0/32 24"},
+		{targets, "203.0.113.0 24\n198.51.100.9 25", "[{203.0.113.0/32 203.0.113.0 24}"},
+		{targets, "address,Maske,weight\n203.0.113.0,24,5", `f:1: the column "Maske" may make 203.0.113.0 stand for 203.0.113.0/24`},
+		{targets, "# prefix weight\n203.0.113.0/24 5\n198.51.100.0/24 198.51.100.9", "[{203.0.113.0/24 invalid IP 5} {198.51.100.0/24 198.51.100.9 1}]"},
+		{networks, "from,bis,asn\n100.64.0.0,100.64.255.255,64500", `f:1: the column "bis" may make 100.64.0.0 stand for 100.64.0.0/16`},
+		{networks, "100.64.0.9\t24\t", "f:1: 24 may be the length of 100.64.0.9"},
+		{networks, "100.64.0.0\t100.64.255.255\t64 500\tNL\tNet", `f:1: "64 500" may be one number`},
+		{networks, "100.64.0.0/16 64\u00a0500", `f:1: "64 500" may be one number`},
+	} {
+		if got := c.read(c.text); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%q: %s", c.text, got)
+		}
+	}
+}

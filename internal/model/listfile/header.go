@@ -1,6 +1,7 @@
 package listfile
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -12,13 +13,19 @@ var (
 	// A line with something like an address or a host name is never a header,
 	// so a mistyped first entry is refused and not passed over.
 	addressLike = regexp.MustCompile(`\d\.\d+\.\d+[./]\d|::|(:[0-9a-fA-F]+){3}`)
-	hostLike    = regexp.MustCompile(`^[\w-]+(\.[\w-]+)+$`)
+	hostLike    = regexp.MustCompile(`^[\w*-]+(\.[\w-]+)+$`)
+	entryLike   = regexp.MustCompile(`^(?i:ASN?)?\d|^[[:xdigit:]]{4}:[[:xdigit:]*]`)
 	// A line with one of these is a sentence, such as "Prefixes by traffic".
 	joiningWord = regexp.MustCompile(`^(?i:a|an|the|and|or|by|with|of|per|for|in|on|then|each|our|its|their|is|are)$`)
 )
 
 func isHeading(r row) bool {
-	return !slices.ContainsFunc(r.cells, addressLike.MatchString) && !hostLike.MatchString(r.compact().cells[0])
+	words := wordsOf(r.cells)
+	if len(words) == 0 || slices.ContainsFunc(words, func(word string) bool { return resemblesAddress(word, true) }) {
+		return len(words) == 0
+	}
+	first := words[0]
+	return !hostLike.MatchString(r.compact().cells[0]) && !entryLike.MatchString(first) || dateLike.MatchString(first)
 }
 
 // column is the meaning of a cell. They come in this order where there is no header.
@@ -40,11 +47,12 @@ const (
 // Each column has its plain names first, then those that count only if no cell has a plain one.
 var columnNames = [columns][]*regexp.Regexp{
 	prefixColumn: patterns(`(ip|ipv|bgp|announced|destination|dst|target)?(prefix|subnet|cidr)(es|s)?`,
-		`(ip|ipv)?(network|net|netblock|block|route|range|inetnum)s?`),
-	addressColumn: patterns(`ip|(ip)?addr(ess)?(es)?|targets?|alias(es)?|(range|ip)?(start|first|from)(ip|addr|address)?`,
+		`(ip|ipv|destination|dst)?(network|net|netblock|block|route|range|inetnum)s?`),
+	addressColumn: patterns(`ip|(ip)?addr(ess)?(es)?|targets?|alias(es)?|(range|ip|addr)?(start|first|from|begin|low|min)(ip|addr|address)?`,
 		`hosts?|dst|dest|destination|(target|probe|host|network)(ip|addr|address)`),
-	endColumn:    patterns(`(range|ip)?(end|last|to)(ip|addr|address)?`),
-	lengthColumn: patterns(`(prefix|mask)?len(gth)?|bits|(net|subnet)?mask`),
+	endColumn: patterns(`(range|ip|addr)?(end|last|to|stop|high|max)(ip|addr|address)?`),
+	lengthColumn: patterns(`(prefix|mask)?len(gth)?|bits|(net|subnet)?mask`,
+		`(dst|dest|destination|target|ip|ipv|net|network|subnet|prefix|pfx|cidr|route|p)+(mask|len|length|bits)+`),
 	weightColumn: patterns(`weight|share|traffic`, `.*(weight|share|traffic).*`),
 	asnColumn:    patterns(`(origin|bgp)?(asn?|autonomoussystem)(number|num|no|nr|id)?|autnum`, `origins?`),
 	nameColumn: patterns(`(asn?|autonomoussystem)(name|org.*|desc.*)|name|org.*|owner|provider|holder|isp|carrier`,
@@ -93,14 +101,16 @@ type fields [columns]string
 type layout struct {
 	header  row
 	meaning []column
+	// remarked means that the header is a comment, and gives the usual order.
+	remarked bool
 }
 
 // layoutOf reads the line before the first entry, which may be a header or a mere title.
 // If it is a header that leaves the columns in doubt, so much is said beside the best reading.
 func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt error) {
 	separator := sharedSeparator(heading, entry)
-	header, err := splitAt(strings.TrimLeft(heading, "# "), separator)
-	first, err2 := splitAt(entry, separator)
+	header, err := l.splitAt(strings.TrimLeft(heading, "# "), separator)
+	first, err2 := l.splitAt(entry, separator)
 	if err != nil || err2 != nil || len(header.cells) < 2 || l.columns == nil {
 		return layout{}, nil //nolint:nilerr // The entry's own error is given when it is read.
 	}
@@ -108,7 +118,7 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 		return layout{}, nil
 	}
 	header.line = line
-	table = layout{header, slices.Repeat([]column{unknownColumn}, len(header.cells))}
+	table = layout{header: header, meaning: slices.Repeat([]column{unknownColumn}, len(header.cells))}
 	for _, c := range l.columns {
 		at := cellsNamed(header.cells, c)
 		if len(at) > 0 && table.meaning[at[0]] == unknownColumn {
@@ -120,17 +130,37 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 	}
 	misplaced := table.findAddress(first) && namesAnAddress(header)
 	comment := strings.HasPrefix(heading, "#")
+	table.remarked, doubt = comment && table.usual(), cmp.Or(doubt, table.missesExtent(first))
 	if table.has(l.value) && (table.has(prefixColumn) || table.has(addressColumn)) && (!comment || table.describes(first, l.value)) {
 		return table, doubt
 	}
 	if comment || misplaced && separator == ' ' || len(header.cells) != len(first.cells) && (separator == ' ' || !namesAnAddress(header)) {
 		return layout{}, nil
 	}
-	return l.withoutValue(table, first)
+	if table, err = l.withoutValue(table, first); err != nil {
+		return table, err
+	}
+	return table, doubt
+}
+
+// missesExtent refuses a header that passes over the cell which makes the first entry more than one address.
+func (t layout) missesExtent(first row) error {
+	f, _ := t.fieldsOf(first)
+	addr, err := parseAddr(cmp.Or(f[prefixColumn], f[addressColumn]))
+	for i, cell := range first.cells[:min(len(first.cells), len(t.meaning))] {
+		if span := extent(addr, cell); err == nil && f[lengthColumn]+f[endColumn] == "" && t.meaning[i] == unknownColumn && isBlock(span, addr) {
+			return fmt.Errorf(`the column %.40q may make %s stand for %s; call it "length", "mask" or "end" if so, and else remove it`, t.header.cells[i], addr, spell(span))
+		}
+	}
+	return nil
 }
 
 // describes reports whether a comment is the header of the first entry, and does not just share its words.
 func (t layout) describes(first row, value column) bool {
+	// An address after a target is the one to probe, whatever a comment calls it.
+	if value == weightColumn && len(first.cells) > 1 && t.meaning[0] <= addressColumn && t.meaning[1] == unknownColumn && addressLike.MatchString(first.cells[1]) {
+		return false
+	}
 	f, fits := t.fieldsOf(first)
 	return fits && (f[value] == "" || numberLike.MatchString(f[value]) || origins.MatchString(f[value]))
 }

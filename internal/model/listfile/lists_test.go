@@ -84,8 +84,8 @@ func TestErrorsNameTheLineAndCause(t *testing.T) {
 		{networks, "10.0.0.0/8 4294967296", `f:1: "4294967296" is not an AS number`},
 		{networks, `10.0.0.0/8 1 "Big`, "f:1: a quote is not closed"},
 		{aliases, "10.0.0.1 10.0.0.2\n10.0.0.2 10.0.0.3", "f:2: 10.0.0.2 is also on line 1"},
-		{forbidden, "10.0.0.1 - 10.0.0.9", `f:1: "-" is not an address`},
-		{forbidden, "10.0.0.0 8", `f:1: "8" is not an address`},
+		{forbidden, "10.0.0.1 - 10.0.0.9", `f:1: "10.0.0.9" may make 10.0.0.1 stand for more`},
+		{forbidden, "10.0.0.0 8", `f:1: "8" may make 10.0.0.0 stand for more; write 10.0.0.0/8`},
 	} {
 		if got := c.read(c.text); !strings.HasPrefix(got, c.want) {
 			t.Errorf("%.40q: %s", c.text, got)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"regexp"
 	"strconv"
@@ -24,13 +23,21 @@ type Network struct {
 // on each line. Of several origins, on one line or on more, it takes the first.
 func Networks(name string, r io.Reader) ([]Network, error) { return readNetworks(name, r, false) }
 
-// StoredNetworks reads a list that a cluster has taken, perhaps under a release that refused less.
+// StoredNetworks reads a list that a cluster has taken. It never fails.
 func StoredNetworks(name string, r io.Reader) ([]Network, error) { return readNetworks(name, r, true) }
 
 func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
 	var networks []Network
 	seen := map[netip.Prefix]bool{}
-	add := func(_ row, f fields) error {
+	// A line with no AS is passed over, but a file of only those lacks a column.
+	var lacking error
+	add := func(r row, f fields) error {
+		if noAS.MatchString(f[asnColumn]) {
+			if lacking == nil && f[asnColumn] == "" {
+				lacking = fmt.Errorf("%s:%d: %w", name, r.line, lacksAS(f))
+			}
+			return nil
+		}
 		prefixes, asn, err := parseNetwork(f)
 		for _, prefix := range prefixes {
 			if !seen[prefix] {
@@ -42,36 +49,58 @@ func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
 		}
 		return err
 	}
-	err := (&list{
+	l := &list{
 		columns: []column{prefixColumn, addressColumn, endColumn, lengthColumn, asnColumn, nameColumn},
-		value:   asnColumn, valueName: "the AS number", valueHeader: "asn", stored: stored, byName: add,
-		byPosition: func(r row) error { return add(r, networkFields(r)) },
-	}).read(name, r)
+		value:   asnColumn, valueName: "the AS number", valueHeader: "asn", named: true, stored: stored, byName: add,
+	}
+	l.byPosition = func(r row) error {
+		f, doubt := networkFields(r)
+		if l.refuse(doubt) != nil {
+			return doubt
+		}
+		return add(r, f)
+	}
+	err := l.read(name, r)
+	if err == nil && networks == nil {
+		err = l.refuse(lacking)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return networks, nil
 }
 
+func lacksAS(f fields) error {
+	return fmt.Errorf("%.80s has no AS number after it", cmp.Or(f[prefixColumn], f[addressColumn]))
+}
+
 var (
 	prefixLength = regexp.MustCompile(`^/?\d{1,3}$`)
 	origins      = regexp.MustCompile(`^(?i:ASN?)? ?\{?(\d+)(?:\.(\d+))?([_, ][\d._, ]+)?\}?$`)
+	noAS         = regexp.MustCompile(`^(|-|NA)$`)
+	whole        = regexp.MustCompile(`^\d+$`)
 	country      = regexp.MustCompile(`^([A-Z]{2}|None|Unknown)$`)
 )
 
-func networkFields(r row) (f fields) {
+// networkFields reads a line that has no header. If it may mean something else, so much is said beside the best reading.
+func networkFields(r row) (f fields, doubt error) {
 	f[prefixColumn] = r.cells[0]
 	rest := r.cells[1:]
-	if len(rest) > 1 && rest[0] == "-" {
+	if len(rest) > 1 && rest[0] == "-" && (addressLike.MatchString(rest[1]) || origins.MatchString(rest[1])) {
 		rest = rest[1:]
 	}
-	if !strings.Contains(f[prefixColumn], "/") && len(rest) >= 2 {
-		switch {
-		case maskLength(rest[0]) > 0, prefixLength.MatchString(rest[0]) && origins.MatchString(rest[1]):
+	if !strings.Contains(f[prefixColumn], "/") && len(rest) > 0 {
+		_, masked := maskBits(rest[0])
+		switch more := len(rest) > 1; {
+		case masked, more && prefixLength.MatchString(rest[0]) && (origins.MatchString(rest[1]) || noAS.MatchString(rest[1])):
 			f[lengthColumn], rest = rest[0], rest[1:]
-		case addressLike.MatchString(rest[0]):
+		case addressLike.MatchString(rest[0]), whole.MatchString(f[prefixColumn]):
 			f[endColumn], rest = rest[0], rest[1:]
 		}
+	}
+	// Some tables of ranges give the prefix too.
+	if f[endColumn] != "" && len(rest) > 1 && strings.Contains(rest[0], "/") {
+		rest = rest[1:]
 	}
 	if len(rest) > 1 && strings.EqualFold(rest[0], "AS") {
 		rest = rest[1:]
@@ -79,35 +108,53 @@ func networkFields(r row) (f fields) {
 	if len(rest) > 0 {
 		f[asnColumn], rest = rest[0], rest[1:]
 	}
+	doubt = doubtAS(r, f, rest)
 	// Tables of ranges with five columns have a country before the name.
-	if f[endColumn] != "" && len(rest) > 1 && country.MatchString(rest[0]) && (r.tabs == 4 || r.separator != ' ') {
+	if f[endColumn] != "" && len(rest) > 1 && country.MatchString(rest[0]) && (strings.Count(strings.TrimSpace(r.text), "\t") == 4 || r.separator != ' ') {
 		rest = rest[1:]
 	}
 	f[nameColumn] = r.join(rest)
-	return f
+	return f, doubt
 }
 
-// parseNetwork returns no prefixes for a line that says that its addresses are not routed.
-func parseNetwork(f fields) ([]netip.Prefix, uint32, error) {
-	if f[asnColumn] == "NA" {
-		return nil, 0, nil
+// doubtAS says why the cell that stands in the AS number's place may not be that. The cells after it are given.
+func doubtAS(r row, f fields, after []string) error {
+	asn := f[asnColumn]
+	if asn == "" && !strings.ContainsAny(r.text, ",;|\t") {
+		return lacksAS(f)
 	}
+	if addr, err := parseAddr(f[prefixColumn]); err == nil && f[lengthColumn]+f[endColumn] == "" {
+		if _, err := parsePrefix(addr.String() + "/" + asn); err == nil {
+			return fmt.Errorf("%s may be the length of %s, with no AS number after it; write AS%[1]s if it is that number", asn, addr)
+		}
+	}
+	if r.separator == ' ' && len(after) > 0 && !strings.Contains(r.text, asn+"\t") {
+		if spaced := asn + " " + after[0]; groupedByBlanks.MatchString(spaced) {
+			return fmt.Errorf("%q may be one number; write the AS number with no space in it, or as AS%s", spaced, asn)
+		}
+	}
+	return nil
+}
+
+// parseNetwork returns no prefixes for a range that is said not to be routed.
+func parseNetwork(f fields) ([]netip.Prefix, uint32, error) {
 	text, end := cmp.Or(f[prefixColumn], f[addressColumn]), f[endColumn]
 	if start, last, joined := strings.Cut(text, "-"); joined && addressLike.MatchString(start) {
 		text, end = strings.TrimSpace(start), strings.TrimSpace(last)
+	}
+	if end != "" && whole.MatchString(text) {
+		text, end = integerRange(text, end)
 	}
 	prefix, err := parseSized(text, f[lengthColumn])
 	switch asn := f[asnColumn]; {
 	case err != nil:
 		return nil, 0, err
-	case asn == "":
-		return nil, 0, fmt.Errorf("%s has no AS number after it", text)
 	// In CAIDA's layout a comma parts two origins. Elsewhere it may mark thousands.
 	case f[lengthColumn] == "" && strings.Contains(asn, ",") && !strings.HasPrefix(asn, "{"):
 		return nil, 0, fmt.Errorf("AS number %.80q holds a comma; write one number, and use one separator on a line", asn)
 	}
 	asn, err := parseASN(f[asnColumn])
-	if err != nil || end == "" || !prefix.IsSingleIP() {
+	if err != nil || end == "" || !prefix.IsSingleIP() || strings.Contains(text, "/") && whole.MatchString(end) {
 		return []netip.Prefix{prefix.Masked()}, asn, err
 	}
 	last, err := parseAddr(end)
@@ -123,19 +170,9 @@ func parseNetwork(f fields) ([]netip.Prefix, uint32, error) {
 	return span.Prefixes(), asn, nil
 }
 
-// maskLength returns the length of a netmask such as 255.255.0.0, or 0.
-func maskLength(text string) int {
-	mask, err := netip.ParseAddr(text)
-	if err != nil || !strings.HasPrefix(text, "255.") {
-		return 0
-	}
-	ones, _ := net.IPMask(mask.AsSlice()).Size()
-	return ones
-}
-
 // parseSized reads a prefix whose length or netmask may have a column of its own.
 func parseSized(text, length string) (netip.Prefix, error) {
-	if ones := maskLength(length); ones > 0 {
+	if ones, masked := maskBits(length); masked {
 		length = strconv.Itoa(ones)
 	}
 	if length != "" && !strings.Contains(text, "/") {

@@ -42,7 +42,7 @@ type row struct {
 	cells []string
 	// separator is the character between cells, or a space for any white space.
 	separator rune
-	tabs      int
+	text      string
 }
 
 // compact drops the empty cells before the first value.
@@ -70,8 +70,18 @@ type list struct {
 	// byPosition reads an entry that has no header, and byName one that has.
 	byPosition func(row) error
 	byName     func(row, fields) error
-	// stored lists were taken by a cluster already, so a doubt must not refuse them.
+	// named lists have names, which may hold a # or a quote.
+	named bool
+	// stored lists were taken by a cluster already, perhaps under a release that refused less.
 	stored bool
+}
+
+// refuse returns its argument, except for a stored list. Nothing refuses that, and the best reading of it stands.
+func (l *list) refuse(err error) error {
+	if l.stored {
+		return nil
+	}
+	return err
 }
 
 // reading is the progress through one file.
@@ -88,7 +98,7 @@ type reading struct {
 func (l *list) read(name string, r io.Reader) error {
 	text, err := Text(r)
 	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
+		return l.refuse(fmt.Errorf("%s: %w", name, err))
 	}
 	scanner := bufio.NewScanner(text)
 	scanner.Buffer(nil, maxLineBytes)
@@ -96,27 +106,29 @@ func (l *list) read(name string, r io.Reader) error {
 	file, line := reading{list: l}, 0
 	for scanner.Scan() {
 		line++
-		if at, err := file.take(scanner.Text(), line); err != nil {
+		if at, err := file.take(scanner.Text(), line); l.refuse(err) != nil {
 			return fmt.Errorf("%s:%d: %w", name, at, err)
 		}
 	}
-	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return fmt.Errorf("%s:%d: the line is over %d bytes long", name, line+1, maxLineBytes)
-	} else if err != nil {
-		return fmt.Errorf("%s:%d: %w", name, line+1, err)
+	switch headings := file.headings; {
+	case errors.Is(scanner.Err(), bufio.ErrTooLong):
+		err = fmt.Errorf("%s:%d: the line is over %d bytes long", name, line+1, maxLineBytes)
+	case scanner.Err() != nil:
+		err = fmt.Errorf("%s:%d: %w", name, line+1, scanner.Err())
+	case file.rows == 0 && len(headings) > 0 && !slices.ContainsFunc(headings, namesAnAddress):
+		err = fmt.Errorf("%s:%d: %w", name, headings[0].line, notAddress(headings[0].compact().cells[0]))
 	}
-	if headings := file.headings; file.rows == 0 && len(headings) > 0 && !slices.ContainsFunc(headings, namesAnAddress) {
-		return fmt.Errorf("%s:%d: %w", name, headings[0].line, notAddress(headings[0].compact().cells[0]))
-	}
-	return nil
+	return l.refuse(err)
 }
 
 // take reads one line. With an error it returns the line at fault.
 func (f *reading) take(text string, line int) (int, error) {
-	entry, err := split(text, f.table.header.separator)
+	entry, err := f.split(text, f.table.header.separator)
 	entry.line = line
 	switch {
-	case err != nil:
+	case isRemark(text):
+		return 0, nil
+	case f.refuse(err) != nil:
 		return line, err
 	case len(entry.cells) == 0:
 		if text = strings.TrimFunc(text, isBlank); f.rows == 0 && f.headings == nil && strings.HasPrefix(text, "#") && !addressLike.MatchString(text) {
@@ -125,22 +137,27 @@ func (f *reading) take(text string, line int) (int, error) {
 		return 0, nil
 	case f.rows == 0 && ruled.MatchString(text):
 		return 0, nil
-	case f.rows == 0 && isHeading(entry) && len(f.headings) < maxHeaderLines && !slices.ContainsFunc(f.headings, endsHeadings):
+	case f.rows == 0 && f.takesHeading(entry):
 		f.headings, f.heading, f.headingLine = append(f.headings, entry), text, line
 		return 0, nil
-	case f.rows == maxRows:
+	case f.rows == maxRows && !f.stored:
 		return line, errTooLong
 	}
 	if f.rows++; f.rows == 1 && f.heading != "" {
-		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); err != nil && !f.stored {
+		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); f.refuse(err) != nil {
 			return f.headingLine, err
 		}
-		if entry, err = split(text, f.table.header.separator); err != nil || len(entry.cells) == 0 {
+		if entry, err = f.split(text, f.table.header.separator); f.refuse(err) != nil || len(entry.cells) == 0 {
 			return line, err
 		}
 		entry.line = line
 	}
 	return line, f.use(entry)
+}
+
+// takesHeading reports whether a line before the first entry is a title or a header. Only a header may follow what may be one.
+func (f *reading) takesHeading(r row) bool {
+	return isHeading(r) && len(f.headings) < maxHeaderLines && (namesAnAddress(r) || !slices.ContainsFunc(f.headings, endsHeadings))
 }
 
 // endsHeadings reports whether only entries can follow the line. A title such as "Our targets" names an address too.
@@ -149,15 +166,27 @@ func endsHeadings(r row) bool {
 }
 
 func (f *reading) use(entry row) error {
-	if f.table.meaning != nil {
-		if named, fits := f.table.fieldsOf(entry); fits && named[prefixColumn]+named[addressColumn] != "" {
-			return f.byName(entry, named)
+	if f.table.meaning == nil {
+		return f.byPosition(entry.compact())
+	}
+	named, fits := f.table.fieldsOf(entry)
+	if fits && named[prefixColumn]+named[addressColumn] != "" {
+		err := f.byName(entry, named)
+		// A comment may describe only some of the lines. c4e8eda read the named cells by their order, and took no comment for a header.
+		if err != nil && (f.stored && f.byPosition(entry.inOrder(named)) == nil || (f.stored || f.table.remarked) && f.byPosition(entry.compact()) == nil) {
+			return nil
 		}
-		if len(entry.compact().cells) > 1 && !f.table.usual() && !f.stored {
-			return fmt.Errorf("this line does not fit the header on line %d; give every column a cell, and quote a value that holds the separator", f.table.header.line)
-		}
+		return err
+	}
+	if len(entry.compact().cells) > 1 && !f.table.usual() && !f.stored {
+		return fmt.Errorf("this line does not fit the header on line %d; give every column a cell, and quote a value that holds the separator", f.table.header.line)
 	}
 	return f.byPosition(entry.compact())
+}
+
+func (r row) inOrder(f fields) row {
+	r.cells = slices.DeleteFunc(f[:], func(cell string) bool { return cell == "" })
+	return r
 }
 
 var (

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math"
 	"net/netip"
-	"regexp"
-	"strconv"
 	"strings"
+
+	"go4.org/netipx"
 
 	"hopscope/internal/model/plan"
 )
@@ -19,7 +18,7 @@ import (
 // lie outside it, as a router that serves the prefix does.
 func Targets(name string, r io.Reader) ([]plan.Target, error) { return readTargets(name, r, false) }
 
-// StoredTargets reads a list that a cluster has taken, perhaps under a release that refused less.
+// StoredTargets reads a list that a cluster has taken. It never fails.
 func StoredTargets(name string, r io.Reader) ([]plan.Target, error) {
 	return readTargets(name, r, true)
 }
@@ -34,33 +33,50 @@ type listed struct {
 func readTargets(name string, r io.Reader, stored bool) ([]plan.Target, error) {
 	var entries []listed
 	style := numberStyle{stored: stored}
-	add := func(r row, f fields) error {
+	l := &list{
+		columns: []column{prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn}, value: weightColumn, valueName: "the weight", valueHeader: "weight",
+		stored: stored,
+	}
+	l.byName = func(r row, f fields) error {
 		target, err := parseTarget(f)
+		if _, other := netip.ParseAddr(f[weightColumn]); err == nil && other == nil {
+			err = notWeight(f[weightColumn])
+		}
+		if err = cmp.Or(err, l.refuse(doubtAddr(target, f))); err != nil {
+			return err
+		}
 		style.learn(f[weightColumn], r.separator)
 		entries = append(entries, listed{target, f[weightColumn], r.line})
-		return err
+		return nil
 	}
-	err := (&list{
-		columns: []column{prefixColumn, addressColumn, lengthColumn, weightColumn}, value: weightColumn, valueName: "the weight", valueHeader: "weight",
-		stored: stored, byName: add,
-		byPosition: func(r row) error {
-			f, err := targetFields(r.cells)
-			if err != nil {
-				return err
-			}
-			return add(r, f)
-		},
-	}).read(name, r)
-	if err != nil {
+	sized := 0
+	l.byPosition = func(r row) error {
+		f, err := targetFields(r.cells)
+		if err != nil {
+			return err
+		}
+		if addr, err := netip.ParseAddr(f[prefixColumn]); err == nil && sized == len(entries) && isBlock(extent(addr, f[weightColumn]), addr) {
+			sized++
+		}
+		return l.byName(r, f)
+	}
+	if err := l.read(name, r); err != nil {
 		return nil, err
+	}
+	if sized > 0 && sized == len(entries) && !stored {
+		e := entries[0]
+		return nil, fmt.Errorf("%s:%d: %s may be a length or a weight; write %s/%[3]s, or else %[5]s %[3]s", name, e.line, e.weight, e.Addr, e.Prefix)
 	}
 	var targets []plan.Target
 	first := make(map[netip.Prefix]*listed, len(entries))
 	for i := range entries {
 		e := &entries[i]
-		e.Weight, err = style.weight(e.weight)
+		var err error
+		if e.Weight, err = style.weight(e.weight); err != nil {
+			e.Weight = 1
+		}
 		switch earlier := first[e.Prefix]; {
-		case err != nil:
+		case l.refuse(err) != nil:
 			return nil, fmt.Errorf("%s:%d: %w", name, e.line, err)
 		case earlier == nil:
 			first[e.Prefix], targets = e, append(targets, e.Target)
@@ -77,6 +93,11 @@ func targetFields(cells []string) (f fields, err error) {
 		return f, err
 	}
 	f[prefixColumn], cells = cells[0], cells[1:]
+	if len(cells) > 0 && !strings.Contains(f[prefixColumn], "/") {
+		if _, masked := maskBits(cells[0]); masked {
+			f[lengthColumn], cells = cells[0], cells[1:]
+		}
+	}
 	if len(cells) > 0 {
 		if addr, err := netip.ParseAddr(cells[0]); err == nil {
 			// Without a weight after it, an outside address may be a second target.
@@ -95,6 +116,24 @@ func targetFields(cells []string) (f fields, err error) {
 	return f, nil
 }
 
+// doubtAddr refuses an address to probe that is more likely a mask, or the end of a range.
+func doubtAddr(t plan.Target, f fields) error {
+	if !t.Addr.IsValid() || t.Prefix.Contains(t.Addr) {
+		return nil
+	}
+	if _, masked := maskBits(t.Addr.String()); masked {
+		return fmt.Errorf("%s is a mask, and no address to probe; leave it out", t.Addr)
+	}
+	if span := extent(t.Prefix.Addr(), t.Addr.String()); !strings.Contains(f[prefixColumn], "/") && t.Prefix.IsSingleIP() && span.IsValid() {
+		return fmt.Errorf("%s may be the end of a range, or the address to probe; write %s, or else %s", t.Addr, spell(span), t.Prefix)
+	}
+	return nil
+}
+
+func notWeight(text string) error {
+	return fmt.Errorf("weight %.80q is not a number of 0 or more; write it like 1500 or 0.25, and put # before a comment", text)
+}
+
 func notIn(addr netip.Addr, prefix netip.Prefix) error {
 	return fmt.Errorf("%s is not in %s; put one target on each line", addr, prefix)
 }
@@ -103,6 +142,13 @@ func parseTarget(f fields) (plan.Target, error) {
 	prefix, err := parseSized(cmp.Or(f[prefixColumn], f[addressColumn]), f[lengthColumn])
 	if err != nil {
 		return plan.Target{}, err
+	}
+	if last, err := parseAddr(f[endColumn]); err == nil && prefix.IsSingleIP() {
+		span := netipx.IPRangeFrom(prefix.Addr(), last)
+		var exact bool
+		if prefix, exact = span.Prefix(); !exact {
+			return plan.Target{}, fmt.Errorf("%s to %s is not one prefix; give each prefix a line", span.From(), last)
+		}
 	}
 	target := plan.Target{Prefix: prefix.Masked()}
 	if prefix.IsSingleIP() || prefix != target.Prefix {
@@ -114,88 +160,4 @@ func parseTarget(f fields) (plan.Target, error) {
 		}
 	}
 	return target, err
-}
-
-// numberStyle is what a file shows of its decimal mark. Alone, 1.500 and 1,500 may each be 1.5 or 1500.
-type numberStyle struct {
-	points, commas, semicolons, stored bool
-}
-
-var (
-	eitherWay = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
-	// These have their thousands marked, and the other mark before any decimals.
-	groupedByCommas = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
-	groupedByPoints = regexp.MustCompile(`^[1-9]\d{0,2}(\.\d{3})+(,\d+)?$`)
-	groupedByBlanks = regexp.MustCompile(`^[1-9]\d{0,2}([ '’\x{a0}\x{202f}]\d{3})+([.,]\d+)?$`)
-	dropBlanks      = strings.NewReplacer(" ", "", "'", "", "’", "", "\u00a0", "", "\u202f", "")
-)
-
-// decimalMark returns the mark that a number shows its writer to use, or 0.
-func decimalMark(number string) byte {
-	at := strings.LastIndexAny(number, ".,")
-	switch {
-	case at < 0 || eitherWay.MatchString(number):
-		return 0
-	case groupedByCommas.MatchString(number):
-		return '.'
-	case groupedByPoints.MatchString(number):
-		return ','
-	}
-	return number[at]
-}
-
-func bare(text string) (number string, percent bool) {
-	number, percent = strings.CutSuffix(text, "%")
-	if number = strings.TrimFunc(number, isBlank); strings.ContainsAny(number, " '’\u00a0\u202f") && groupedByBlanks.MatchString(number) {
-		number = dropBlanks.Replace(number)
-	}
-	return number, percent
-}
-
-func (s *numberStyle) learn(text string, separator rune) {
-	number, _ := bare(text)
-	mark := decimalMark(number)
-	s.points, s.commas, s.semicolons = s.points || mark == '.', s.commas || mark == ',', s.semicolons || separator == ';'
-}
-
-// markOf returns the decimal mark to read a number by, or 0 if there is no telling.
-func (s *numberStyle) markOf(number string) byte {
-	point := strings.Contains(number, ".")
-	switch mark := decimalMark(number); {
-	case mark != 0:
-		return mark
-	case !point && !strings.Contains(number, ","), s.points && !s.commas:
-		return '.'
-	case s.commas && !s.points:
-		return ','
-	// Spreadsheets separate by semicolons where the comma is the decimal mark.
-	case point && (s.stored || !s.commas && !s.semicolons):
-		return '.'
-	}
-	return 0
-}
-
-func (s *numberStyle) weight(text string) (float64, error) {
-	if text == "" {
-		return 1, nil
-	}
-	number, percent := bare(text)
-	mark := s.markOf(number)
-	switch {
-	case mark == 0:
-		whole, decimals := number[:len(number)-4], number[len(number)-3:]
-		return 0, fmt.Errorf("weight %q is ambiguous; write %s or %s", text, whole+decimals, whole+"."+decimals+"0")
-	case mark == '.' && strings.Contains(number, ",") && groupedByCommas.MatchString(number):
-		number = strings.ReplaceAll(number, ",", "")
-	case mark == ',' && groupedByPoints.MatchString(number):
-		number = strings.ReplaceAll(number, ".", "")
-	}
-	weight, err := strconv.ParseFloat(strings.Replace(number, ",", ".", 1), 64)
-	if err != nil || !(weight >= 0) || math.IsInf(weight, 0) {
-		return 0, fmt.Errorf("weight %.80q is not a number of 0 or more; write it like 1500 or 0.25, and put # before a comment", text)
-	}
-	if percent {
-		weight /= 100
-	}
-	return weight, nil
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -79,6 +80,20 @@ func (n *Node) offerNetworks(ctx context.Context) {
 		old, err := n.setting(api.Networks)
 		n.inspect(func(s *state.State) { pending = !s.Overtaken(command) })
 		pending = pending && (err != nil || !bytes.Equal(old, text)) && n.saveSetting(ctx, command, api.Networks, text) != nil
+	}
+}
+
+// doubtLists tells the operator of each list from an earlier release that may now be read otherwise.
+func (n *Node) doubtLists(ctx context.Context) {
+	var inherited []state.Setting
+	if n.awaitCurrent(ctx) {
+		n.inspect(func(s *state.State) { inherited = s.InheritedSettings() })
+	}
+	for _, setting := range inherited {
+		text, err := setting.Text()
+		if err = cmp.Or(err, state.Doubt(setting.Name, text)); err != nil {
+			n.log.Warn(err.Error())
+		}
 	}
 }
 

@@ -1,0 +1,146 @@
+package listfile
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"go4.org/netipx"
+)
+
+// Forbidden reads the addresses and prefixes that are never to be probed, one or more on a line.
+// A note may follow them. A line that may mean more than is read of it refuses the list.
+func Forbidden(name string, r io.Reader) ([]netip.Prefix, error) {
+	return readForbidden(name, r, false)
+}
+
+// StoredForbidden reads a list that a cluster has taken. It never fails, and takes each line for the most that it may mean.
+func StoredForbidden(name string, r io.Reader) ([]netip.Prefix, error) {
+	return readForbidden(name, r, true)
+}
+
+func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error) {
+	var prefixes []netip.Prefix
+	add := func(r row) error {
+		line := forbiddenLine{prefixes: prefixes}
+		for _, word := range wordsOf(r.cells) {
+			line.take(word)
+		}
+		prefixes = line.prefixes
+		return line.doubt
+	}
+	if err := (&list{byPosition: add, stored: stored}).read(name, r); err != nil {
+		return nil, err
+	}
+	return prefixes, nil
+}
+
+var (
+	dashes = regexp.MustCompile(`[-–—~]+|\.\.+`)
+	// through matches what stands between the ends of a range.
+	through  = regexp.MustCompile(`^([-–—~>=]+|\.\.+|…|→|(?i:to|through|thru|until|bis))$`)
+	dateLike = regexp.MustCompile(`^((19|20)\d\d([-./]\d\d?){0,2}([T_].*)?|([0-2]?\d|3[01])[-./]([0-2]?\d|3[01])[-./](19|20)?\d\d)$`)
+	// shortPrefix matches 10/8, 198.19/16 and 203.0.113.*, with the octets that are given and any length.
+	shortPrefix = regexp.MustCompile(`^(\d{1,3}(?:\.\d{1,3}){0,3})(?:\.?/(\d\d?)|(?:\.[*xX%]+)+(?:/\d+)?|\.)$`)
+	dotted      = regexp.MustCompile(`\d\.\d+\.[\d*xX\[]|::|[[:xdigit:]]{4}:[[:xdigit:]:]+(/\d|\*)`)
+	smallNumber = regexp.MustCompile(`^/?\d{1,3}$`)
+)
+
+const punctuation = `()[]<>{}"'`
+
+// wordsOf cuts cells into words, and a range into its ends and a dash.
+func wordsOf(cells []string) (words []string) {
+	for _, cell := range cells {
+		for word := range strings.FieldsFuncSeq(cell, func(r rune) bool { return isBlank(r) || strings.ContainsRune(",;|", r) }) {
+			if at := dashes.FindStringIndex(word); at != nil && addressLike.MatchString(word[:at[0]]) {
+				words = append(words, word[:at[0]], "-")
+				word = word[at[1]:]
+			}
+			if word = strings.Trim(word, punctuation); word != "" {
+				words = append(words, word)
+			}
+		}
+	}
+	return words
+}
+
+// resemblesAddress reports whether a word may stand for addresses. In a note, 24/7 does not.
+func resemblesAddress(word string, leading bool) bool {
+	if dateLike.MatchString(strings.TrimRight(word, ".:")) {
+		return false
+	}
+	short := shortPrefix.FindStringSubmatch(word)
+	if short != nil && (strings.HasSuffix(word, "*") || short[2] != "" && (leading || strings.Contains(short[1], "."))) {
+		return true
+	}
+	return addressLike.MatchString(word) || dotted.MatchString(word)
+}
+
+// forbiddenLine is the widest reading of a line so far.
+type forbiddenLine struct {
+	prefixes []netip.Prefix
+	// doubt is the first reason why that reading may not be what was meant.
+	doubt error
+	// last is the latest prefix, which is bare if it was written with no length.
+	last netip.Prefix
+	bare bool
+	// noted is set by the first word of a note. ranging means that last is followed by a word such as "to", and nothing else.
+	noted, ranging, adjacent bool
+}
+
+func (l *forbiddenLine) take(word string) {
+	prefix, err := parsePrefix(word)
+	if span := l.widened(word, prefix); span.IsValid() {
+		l.prefixes = span.AppendPrefixes(l.prefixes)
+		l.doubt = cmp.Or(l.doubt, fmt.Errorf("%.80q may make %s stand for more; write %s if so, and else put it on a line of its own, or after a #", word, l.last.Addr(), spell(span)))
+	}
+	l.ranging, l.adjacent = l.adjacent && through.MatchString(word), err == nil
+	switch {
+	case err == nil:
+		l.prefixes, l.last, l.bare = append(l.prefixes, prefix.Masked()), prefix, !strings.Contains(word, "/")
+	case !l.last.IsValid() || resemblesAddress(word, !l.noted) || l.bare && smallNumber.MatchString(word):
+		if l.doubt = cmp.Or(l.doubt, err); resemblesAddress(word, true) {
+			l.prefixes = appendLoose(l.prefixes, word)
+		}
+	default:
+		l.noted = true
+	}
+}
+
+// widened returns what the last prefix stands for if the word, which may be a prefix too, belongs to it.
+func (l *forbiddenLine) widened(word string, prefix netip.Prefix) netipx.IPRange {
+	first := l.last.Addr()
+	switch octet, err := strconv.ParseUint(word, 10, 8); {
+	case l.ranging && prefix.IsValid():
+		from, to := netipx.RangeOfPrefix(l.last), netipx.RangeOfPrefix(prefix)
+		if to.From().Less(from.From()) {
+			from, to = to, from
+		}
+		return netipx.IPRangeFrom(from.From(), to.To())
+	case l.ranging && err == nil && first.Is4():
+		end := first.As4()
+		end[3] = byte(octet)
+		return netipx.IPRangeFrom(first, netip.AddrFrom4(end))
+	case !l.bare || prefix.IsValid() && (prefix.Addr() == first.Next() || strings.Contains(word, "/")):
+		return netipx.IPRange{}
+	}
+	return extent(first, word)
+}
+
+// appendLoose adds what a word means that is an address or a prefix in some other hand.
+func appendLoose(prefixes []netip.Prefix, word string) []netip.Prefix {
+	if short := shortPrefix.FindStringSubmatch(word); short != nil {
+		octets := strings.Count(short[1], ".") + 1
+		word = short[1] + strings.Repeat(".0", 4-octets) + "/" + cmp.Or(short[2], strconv.Itoa(8*octets))
+	} else if head, length, _ := strings.Cut(strings.Replace(word, ":*", "", 1), "/"); !strings.Contains(head, "::") && strings.Contains(head, ":") {
+		word = head + "::/" + cmp.Or(length, strconv.Itoa(16*(strings.Count(head, ":")+1)))
+	}
+	if prefix, err := parsePrefix(word); err == nil {
+		return append(prefixes, prefix.Masked())
+	}
+	return prefixes
+}

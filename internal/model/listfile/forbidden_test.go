@@ -1,0 +1,55 @@
+package listfile
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestNotesAndCommentsForbidNothingMore(t *testing.T) {
+	for text, want := range map[string]string{
+		"203.0.113.0/24 asked on 12.03.2026":                    "[203.0.113.0/24]",
+		"203.0.113.7,asked on 12.03.26 at 10:00:00, 2026-03-12": "[203.0.113.7/32]",
+		"203.0.113.0/24 - ticket 123, their desk answers 24/7":  "[203.0.113.0/24]",
+		"203.0.113.7 - asked by phone (ticket 4711)":            "[203.0.113.7/32]",
+		"192.0.2.7, 203.0.113.9":                                "[192.0.2.7/32 203.0.113.9/32]",
+		"203.0.113.0/24, and also (198.51.100.0/24)":            "[203.0.113.0/24 198.51.100.0/24]",
+		"Block list\nprefix,reason\n203.0.113.0/24,by phone":    "[203.0.113.0/24]",
+		"2027-01-05 export\n;203.0.113.0/24;first cell empty":   "[203.0.113.0/24]",
+		"; Drop list 2027/01/05\n; https://example.net/drop.txt\n; Expires: Tue, 05 Jan 2027 11:00:00 GMT\n" +
+			"203.0.113.0/24 ; REF1001\n198.51.100.0/24 ; REF1002\n; EOF": "[203.0.113.0/24 198.51.100.0/24]",
+	} {
+		if got := forbidden(text); got != want {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+}
+
+func TestALineThatMaySayMoreIsRefusedOrElseReadWhole(t *testing.T) {
+	// Each line is meant to cover this address.
+	const v4, v6 = "203.0.113.200", "2001:db8::200"
+	for line, meant := range map[string]string{
+		"203.0.113.0\t203.0.113.255\tA lab": v4, "203.0.113.0,NL,203.0.113.255": v4, "203.0.113.10 203.0.113.250": v4,
+		"202.0.0.0 203.255.255.255": v4, "198.51.100.7 to 203.0.113.201": v4, "203.0.113.1 – 203.0.113.254": v4,
+		"203.0.113.1-203.0.113.254": v4, "203.0.113.1..203.0.113.254": v4, "203.0.113.1-254": v4, "203.0.110.0/24 to 203.0.115.0/24": v4,
+		"203.0.113.0 255.255.255.0": v4, "203.0.113.0 netmask 0xffffff00": v4, "203.0.113.0 0.0.0.255": v4,
+		"203.0.113.0,mask 24": v4, "203.0.113.0 /24": v4, "203.0.113.0|256|20270105": v4,
+		"203.0.113.*": v4, "203.0.x.x": v4, "203.0/16": v4, "203.0.113/24": v4, "203/8": v4, "203.0.113.": v4,
+		"192.0.2.0/24 203/8": v4, "192.0.2.0/24 and 203.0/16": v4, "Theirs: 203.0.113.*": v4,
+		"2001:db8:: 2001:db8::ffff": v6, "2001:db8/32": v6, "2001:db8:*": v6, "2001:db8:: ffff:ffff::": v6,
+		"3405803776": "", "AS64500": "", "*.example.net": "", "203.0.113.0/255.255.255.0": "", "203.0.113": "",
+	} {
+		for text, at := range map[string]string{line + "\n198.18.0.1": "f:1: ", "A title\n" + line + "\n198.18.0.1": "f:2: ", "198.18.0.1\n" + line: "f:2: "} {
+			if got := forbidden(text); !strings.HasPrefix(got, at) {
+				t.Errorf("%q: %s", text, got)
+			}
+			stored, err := StoredForbidden("f", strings.NewReader(text))
+			for _, addr := range strings.Fields(meant + " 198.18.0.1") {
+				if err != nil || !slices.ContainsFunc(stored, func(p netip.Prefix) bool { return p.Contains(netip.MustParseAddr(addr)) }) {
+					t.Errorf("stored %q: %v, %v", text, stored, err)
+				}
+			}
+		}
+	}
+}
