@@ -41,6 +41,10 @@ type Config struct {
 	// Targets and Forbidden hold beside those that the cluster assigns.
 	Targets   []plan.Target
 	Forbidden []netip.Prefix
+	// AwaitPlan holds probes back at the start, since the cluster may forbid some of Targets.
+	// If no plan comes, Recalled stands in for its list.
+	AwaitPlan bool
+	Recalled  []netip.Prefix
 	// ReflectPort is where the agent answers STAMP, or 0 if it does not.
 	ReflectPort uint16
 	// NoOptions keeps IP options out of all probes, so that there are no alias tests.
@@ -92,6 +96,7 @@ type Core struct {
 func NewCore(cfg Config, now clock.Time) *Core {
 	c := newCore(cfg, now)
 	c.targets.own = sample(cfg.Targets, c.maxTargets(), cfg.Name)
+	c.orders.assignment.Forbidden, c.orders.began = cfg.Recalled, now
 	c.chooseTargets()
 	return c
 }
@@ -123,7 +128,7 @@ func (c *Core) Pause(paused bool) { c.paused = paused }
 func (c *Core) Tick(now clock.Time, send Send) {
 	elapsed := c.advance(now)
 	c.send = send
-	if c.paused {
+	if c.paused || c.awaitsPlan() {
 		return
 	}
 	c.refill(elapsed)

@@ -110,7 +110,10 @@ func (in *inflight) find(id uint16, fits func(*flow) bool) *probe {
 // launch sends one probe, and reports whether it left. A failure spends budget
 // too, so that a broken network is not hammered.
 func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
-	c.budget.Take()
+	// A trace or a test that is under way may outlive the target that it was for.
+	if c.budget.Take(); c.targets.forbidden.Contains(f.key.Dst) {
+		return false
+	}
 	id, wireTTL := uint16(c.inflight.next%idCount)+1, ttl
 	if ttl == 0 {
 		wireTTL = farTTL

@@ -31,14 +31,23 @@ type orders struct {
 	assignment plan.Assignment
 	coverage   plan.Coverage
 	focus      plan.Focus
-	// heard is when the cluster last answered, or 0.
-	heard clock.Time
+	// began is the agent's start, and heard is when the cluster last answered, or 0.
+	began, heard clock.Time
 	// freshAt is when probes were last ordered on another flow or hop.
 	freshAt                         clock.Time
 	covered, focused                bool
 	alone                           bool
 	hopRate, targetRate, silentRate float64
 	leased, granted                 []*graph.Host
+}
+
+// An agent waits this long for a word from the cluster, and after one, this long for a plan.
+const contactPatience, planPatience = 5 * time.Second, 30 * time.Second
+
+func (c *Core) awaitsPlan() bool {
+	o := &c.orders
+	waited := c.now.Sub(o.began)
+	return c.cfg.AwaitPlan && o.assignment.Version == 0 && (waited < contactPatience || o.heard != 0 && waited < planPatience)
 }
 
 // Versions names the parts of the plan that the agent holds.

@@ -157,6 +157,12 @@ func (c *Core) chooseTargets() {
 			c.dropTarget(t)
 		}
 	}
+	// A target keeps its flows to a host that has gone silent, while it seeks another.
+	for _, f := range slices.Clone(c.flows.list) {
+		if f.target.role == watched && !c.mayProbe(f.key.Dst) {
+			c.retire(f)
+		}
+	}
 	c.setQuota()
 	if added := s.serial - serial; added*10 > len(s.list) {
 		c.coldUntil, c.coldLimit = c.now.Add(leastCold), c.now.Add(mostCold)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"path/filepath"
 	"time"
 
 	"hopscope/internal/agent"
@@ -62,7 +63,11 @@ func (c *Agent) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cfg.Name, cfg.Site = c.Name, c.Site
+	cfg.Name, cfg.Site, cfg.AwaitPlan = c.Name, c.Site, true
+	recall := recaller{path: filepath.Join(c.Data, recalledFile)}
+	if cfg.Recalled, err = recall.load(); err != nil {
+		return err
+	}
 	if cfg.Addrs, err = rawsock.Addrs(firstAddrs(cfg.Targets)); err != nil {
 		return fmt.Errorf("list this host's addresses: %w", err)
 	}
@@ -88,7 +93,8 @@ func (c *Agent) Run(ctx context.Context) error {
 	if left := len(cfg.Targets) - core.Watched(); left > 0 {
 		slog.Warn("some targets are left out: they repeat, are forbidden, have no route, or are more than --rate can watch", "count", left)
 	}
-	err = agent.Run(ctx, core, conn, up, agent.TickFor(c.Rate))
+	recall.Uplink = up
+	err = agent.Run(ctx, core, conn, &recall, agent.TickFor(c.Rate))
 	return errors.Join(err, drain(up))
 }
 
