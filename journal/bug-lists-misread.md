@@ -1,0 +1,16 @@
+# Targets and AS lists were misread, and ordinary ones refused
+
+**Found by** independent checks from field reports and outside workloads.
+
+**How it showed.** An empty origin made the length the AS number, `64 500` was AS64, and ranges and masks became single hosts or the address to probe. Tables with rows that have no AS, integer ranges or a lone quote were refused, and a name was cut at `#12`.
+
+**Cause.** A column that the header did not name was passed over, though it made the address a network. Tabs counted as blanks, so an empty or spaced cell shifted the rest.
+
+**Fix.** More headers are known, and `missesExtent` refuses a header whose unknown column makes the first entry a network. Masks and exact ranges are read for targets. A number that may be a length, or half of a spaced number, is refused with both ways to write it.
+Rows with no AS are passed over, unless no row has one. A `#` inside a name is part of it when a digit follows or a letter comes just before.
+
+**Considered.** Refusing every `203.0.113.0 24` among targets would refuse long lists of hosts for one unlucky weight. It is refused only if every line is like that.
+
+**Tests.** `TestOrdinaryTablesOfNetworksAreRead`, `TestRangesAndMasksAreReadWholeOrRefused`. Every file that first showed it now gives its right value or a refusal with the cause.
+
+**Cost.** `192.0.2.1 24 Name` needs `AS24`. Lists read a fifth slower.
