@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hopscope/internal/ledger/replica"
+	"hopscope/internal/model/clock"
 )
 
 const (
@@ -17,29 +18,31 @@ const (
 	patience = 10 * time.Second
 )
 
+// Each command is given by the holder of a credential, and takes no step once that is revoked.
+
 // AddVoter adds a node as a worker, waits for it to catch up, and gives it a vote.
-func (l *Ledger) AddVoter(ctx context.Context, addr string) error {
-	return l.setRole(ctx, addr, replica.Voter, "it must be running, and catch up, before it can vote")
+func (l *Ledger) AddVoter(ctx context.Context, by, addr string) error {
+	return l.setRole(ctx, by, addr, replica.Voter, "it must be running, and catch up, before it can vote")
 }
 
 // AddWorker adds a node that holds the log but has no vote, or takes a voter's vote away.
-func (l *Ledger) AddWorker(ctx context.Context, addr string) error {
-	return l.reduce(ctx, addr, replica.Worker)
+func (l *Ledger) AddWorker(ctx context.Context, by, addr string) error {
+	return l.reduce(ctx, by, addr, replica.Worker)
 }
 
 // Remove takes a node out of the cluster, unless that would leave it without a quorum.
-func (l *Ledger) Remove(ctx context.Context, addr string) error {
+func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
 	if _, err := l.ReadBarrier(ctx); err != nil {
 		return err
 	}
 	if l.roleOf(addr) == replica.Outside {
 		return fmt.Errorf("%s is not a member", addr)
 	}
-	return l.reduce(ctx, addr, replica.Outside)
+	return l.reduce(ctx, by, addr, replica.Outside)
 }
 
 // Replace gives a new node the role of an old one, which it then removes.
-func (l *Ledger) Replace(ctx context.Context, old, replacement string) error {
+func (l *Ledger) Replace(ctx context.Context, by, old, replacement string) error {
 	if _, err := l.ReadBarrier(ctx); err != nil {
 		return err
 	}
@@ -49,13 +52,21 @@ func (l *Ledger) Replace(ctx context.Context, old, replacement string) error {
 		return fmt.Errorf("%s is not a member", old)
 	case old == replacement:
 		return errors.New("a node keeps its place at the same address: just start it, on an empty directory if need be")
+	case role == replica.Worker && l.roleOf(replacement) == replica.Voter:
+		return fmt.Errorf("%s is a voter, and would lose its vote in a worker's place; to drop %s, remove it", replacement, old)
 	case role == replica.Worker:
 		add = l.AddWorker
 	}
-	if err := add(ctx, replacement); err != nil {
+	if err := add(ctx, by, replacement); err != nil {
 		return err
 	}
-	return l.Remove(ctx, old)
+	running := func(s Status) bool {
+		return slices.ContainsFunc(s.Members, func(m Member) bool { return m.Addr == replacement && m.Reachable && !m.Joining })
+	}
+	if err := l.until(ctx, func(*replica.Core) {}, old+" is unchanged: "+replacement+" must be running", running); err != nil {
+		return err
+	}
+	return l.Remove(ctx, by, old)
 }
 
 // Drain makes this node hand over leadership, and shun it until it restarts.
@@ -69,23 +80,66 @@ func (l *Ledger) Drain(ctx context.Context) error {
 	})
 }
 
-// ForceRecover lets a majority resume after restarting, without the other voters
-// and whatever their disks lack. Acknowledged entries may be lost.
-func (l *Ledger) ForceRecover(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return l.until(ctx, (*replica.Core).ForceRecover,
-		"a majority of voters must be running; if they are lost, restart the best survivor with --force-alone",
-		func(s Status) bool { return s.Leader != "" })
+// Leave runs prepare, which makes this node ready to stop, and fails unless the other voters have a
+// quorum both before and after that. From then on they do not count on this node until it restarts.
+func (l *Ledger) Leave(ctx context.Context, prepare func() error) error {
+	r := l.run.Load()
+	r.step((*replica.Core).Leave)
+	for _, step := range []func() error{func() error { return l.othersHaveQuorum(ctx) }, prepare, func() error { return l.othersHaveQuorum(ctx) }} {
+		if err := step(); err != nil {
+			r.step((*replica.Core).Stay)
+			return err
+		}
+	}
+	return nil
 }
 
-func (l *Ledger) reduce(ctx context.Context, addr string, role replica.Role) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (l *Ledger) othersHaveQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	return l.setRole(ctx, addr, role, "a majority of the remaining voters must be up and current")
+	var census replica.Census
+	var others, voters int
+	l.call(func(c *replica.Core) { census = c.StartCensus(clock.Now()) })
+	err := l.until(ctx, func(c *replica.Core) { others, voters = c.Staying(clock.Now(), census) }, "", func(Status) bool { return 2*others > voters })
+	if err != nil && !errors.Is(err, ErrClosed) {
+		return fmt.Errorf("without this node only %d of %d voters would be up, current and not drained", others, voters)
+	}
+	return err
 }
 
-func (l *Ledger) setRole(ctx context.Context, addr string, role replica.Role, hint string) error {
+// ForceRecover lets the voters that are up resume, if they are a majority, without the others
+// and whatever their disks lack. Acknowledged entries may be lost. If it fails, it has no later effect.
+func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
+	if !l.recovering.TryLock() {
+		return errors.New("this node is already being recovered")
+	}
+	defer l.recovering.Unlock()
+	serving := func(Status) (yes bool) {
+		l.call(func(c *replica.Core) { yes = c.Serving() })
+		return yes
+	}
+	try := func(limit time.Duration, request func(*replica.Core)) error {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		return l.until(ctx, request, "a majority of voters must be running, and none may know the credential as revoked; "+
+			"if they are lost, restart the best survivor with --force-alone", serving)
+	}
+	l.call(func(c *replica.Core) { c.AcceptLoss(clock.Now(), by) })
+	err := try(patience, func(c *replica.Core) { c.RenewOrder(clock.Now()) })
+	if l.call((*replica.Core).WithdrawOrder); err != nil {
+		// The others may yet act on it, and the operator must not be told otherwise.
+		err = try(replica.OrderLease+retryEvery, func(*replica.Core) {})
+	}
+	return err
+}
+
+func (l *Ledger) reduce(ctx context.Context, by, addr string, role replica.Role) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current")
+}
+
+func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role, hint string) error {
 	if err := checkAddr(addr); err != nil {
 		return err
 	}
@@ -95,8 +149,23 @@ func (l *Ledger) setRole(ctx context.Context, addr string, role replica.Role, hi
 	if _, err := l.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	return l.until(ctx, func(c *replica.Core) { c.Change(addr, role) }, addr+" is unchanged: "+hint,
-		func(Status) bool { return l.roleOf(addr) == role })
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	var cleared, joined bool
+	return l.until(ctx, func(c *replica.Core) {
+		if cleared {
+			c.Change(by, addr, role)
+		}
+	}, addr+" is unchanged: "+hint, func(Status) bool {
+		now, err := l.roleOf(addr), l.run.Load().vet(by)
+		if cleared = err == nil; errors.Is(err, ErrRevoked) {
+			refuse(err)
+		} else if joined && now == replica.Outside {
+			refuse(errors.New("a later command removed it"))
+		}
+		joined = now != replica.Outside
+		return now == role
+	})
 }
 
 // roleOf asks the core, because the published status may be a tick old.
@@ -107,7 +176,7 @@ func (l *Ledger) roleOf(addr string) (role replica.Role) {
 
 // until repeats a request to the core until it has had its effect.
 func (l *Ledger) until(ctx context.Context, request func(*replica.Core), failure string, reached func(Status) bool) error {
-	for {
+	for ctx.Err() == nil {
 		l.call(request)
 		if reached(l.Status()) {
 			return nil
@@ -115,9 +184,9 @@ func (l *Ledger) until(ctx context.Context, request func(*replica.Core), failure
 		select {
 		case <-time.After(retryEvery):
 		case <-ctx.Done():
-			return fmt.Errorf("%s: %w", failure, ctx.Err())
 		case <-l.done:
 			return ErrClosed
 		}
 	}
+	return fmt.Errorf("%s: %w", failure, context.Cause(ctx))
 }

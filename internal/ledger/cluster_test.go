@@ -69,6 +69,7 @@ func newNode(t *testing.T) *node {
 	n := &node{t: t}
 	n.cfg = ledger.Config{Dir: filepath.Join(t.TempDir(), "data"), Listen: listener.Addr().String()}
 	n.cfg.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.cfg.Listen)
+	n.cfg.Revokes = func(entry []byte, id string) bool { return string(entry) == revoke+id }
 	server := &http.Server{Handler: n}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -95,8 +96,14 @@ func (n *node) serve(h http.Handler) {
 	n.handler = h
 }
 
+// revoke starts an entry that revokes a credential.
+const revoke = "revoke "
+
 func (n *node) open() (err error) {
 	n.list = &list{}
+	if machine := n.list; n.cfg.Revokes != nil {
+		n.cfg.Revoked = func(id string) bool { return machine.has(revoke + id) }
+	}
 	if n.Ledger, err = ledger.Open(n.cfg, n.list); err == nil {
 		n.serve(n.Handler())
 	}

@@ -42,6 +42,10 @@ type Config struct {
 	TLS       bool
 	// Admit, if set, is asked by the leader of a term whether a proposal is worth logging. It must be quick, and not call the ledger.
 	Admit func(term uint64, entry []byte) bool
+	// Revoked, if set, reports whether the state machine has revoked a credential, and Revokes whether an entry does.
+	// Neither may call the ledger.
+	Revoked func(id string) bool
+	Revokes func(entry []byte, id string) bool
 	// ClockSkew is added to the wall clock that the node reports, to test bad clocks.
 	ClockSkew time.Duration
 	Logger    *slog.Logger

@@ -2,12 +2,14 @@
 // directory on each node, and HTTP between them.
 //
 // The logic is in replica, which does no I/O. Whichever goroutine has an event
-// for it steps it under a lock. Besides the transport's goroutines there are four:
+// for it steps it under a lock. Besides the transport's goroutines there are six:
 //
 //   - the ticker keeps time and flushes proposals;
 //   - the writer fsyncs what the core asks for, many requests at a time;
 //   - the applier feeds the state machine;
-//   - the trimmer deletes what is no longer needed.
+//   - the trimmer deletes what is no longer needed;
+//   - the backfiller fetches old entries that the node has skipped;
+//   - the vetter checks who has ordered a recovery.
 package ledger
 
 import (
@@ -41,6 +43,7 @@ var (
 	ErrNoLeader     = errors.New("the cluster has no leader at present")
 	ErrNoQuorum     = errors.New("no quorum")
 	ErrTooLarge     = fmt.Errorf("an entry must have between 1 and %d bytes", MaxEntry)
+	ErrRevoked      = errors.New("the credential is revoked")
 	ErrClosed       = errors.New("the log is closed")
 	ErrNoSpace      = store.ErrNoSpace
 	ErrCorrupt      = store.ErrCorrupt
@@ -79,6 +82,8 @@ type Ledger struct {
 	status atomic.Pointer[replica.Status]
 	flush  wait.Signal // proposals are waiting
 	read   wait.Signal // so are reads
+
+	recovering, filling sync.Mutex
 
 	mu          sync.Mutex
 	refusal     replica.Refusal
@@ -200,13 +205,12 @@ func (l *Ledger) ReadCheckpoint(index uint64, read func(checkpoint io.Reader) er
 	return l.store().ReadCheckpoint(index, read)
 }
 
-// ReadLog visits the committed entries from..to, or as many as have been
-// applied, as they are on disk.
+// ReadLog visits the entries from..to as they are on disk. It waits until they are applied.
 func (l *Ledger) ReadLog(ctx context.Context, from, to uint64, visit func(index uint64, data []byte) error) error {
-	if err := l.applied.wait(ctx, l.done, min(to, l.status.Load().Commit)); err != nil {
+	if err := l.applied.wait(ctx, l.done, to); err != nil {
 		return err
 	}
-	return l.store().Replay(max(from, 1), min(to, l.applied.get()), func(e *pb.Entry) error {
+	return l.store().Replay(max(from, 1), to, func(e *pb.Entry) error {
 		if err := ctx.Err(); err != nil || !replica.IsProposal(e) {
 			return err
 		}
@@ -231,6 +235,9 @@ func (l *Ledger) needless(entry []byte) bool {
 func (p peerEvents) Deliver(env replica.Envelope) {
 	if m := env.Raft; m.GetType() == pb.MsgProp {
 		m.Entries = slices.DeleteFunc(m.Entries, func(e *pb.Entry) bool { return p.needless(e.GetData()) })
+	}
+	if h := env.Hello; h != nil && h.Change != nil && p.run.Load().vet(h.Change.By) != nil {
+		h.Change = nil
 	}
 	p.call(func(c *replica.Core) { c.Step(clock.Now(), env) })
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -90,10 +89,10 @@ func TestWipedVoterCatchesUpFromACheckpoint(t *testing.T) {
 		raw = append(raw, string(data))
 		return nil
 	}
-	if err := nodes[2].ReadLog(t.Context(), base+1, math.MaxUint64, visit); err != nil || !slices.Contains(raw, "after") {
+	if err := nodes[2].ReadLog(t.Context(), base+1, nodes[2].Status().Applied, visit); err != nil || !slices.Contains(raw, "after") {
 		t.Errorf("the log after the checkpoint is %q: %v", raw, err)
 	}
-	if err := nodes[2].ReadLog(t.Context(), 1, math.MaxUint64, visit); !errors.Is(err, ledger.ErrTrimmed) {
+	if err := nodes[2].ReadLog(t.Context(), 1, nodes[2].Status().Applied, visit); !errors.Is(err, ledger.ErrTrimmed) {
 		t.Errorf("the log before the checkpoint gave %v", err)
 	}
 }
@@ -111,7 +110,7 @@ func TestMembersComeAndGo(t *testing.T) {
 	voter.start()
 	voter.expectNoQuorum("not a member")
 	leaderFirst(t, nodes)
-	check(t, worker.Replace(t.Context(), nodes[0].cfg.Listen, voter.cfg.Listen))
+	check(t, worker.Replace(t.Context(), "", nodes[0].cfg.Listen, voter.cfg.Listen))
 	nodes[0].stop()
 	voter.expect("a", "b")
 
@@ -120,7 +119,7 @@ func TestMembersComeAndGo(t *testing.T) {
 	worker.commit("c")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if err := worker.Remove(ctx, voter.cfg.Listen); err == nil {
+	if err := worker.Remove(ctx, "", voter.cfg.Listen); err == nil {
 		t.Error("removed a voter that the quorum needs")
 	}
 	voter.stop()

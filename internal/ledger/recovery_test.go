@@ -105,7 +105,7 @@ func TestOperatorRecoversABareMajorityThenALoneSurvivor(t *testing.T) {
 	}
 	nodes[0].start()
 	nodes[1].start()
-	check(t, nodes[0].ForceRecover(t.Context()))
+	check(t, nodes[0].ForceRecover(t.Context(), ""))
 	nodes[1].expect("a")
 	nodes[0].stop()
 	nodes[1].stop()
@@ -118,7 +118,7 @@ func TestOperatorRecoversABareMajorityThenALoneSurvivor(t *testing.T) {
 	nodes[0].expectNoQuorum("another cluster")
 	nodes[0].wipe()
 	nodes[0].start()
-	check(t, nodes[1].AddVoter(t.Context(), nodes[0].cfg.Listen))
+	check(t, nodes[1].AddVoter(t.Context(), "", nodes[0].cfg.Listen))
 	nodes[1].stop()
 	nodes[1].cfg.ForceAlone = false
 	nodes[1].start()

@@ -83,7 +83,7 @@ func (l *Ledger) supervise(ctx context.Context) {
 	for l.err == nil {
 		r, began := l.run.Load(), time.Now()
 		group, ctx := errgroup.WithContext(ctx)
-		for _, job := range []func(context.Context) error{r.keepTime, r.write, r.apply, r.trim} {
+		for _, job := range []func(context.Context) error{r.keepTime, r.write, r.apply, r.trim, r.vetOrders, r.backfill} {
 			group.Go(func() error { return job(ctx) })
 		}
 		if l.err = errors.Join(group.Wait(), r.disk.Close()); errors.Is(l.err, ErrStray) {

@@ -32,7 +32,7 @@ type Scrubber struct {
 	Checked func(bytes int64)
 }
 
-// Scrub checks every stored checkpoint and entry, newest first, and repairs what it can.
+// Scrub checks every stored checkpoint and entry, newest first, and repairs what it can. It also fetches what is missing.
 func (l *Ledger) Scrub(ctx context.Context, s Scrubber) (found []Damage) {
 	disk := l.store()
 	for _, index := range slices.Backward(disk.Checkpoints()) {
@@ -46,6 +46,7 @@ func (l *Ledger) Scrub(ctx context.Context, s Scrubber) (found []Damage) {
 		}
 		s.Checked(size)
 	}
+	l.fillGaps(ctx, disk, s.Checked)
 	for _, segment := range slices.Backward(disk.Segments()) {
 		if ctx.Err() != nil {
 			break
@@ -53,6 +54,9 @@ func (l *Ledger) Scrub(ctx context.Context, s Scrubber) (found []Damage) {
 		switch rot, err := disk.Inspect(segment, l.applied.get()); {
 		case err != nil:
 			found = append(found, Damage{Cause: err, Unrepaired: errors.New("a new segment cannot be started")})
+		case rot != nil && errors.Is(rot.Cause, store.ErrDiverged):
+			found = append(found, Damage{rot.Cause, rot.From, l.disown(disk, rot)})
+			l.fillGaps(ctx, disk, s.Checked)
 		case rot != nil:
 			if err = l.mend(ctx, disk, rot); err != nil {
 				err = errors.Join(err, l.outgrow(ctx, s, rot.To))
@@ -93,14 +97,23 @@ func (l *Ledger) mend(ctx context.Context, disk *store.Store, rot *store.Rot) er
 	if err := l.awaitApplied(ctx, rot.To); err != nil {
 		return err
 	}
+	return l.fetch(ctx, transport.Item{From: rot.From, To: rot.To}, func(copied io.Reader) error { return disk.Mend(rot, copied) })
+}
+
+// fetch tries each other node in turn, and the leader last: it has the least time to spare.
+func (l *Ledger) fetch(ctx context.Context, wanted transport.Item, use func(io.Reader) error) error {
 	status := l.status.Load()
-	wanted := transport.Item{Cluster: status.Cluster, From: rot.From, To: rot.To}
-	failures := fmt.Errorf("no other node could give entries %d to %d", rot.From, rot.To)
-	for _, m := range status.Members {
-		if m.Addr == status.Self || m.Voter && !m.Reachable {
+	wanted.Cluster = status.Cluster
+	failures := fmt.Errorf("no other node could give entries %d to %d", wanted.From, wanted.To)
+	members := slices.Clone(status.Members)
+	if i := slices.IndexFunc(members, func(m Member) bool { return m.Addr == status.Leader }); i >= 0 {
+		members = slices.Concat(members[i+1:], members[:i+1])
+	}
+	for _, m := range members {
+		if m.Addr == status.Self || !m.Reachable {
 			continue
 		}
-		err := l.transport.Fetch(ctx, m.Addr, wanted, func(copied io.Reader) error { return disk.Mend(rot, copied) })
+		err := l.transport.Fetch(ctx, m.Addr, wanted, use)
 		if err == nil {
 			return nil
 		}
@@ -109,13 +122,16 @@ func (l *Ledger) mend(ctx context.Context, disk *store.Store, rot *store.Rot) er
 	return failures
 }
 
-// CopyItem serves another node's mend.
+// CopyItem serves another node's fetch.
 func (p peerEvents) CopyItem(ctx context.Context, item transport.Item, w io.Writer) error {
 	if item.Cluster == 0 || item.Cluster != p.status.Load().Cluster {
 		return errors.New("this node has not joined that cluster")
 	}
 	if err := p.awaitApplied(ctx, item.To); err != nil {
 		return err
+	}
+	if item.Piece {
+		return p.store().CopyPiece(wallClock(), item.From, item.To, w)
 	}
 	return p.store().CopyEntries(item.From, item.To, w)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +20,10 @@ import (
 // set aside: open the node again with an empty state machine, and see Strays.
 var ErrStray = errors.New("this node's log is not the cluster's, and has been set aside")
 
-// A log that is set aside goes through three folders in the data directory.
+// A log that is set aside goes through three of these folders in the data directory.
 const (
 	movingName     = "setting-aside"
+	disowningName  = "disowning"
 	strayPrefix    = "stray-"
 	salvagedPrefix = "salvaged-"
 )
@@ -58,8 +60,25 @@ func (l *Ledger) finishSettingAside() error {
 	if err := errors.Join(store.SyncDir(files, l.path(movingName)), store.SyncDir(files, l.cfg.Dir)); err != nil {
 		return err
 	}
-	stray := l.path(fmt.Sprint(strayPrefix, time.Now().UnixMilli()))
-	if err := files.Rename(l.path(movingName), stray); err != nil {
+	return l.nameStray(movingName)
+}
+
+// disown sets aside one file of old entries that turned out to be of another history.
+func (l *Ledger) disown(disk *store.Store, rot *store.Rot) error {
+	l.filling.Lock()
+	defer l.filling.Unlock()
+	if err := l.cfg.FS.MkdirAll(l.path(disowningName), 0o700); err != nil {
+		return err
+	}
+	if err := disk.Disown(rot, l.path(disowningName)); err != nil {
+		return err
+	}
+	return l.nameStray(disowningName)
+}
+
+func (l *Ledger) nameStray(folder string) error {
+	files, stray := l.cfg.FS, l.path(fmt.Sprint(strayPrefix, time.Now().UnixMilli()))
+	if err := files.Rename(l.path(folder), stray); err != nil {
 		return err
 	}
 	l.cfg.Logger.Warn("set this node's log aside, to rejoin the cluster that it belongs to", "folder", stray)
@@ -72,19 +91,27 @@ func (l *Ledger) Strays() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, strayPrefix) }), err
 }
 
-// ReadStray visits the entries that a log which was set aside still holds.
-func (l *Ledger) ReadStray(ctx context.Context, name string, visit func(data []byte)) error {
-	stray, err := store.Open(store.Options{FS: l.cfg.FS, Dir: l.path(name)})
-	if err != nil {
-		return err
-	}
-	first, last := stray.Span()
-	err = stray.Replay(first, last, func(e *pb.Entry) error {
+// ScavengeStray visits every entry that can be read in a log that was set aside, and counts the damaged places.
+func (l *Ledger) ScavengeStray(ctx context.Context, name string, visit func(data []byte)) (damaged int, err error) {
+	return store.Scavenge(l.cfg.FS, l.path(name), func(e *pb.Entry) error {
 		if replica.IsProposal(e) {
 			visit(e.GetData())
 		}
 		return ctx.Err()
 	})
+}
+
+// ReplayStray gives a state machine a log that was set aside, up to its end or its first damage.
+func (l *Ledger) ReplayStray(ctx context.Context, name string, machine StateMachine) error {
+	stray, err := store.Open(store.Options{FS: l.cfg.FS, Dir: l.path(name)})
+	if err != nil {
+		return err
+	}
+	applier := replica.Applier{Machine: machine}
+	_, last := stray.Durable() // The last entries may have been confirmed without this node's knowing.
+	for more := true; more && err == nil; err = cmp.Or(err, ctx.Err()) {
+		more, err = applier.Step(stray, last.Index)
+	}
 	return errors.Join(err, stray.Close())
 }
 

@@ -24,6 +24,9 @@ func TestFreshSeeds(t *testing.T) {
 	totals, err = sim.Sweep(sim.UpheavalWorld, sim.Upheaval, rand.Uint64N(1<<40), 200)
 	t.Log(totals)
 	check(t, err)
+	totals, err = sim.Sweep(sim.RecoveriesWorld, sim.Recoveries, rand.Uint64N(1<<40), 100)
+	t.Log(totals)
+	check(t, err)
 }
 
 func TestNoMixOfDisksLosesAnEntryThroughTwoChanges(t *testing.T) {
@@ -58,9 +61,18 @@ var plantedRejoinBugs = []plantedBug{
 	{"a lone founder does not listen", "replica/rejoin.go", "c.ticks < listenTicks || ", ""},
 }
 
+// These need an operator's recovery.
+var plantedRecoveryBugs = []plantedBug{
+	{"an accepted loss stays armed", "replica/recovery.go", "	return c.recovery.alone ||",
+		"	c.recovery.alone = c.recovery.alone || c.recovery.own.trusted || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.hello != nil && p.hello.Forced })\n	return c.recovery.alone ||"},
+	{"trimmed terms are forgotten", "store/terms.go", "p.Index <= i && i < s.log.base.Index", "p.Index <= i && false"},
+	{"a left-behind voter's last entries are overwritten", "replica/fork.go", " || c.leftBehind(p, h)", ""},
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	catch(t, plantedBugs, "TestScripted|TestChaos")
 	catch(t, plantedRejoinBugs, "TestUpheaval")
+	catch(t, plantedRecoveryBugs, "TestRecoveries")
 }
 
 // plant returns an overlay for go build. Each bug must be in a file of its own.

@@ -103,7 +103,10 @@ type Core struct {
 	applied      uint64
 	recentCommit uint64 // the commit index at most a second ago
 
+	leaving int
+
 	rejoin    rejoin
+	recovery  recovery
 	election  election
 	rollCall  rollCall
 	proposals proposals
@@ -134,7 +137,7 @@ func New(now clock.Time, cfg Config) (*Core, error) {
 		members: members, known: members, loggedVersion: logged.Version, latest: latest, latestIndex: last.Index,
 		state: state, last: last, applied: state.Commit,
 	}
-	c.rejoin.forced = cfg.ForceAlone && members.Cluster != latest.Cluster
+	c.recovery.alone = cfg.ForceAlone && members.Cluster != latest.Cluster
 	c.learn(Membership{Voters: cfg.Peers})
 	c.learn(members)
 	c.raft, err = raft.NewRawNode(&raft.Config{
@@ -166,6 +169,7 @@ func (c *Core) Tick(now, wall clock.Time) {
 	if c.ticks%helloTicks == 0 {
 		c.recentCommit = c.applied
 	}
+	c.tickRecovery()
 	c.tickRejoin()
 	c.survey()
 	c.markCaughtUp()

@@ -12,22 +12,50 @@ import (
 // histories result. When they meet, they exchange no entries. The one that the
 // other outranks stops serving, and its nodes start again empty (see Stray).
 
+// An accepted loss forks the history too, from that of any voter that was away. It moves the
+// terms on to a new era, so that it outranks the old history however far that went.
+const eraTerms = 1_000_000
+
+func era(term uint64) uint64 { return term / eraTerms }
+
 // noteFork judges a hello from another node, whatever its cluster.
 func (c *Core) noteFork(p *peer, env Envelope) {
 	h := env.Hello
 	sameCluster := env.Cluster == c.known.Cluster
 	claimed := c.ranAlone() && h.Members.IsVoter(c.addr) && c.supersededBy(h.Members)
-	if !p.forked && (claimed || h.Forked && env.ToBoot == c.boot || sameCluster && c.contradicts(h.Committed)) {
+	if !p.forked && (claimed || h.Forked && env.ToBoot == c.boot || sameCluster && (c.contradicts(h.Committed) || c.leftBehind(p, h))) {
 		p.forked = true
 		c.log.Error("this node and another hold different histories of the cluster", "peer", p.addr)
 	}
-	if !p.forked || !h.Members.Has(c.addr) {
-		return
-	}
-	own := c.newestLogged().Version
-	if claimed || sameCluster && (h.Logged > own || h.Logged == own && h.Leader == p.id && !c.isLeader()) {
+	if p.forked && (claimed || sameCluster && c.outrankedBy(p, h)) {
 		p.rival = h
 	}
+}
+
+// outrankedBy ranks two histories of one cluster: by era, by membership, and by who can serve.
+func (c *Core) outrankedBy(p *peer, h *Hello) bool {
+	if theirs, own := era(h.Committed.Term), era(c.committed().Term); theirs != own {
+		return theirs > own && theirs >= era(c.last.Term)
+	}
+	if own := c.newestLogged().Version; h.Logged != own || !h.Members.Has(c.addr) {
+		return h.Logged > own && h.Members.Has(c.addr)
+	}
+	return h.Leader == p.id && !c.isLeader() || h.Backed && c.leader == 0 && !c.backed()
+}
+
+// backed reports that a majority of the voters have disks of this node's history.
+func (c *Core) backed() bool {
+	t := c.count(0)
+	return t.answered-t.Blank >= c.known.quorum()
+}
+
+// leftBehind reports that a returning node's log ends with entries that an accepted loss dropped. It
+// does not know them to be committed, but they may have been acknowledged, and Raft would overwrite them.
+func (c *Core) leftBehind(p *peer, h *Hello) bool {
+	if !h.Rejoining || h.Forced || p.hello != nil && h.Sent < p.hello.Sent {
+		return false
+	}
+	return era(c.store.TermOf(min(h.Last.Index, c.applied))) > era(h.Last.Term)
 }
 
 // ranAlone reports that this node is, or its disk was, the only voter. Such a
@@ -56,8 +84,8 @@ func (c *Core) contradicts(theirs store.Position) bool {
 	case theirs.Index > own.Index:
 		return theirs.Term < own.Term
 	}
-	term, err := c.store.Term(theirs.Index)
-	return theirs.Term > own.Term || err == nil && term != theirs.Term
+	term := c.store.TermOf(theirs.Index)
+	return theirs.Term > own.Term || term != 0 && term != theirs.Term
 }
 
 // rivals are the nodes whose history outranks this one's, and names it.
@@ -84,7 +112,7 @@ func (c *Core) Stray() bool {
 		if !m.IsVoter(p.addr) {
 			continue
 		}
-		if voting++; 2*voting >= len(m.Voters) || p.rival.Leader == p.id || c.rejoin.forced {
+		if voting++; 2*voting >= len(m.Voters) || p.rival.Leader == p.id || c.forced() {
 			return true
 		}
 	}

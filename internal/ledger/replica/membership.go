@@ -112,12 +112,14 @@ type Change struct {
 	Base uint64 `json:"base"`
 	Addr string `json:"addr"`
 	Role Role   `json:"role"`
+	// By is the id of its author's credential. The driver keeps a revoked author's from the core.
+	By string `json:"by,omitempty"`
 }
 
 // Change asks for one step toward giving addr the role. Call it until Status
 // shows that role: a new voter is a worker until it has caught up.
-func (c *Core) Change(addr string, role Role) {
-	change := Change{c.known.Version, addr, role}
+func (c *Core) Change(by, addr string, role Role) {
+	change := Change{c.known.Version, addr, role, by}
 	if c.isLeader() {
 		c.considerChange(change)
 	} else if leader := c.peerByID(c.leader); leader != nil {
@@ -184,7 +186,7 @@ func (c *Core) wouldHaveQuorum(change Change, m Membership) bool {
 	}
 	alive := 0
 	for _, addr := range m.Voters {
-		if c.match(nodeID(addr)) >= call.entry.Index {
+		if c.match(nodeID(addr)) >= call.entry.Index && (change.Role == Voter || !c.isLeaving(addr)) {
 			alive++
 		}
 	}
@@ -208,7 +210,7 @@ func (c *Core) proposeMembership(m Membership) {
 func (c *Core) recordMembership() {
 	if m := c.members; m.Version == 0 {
 		// A founder whose disk has no trace of the cluster would later pass for a wiped one.
-		if t := c.count(0); t.Silent+t.Blank > 0 && !c.rejoin.forced {
+		if t := c.count(0); t.Silent+t.Blank > 0 && !c.forced() {
 			return
 		}
 		m.Cluster, m.Version = c.rand.Uint64()|1, 1

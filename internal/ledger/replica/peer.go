@@ -34,9 +34,10 @@ type Hello struct {
 	Last       store.Position `json:"last"` // durable
 	Committed  store.Position `json:"committed"`
 	Checkpoint uint64         `json:"checkpoint,omitempty"`
-	Short      bool           `json:"short,omitempty"` // of disk space
-	Unfit      bool           `json:"unfit,omitempty"` // should not be handed leadership
-	Shaky      bool           `json:"shaky,omitempty"` // has sound links to no majority
+	Short      bool           `json:"short,omitempty"`   // of disk space
+	Unfit      bool           `json:"unfit,omitempty"`   // should not be handed leadership
+	Shaky      bool           `json:"shaky,omitempty"`   // has sound links to no majority
+	Leaving    bool           `json:"leaving,omitempty"` // is drained, or being so
 	Refusing   Refusal        `json:"refusing,omitempty"`
 
 	// Workers do not greet each other, so a voter names those that it hears, each with whether it is joining.
@@ -45,7 +46,6 @@ type Hello struct {
 	// See rejoin.go for these.
 	Rejoining bool           `json:"rejoining,omitempty"`
 	Blank     bool           `json:"blank,omitempty"`
-	Forced    bool           `json:"forced,omitempty"`
 	Floor     store.Position `json:"floor,omitzero"`
 	Fence     uint64         `json:"fence,omitempty"`
 	Had       uint64         `json:"had,omitempty"` // the most that the receiver has ever said it had committed
@@ -54,6 +54,11 @@ type Hello struct {
 	Logged  uint64   `json:"logged,omitempty"`
 	Pending []string `json:"pending,omitempty"`
 	Forked  bool     `json:"forked,omitempty"` // the receiver holds another history
+	Backed  bool     `json:"backed,omitempty"` // and a majority holds the sender's
+
+	// See recovery.go for these. Forced says that the sender agrees to some order.
+	Order  *Order `json:"order,omitempty"`
+	Forced bool   `json:"forced,omitempty"`
 
 	Change *Change `json:"change,omitempty"`
 }
@@ -68,11 +73,13 @@ type peer struct {
 
 	hello     *Hello // the newest that this run of it sent to this run of ours
 	helloTick int
-	raftTick  int    // when it last sent one of Raft's messages
-	had       uint64 // the highest Committed index of any run of it
-	foreign   bool   // it belongs to another cluster, or was given other --peers
-	forked    bool   // it holds another history: see fork.go
-	rival     *Hello // its last hello, if that history outranks ours
+	echo      clock.Time // when we asked the newest question that it has answered
+	raftTick  int        // when it last sent one of Raft's messages
+	had       uint64     // the highest Committed index of any run of it
+	foreign   bool       // it belongs to another cluster, or was given other --peers
+	forked    bool       // it holds another history: see fork.go
+	rival     *Hello     // its last hello, if that history outranks ours
+	order     heldOrder
 	offset    time.Duration
 	hasOffset bool
 	link
@@ -126,6 +133,7 @@ func (c *Core) meet(env Envelope) *peer {
 			c.drain()
 		}
 	}
+	c.reconsiderCluster(p, env.Hello)
 	foreign := env.Cluster != 0 && c.known.Cluster != 0 && env.Cluster != c.known.Cluster
 	if h := env.Hello; h != nil {
 		if c.noteFork(p, env); h.Members.Version == 0 && c.known.Version == 0 && !c.rejoin.admitted {
@@ -142,6 +150,20 @@ func (c *Core) meet(env Envelope) *peer {
 		return nil
 	}
 	return p
+}
+
+// reconsiderCluster lets an empty node take a voter's word for its cluster over any other node's.
+// The workers of a cluster that is gone for good go on greeting its voters' addresses.
+func (c *Core) reconsiderCluster(p *peer, h *Hello) {
+	if h == nil || h.Members.Cluster == c.known.Cluster || c.known.Version == 0 || c.members.Version > 0 || c.last.Index > 0 || c.rejoin.admitted {
+		return
+	}
+	if t := c.count(0); h.Members.Version > 0 && !h.Blank && h.Members.IsVoter(p.addr) && c.members.IsVoter(p.addr) && t.answered == t.Blank && !t.leader {
+		c.known, c.rejoin = h.Members, rejoin{}
+		for _, other := range c.peers {
+			other.hello, other.had = nil, 0
+		}
+	}
 }
 
 func (c *Core) envelope(p *peer) Envelope {
@@ -172,7 +194,8 @@ func (c *Core) hello() Hello {
 		Sent: c.now, Wall: c.now.Add(c.skew), Committed: c.committed(),
 		Members: c.known, Leader: c.leader, Term: state.Term, Last: last, Checkpoint: checkpoint.Index,
 		Short: c.store.Disk().Short, Unfit: c.unfit(), Shaky: !c.steadyWithout(nil), Refusing: c.ownRefusal(),
-		Rejoining: !c.rejoin.admitted, Blank: c.state.Partial || state.Partial, Forced: c.rejoin.forced, Floor: c.rejoin.floor, Logged: logged.Version,
+		Rejoining: !c.rejoin.admitted, Blank: c.state.Partial || state.Partial, Floor: c.rejoin.floor, Logged: logged.Version,
+		Forced: c.forced(), Order: c.ownOrder(), Leaving: c.leaving > 0,
 	}
 	if logged.Version > c.known.Version {
 		h.Pending = logged.Voters
@@ -187,6 +210,7 @@ func (c *Core) sendHello(p *peer, h Hello) {
 	if h.Had, h.Forked = p.had, p.forked; c.known.IsVoter(c.addr) && !c.known.IsVoter(p.addr) {
 		h.Workers = c.workersHeard()
 	}
+	h.Backed = p.forked && c.backed()
 	env := c.envelope(p)
 	env.Hello = &h
 	c.out.Send = append(c.out.Send, env)
@@ -198,10 +222,10 @@ func (c *Core) askVoters() {
 	h := c.hello()
 	h.Ask, h.Fence = true, c.wantedFence()
 	if c.worker && !c.rejoin.admitted && !c.known.Has(c.addr) {
-		h.Change = &Change{c.known.Version, c.addr, Worker}
+		h.Change = &Change{Base: c.known.Version, Addr: c.addr, Role: Worker}
 	}
 	for _, p := range c.peers {
-		if c.known.IsVoter(p.addr) || p.id == c.leader || !c.rejoin.admitted || c.isLeader() && c.known.Has(p.addr) {
+		if c.known.IsVoter(p.addr) || p.id == c.leader || !c.rejoin.admitted || c.isLeader() && c.known.Has(p.addr) || c.recent(p) && p.hello.Order != nil {
 			c.sendHello(p, h)
 		}
 	}
@@ -213,6 +237,7 @@ func (c *Core) stepHello(p *peer, env Envelope) {
 	if env.ToBoot == c.boot && (p.hello == nil || h.Sent >= p.hello.Sent) {
 		p.hello, p.helloTick, p.had = h, c.ticks, max(p.had, h.Committed.Index)
 		if trip := c.now.Sub(h.Echo); h.Echo != 0 {
+			p.echo = max(p.echo, h.Echo)
 			if c.noteTrip(p, trip); trip < time.Second {
 				p.offset, p.hasOffset = h.Wall.Sub(c.now)+trip/2, true
 			}
@@ -220,6 +245,7 @@ func (c *Core) stepHello(p *peer, env Envelope) {
 		if p.id == c.leader && h.Leader != p.id && (h.Rejoining || h.Term >= c.state.Term) {
 			c.leaderGone()
 		}
+		c.hearOrder(p, h)
 		c.stepRejoin(p, h)
 		c.commitMembership(h)
 		if h.Change != nil && c.isLeader() {

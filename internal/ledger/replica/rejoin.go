@@ -30,7 +30,7 @@ type rejoin struct {
 	floor    store.Position
 	fence    uint64
 	fenced   []string // the voters that the fence was set for
-	forced   bool     // an operator accepts a loss
+	onOrder  bool     // the fence and the admission rest on an accepted loss: see recovery.go
 }
 
 const (
@@ -40,15 +40,6 @@ const (
 	// fenceSpread keeps two histories from sharing terms, by which they are told apart.
 	fenceSpread = 256
 )
-
-// ForceRecover lets a majority of restarted voters resume without the rest, whatever
-// their disks lack. It spreads to the others.
-func (c *Core) ForceRecover() {
-	if (!c.rejoin.admitted || len(c.rivals()) > 0) && !c.rejoin.forced {
-		c.rejoin.forced = true
-		c.log.Warn("forced to recover, at the risk of losing acknowledged entries")
-	}
-}
 
 func (c *Core) stepRejoin(p *peer, h *Hello) {
 	c.raiseTerm(h.Fence)
@@ -65,10 +56,8 @@ func (c *Core) stepRejoin(p *peer, h *Hello) {
 		c.state.Partial = true
 		c.log.Warn("the data directory is older than this node's last run, and will be brought up to date", "has", c.last.Index, "had", h.Had)
 	}
-	if h.Forced {
-		c.ForceRecover()
-	}
 	if h.Admit.Index > 0 {
+		c.rejoin.onOrder = false
 		c.admit(h.Admit.Term, h.Admit, "the leader")
 		c.election.wait = timeoutTicks
 		c.sendHello(p, c.hello())
@@ -86,7 +75,7 @@ func (c *Core) announceAdmissions() {
 }
 
 func (c *Core) admit(term uint64, floor store.Position, by string) {
-	c.rejoin = rejoin{admitted: true, floor: floor, forced: c.rejoin.forced}
+	c.rejoin = rejoin{admitted: true, floor: floor, onOrder: c.rejoin.onOrder}
 	c.raiseTerm(term)
 	c.campaignSoon()
 	c.log.Info("joined the cluster", "confirmed_by", by, "term", term)
@@ -105,7 +94,8 @@ func (c *Core) raiseTerm(term uint64) {
 type tally struct {
 	Roll
 	leader         bool
-	answered       int // voters of the newest committed membership
+	unforced       bool // some voter that answered has not agreed to a loss
+	answered       int  // voters of the newest committed membership
 	term           uint64
 	last, floor    store.Position
 	missing, blank []string
@@ -131,7 +121,7 @@ func (c *Core) rollVoters() []string {
 func (c *Core) count(minTerm uint64) tally {
 	t := tally{Roll: Roll{Voters: len(c.known.Voters), Founded: c.known.Version > 0}, term: c.state.Term}
 	for _, addr := range c.rollVoters() {
-		h := &Hello{Last: c.last, Blank: c.state.Partial}
+		h := &Hello{Last: c.last, Blank: c.state.Partial, Forced: c.forced()}
 		if addr != c.addr {
 			p := c.peer(addr)
 			if c.recent(p) {
@@ -147,6 +137,7 @@ func (c *Core) count(minTerm uint64) tally {
 				t.blank = append(t.blank, addr)
 			}
 		}
+		t.unforced = t.unforced || !h.Forced
 		t.term, t.last, t.floor = max(t.term, h.Term), t.last.Later(h.Last), t.floor.Later(h.Floor)
 	}
 	t.Silent, t.Blank = len(t.missing), len(t.blank)
@@ -155,7 +146,7 @@ func (c *Core) count(minTerm uint64) tally {
 }
 
 func (c *Core) enough(t tally) bool {
-	return t.Whole() || c.rejoin.forced && t.answered >= c.known.quorum()
+	return t.Whole() || c.forced() && !t.unforced && t.answered >= c.known.quorum()
 }
 
 func (c *Core) wantedFence() uint64 {
@@ -175,11 +166,14 @@ func (c *Core) survey() {
 	if needed := slices.Contains(voters, c.addr) || c.members.IsVoter(c.addr); t.leader || !needed || !c.enough(t) {
 		return
 	}
-	if !slices.Equal(r.fenced, voters) {
+	if !slices.Equal(r.fenced, voters) || !t.Whole() && !r.onOrder {
+		if r.onOrder = !t.Whole(); r.onOrder && !c.recovery.alone {
+			t.term = max(t.term, (era(t.last.Term)+1)*eraTerms)
+		}
 		r.fence, r.fenced = t.term+2+c.rand.Uint64N(fenceSpread), voters
 		c.askVoters()
 	}
-	if t = c.count(r.fence); !c.enough(t) {
+	if t = c.count(r.fence); !t.Whole() && (!r.onOrder || !c.enough(t)) {
 		return
 	}
 	floor := t.last
@@ -192,21 +186,16 @@ func (c *Core) survey() {
 // tickRejoin goes back to the roll call if no log reaches the floor any more, as when
 // an uncommitted entry set it, and its only holder has lost it.
 func (c *Core) tickRejoin() {
-	r := &c.rejoin
-	switch {
-	case !r.admitted:
-	case c.leader != 0:
-		r.forced = r.forced && c.loggedVersion == 0
-	case c.last.Before(r.floor):
+	if r := &c.rejoin; r.admitted && c.leader == 0 && c.last.Before(r.floor) {
 		if t := c.count(0); !t.leader && t.Silent == 0 && t.last.Before(r.floor) {
-			*r = rejoin{forced: r.forced}
+			*r = rejoin{}
 		}
 	}
 }
 
 // markCaughtUp records that a disk which began empty or damaged can vouch for the log again.
 func (c *Core) markCaughtUp() {
-	if _, durable := c.store.Durable(); c.state.Partial && c.rejoin.admitted && !durable.Before(c.rejoin.floor) {
+	if _, durable := c.store.Durable(); c.state.Partial && c.rejoin.admitted && !c.rejoin.onOrder && !durable.Before(c.rejoin.floor) {
 		c.state.Partial = false
 		c.queueWrite(Write{Update: store.Update{State: c.state}})
 	}

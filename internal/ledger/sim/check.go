@@ -52,6 +52,9 @@ func chain(digest, index uint64, data []byte) uint64 {
 func (m *machine) Apply(index uint64, data []byte) {
 	w := m.node.world
 	m.index, m.digest = index, chain(m.digest, index, data)
+	if m.node.forked && m.node.life.core.Status().Joining {
+		return
+	}
 	if index > w.acked {
 		if m.digest != chain(w.digests[w.acked], index, data) {
 			w.failf("%s applied entry %d without acknowledged entries before it", m.node.addr, index)
@@ -64,7 +67,7 @@ func (m *machine) Apply(index uint64, data []byte) {
 }
 
 func (m *machine) check() {
-	if w := m.node.world; w.digests[m.index] != m.digest {
+	if w := m.node.world; w.digests[m.index] != m.digest && (!m.node.forked || !m.node.life.core.Status().Joining) {
 		w.failf("%s has a log up to entry %d that differs from the acknowledged one", m.node.addr, m.index)
 	}
 }

@@ -52,8 +52,9 @@ func (w *World) expectRecovery() {
 }
 
 func (w *World) checkRawLog(l *life) {
+	must(l.store.Trim(w.now, 0, 0)) // It brings Disk up to date.
 	var previous uint64
-	err := l.store.Replay(max(l.store.OldestCheckpoint()+1, l.store.Disk().First), l.core.Committed(), func(e *pb.Entry) error {
+	err := l.store.Replay(l.store.Disk().First, l.core.Committed(), func(e *pb.Entry) error {
 		if replica.IsProposal(e) {
 			if previous > 0 && chain(w.digests[previous], e.GetIndex(), e.GetData()) != w.digests[e.GetIndex()] {
 				w.failf("entry %d in the raw log of %s is not the acknowledged one", e.GetIndex(), l.addr)

@@ -224,7 +224,7 @@ func (w *World) changeMembership(n *node) bool {
 	for i := range 30 {
 		w.after(time.Duration(i)*100*time.Millisecond, func() {
 			if n.running() && (role == replica.Voter || len(voters(n.life.core)) > floor || n.life.core.RoleOf(target.addr) != replica.Voter) {
-				n.life.after(0, func(l *life) { l.core.Change(target.addr, role) })
+				n.life.after(0, func(l *life) { l.core.Change("", target.addr, role) })
 			}
 		})
 	}

@@ -24,6 +24,7 @@ type node struct {
 	diskDelay    time.Duration
 	life         *life // nil while it is down
 	refuses      bool  // while down, it refuses connections rather than dropping them
+	forked       bool  // its log goes beyond an accepted loss
 	suspect      bool  // its disk has lost data that it has yet to regain
 }
 
@@ -132,6 +133,7 @@ func (l *life) tick() {
 	w := l.world
 	l.after(replica.TickEvery, (*life).tick)
 	l.core.Tick(w.now, w.now.Add(l.clockError))
+	l.core.Trust("", true)
 	if l.core.Stray() {
 		l.setAside()
 		return
@@ -154,7 +156,7 @@ func (l *life) setAside() {
 	}
 	w.Faults["log set aside"]++
 	l.kill()
-	l.disk = newDisk()
+	l.disk, l.forked = newDisk(), false
 	w.after(time.Millisecond, l.start)
 }
 
@@ -174,6 +176,7 @@ func (l *life) trim() {
 	if l.world.chance(0.2) {
 		l.scrub()
 	}
+	l.backfill()
 	status := l.core.Status()
 	must(l.store.Trim(l.world.now, status.Covered, min(l.applier.Applied, l.core.Committed())))
 	if !status.Joining && l.caughtUpAt == 0 {

@@ -84,7 +84,8 @@ func forgottenAcknowledgement(forced bool) func(*World, *node, []*node) {
 		w.connectOnly([]*node{wiped, late}, []*node{wiped, rest[2]}, []*node{wiped, rest[3]})
 		wiped.wipeAndStart()
 		if forced {
-			wiped.life.core.ForceRecover()
+			leader.suspect = true // It holds an entry that the recovery drops.
+			wiped.acceptLoss(15 * time.Second)
 		}
 		w.runUntil(5*time.Second, func() bool { return !wiped.life.core.Status().Joining })
 

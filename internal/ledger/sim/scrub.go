@@ -38,3 +38,20 @@ func (l *life) mend(rot *store.Rot) {
 		return
 	}
 }
+
+// backfill fetches one piece of the entries that the node has skipped.
+func (l *life) backfill() {
+	w := l.world
+	for _, gap := range l.store.Gaps(w.now) {
+		for _, peer := range w.used() {
+			var copied bytes.Buffer
+			if !peer.running() || peer.life.core.Committed() < gap.To || peer.life.store.CopyPiece(w.now, gap.From, gap.To, &copied) != nil {
+				continue
+			}
+			if _, err := l.store.Fill(w.now, gap, &copied); err == nil {
+				w.Faults["gap that was filled"]++
+				return
+			}
+		}
+	}
+}

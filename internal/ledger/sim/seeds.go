@@ -20,6 +20,11 @@ func UpheavalWorld(seed uint64, log io.Writer) *World {
 	return NewWorld(seed, founders, max(5-founders, 2), log)
 }
 
+// RecoveriesWorld has 3 or 5 voters, and a node that is no member.
+func RecoveriesWorld(seed uint64, log io.Writer) *World {
+	return NewWorld(seed, []int{3, 3, 5}[seed%3], 1, log)
+}
+
 // Sweep plays a script on consecutive seeds until one fails, and counts what happened.
 func Sweep(world func(uint64, io.Writer) *World, script func(*World), first uint64, seeds int) (map[string]int, error) {
 	var group errgroup.Group

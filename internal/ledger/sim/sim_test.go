@@ -25,6 +25,11 @@ func TestUpheaval(t *testing.T) {
 	sweep(t, UpheavalWorld, Upheaval, (*seeds+1)/2, "growth", "growth from one", "stale membership", "late starter", "wipe", "old disk")
 }
 
+func TestRecoveries(t *testing.T) {
+	sweep(t, RecoveriesWorld, Recoveries, (*seeds+1)/2,
+		"non-member", "harmless recovery", "failed recovery", "accepted loss", "late return past a trimmed log", "gap that was filled")
+}
+
 func sweep(t *testing.T, world func(uint64, io.Writer) *World, script func(*World), seeds int, kinds ...string) {
 	if seeds == 1 {
 		if err := world(*firstSeed, t.Output()).Play(script); err != nil {

@@ -70,7 +70,7 @@ func (w *World) grow(someAway bool) bool {
 	fresh.start()
 	for range 200 {
 		if leader := w.leader(); leader != nil {
-			leader.life.after(0, func(l *life) { l.core.Change(fresh.addr, replica.Voter) })
+			leader.life.after(0, func(l *life) { l.core.Change("", fresh.addr, replica.Voter) })
 		}
 		w.run(100 * time.Millisecond)
 		// Until it has heard from the cluster, a node takes itself for a voter, as --peers says.

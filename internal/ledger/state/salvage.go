@@ -1,6 +1,14 @@
 package state
 
-import "slices"
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
 
 // EvidenceEntry copies an entry from another log under a new ticket, or returns nil if it holds no evidence.
 // That log may be of an earlier version, and has acknowledged the evidence, so no allowance may refuse it now.
@@ -25,3 +33,59 @@ func EvidenceEntry(ticket Ticket, entry []byte) []byte {
 	}
 	return nil
 }
+
+// ChunkWithout returns a chunk's entry less the records at the given rising places, or nil if that leaves none.
+func ChunkWithout(ticket Ticket, entry []byte, known []int, now clock.Time) ([]byte, error) {
+	in := readEntry(entry[entryHeaderSize:])
+	in.Varint()
+	for range in.count() {
+		in.text()
+		in.Varint()
+	}
+	chunk, err := api.ParseChunk(in.Rest())
+	if err != nil || len(known) == len(chunk.IDs) {
+		return nil, err
+	}
+	var all evidence.Batch
+	if err := evidence.Decode(chunk.Batch, &all); err != nil {
+		return nil, err
+	}
+	if len(all.Traces)+len(all.Probes) != len(chunk.IDs) {
+		return nil, errors.New("the chunk does not have one id for each record")
+	}
+	var ids []api.RecordID
+	rest := evidence.Batch{Recorded: true}
+	used := map[evidence.Ref]bool{}
+	// The ids are in order of time, and a trace comes before the probes of its instant.
+	for i, id := range chunk.IDs {
+		_, drop := slices.BinarySearch(known, i)
+		if len(all.Probes) == 0 || len(all.Traces) > 0 && all.Traces[0].Time <= all.Probes[0].Time {
+			if !drop {
+				rest.Traces, used[all.Traces[0].Flow] = append(rest.Traces, all.Traces[0]), true
+			}
+			all.Traces = all.Traces[1:]
+		} else {
+			if !drop {
+				rest.Probes, used[all.Probes[0].Flow] = append(rest.Probes, all.Probes[0]), true
+			}
+			all.Probes = all.Probes[1:]
+		}
+		if !drop {
+			ids = append(ids, id)
+		}
+	}
+	rest.Flows = slices.DeleteFunc(all.Flows, func(f evidence.FlowDef) bool { return !used[f.Ref] })
+	return ChunkEntry(ticket, &api.Chunk{IDs: ids, Batch: evidence.Append(nil, &rest)}, &rest, now), nil
+}
+
+// Revocation returns the id of the credential that an entry revokes, or "".
+func Revocation(entry []byte) string {
+	var c Change
+	if len(entry) < entryHeaderSize || kind(entry[1]) != kindChange || json.Unmarshal(entry[entryHeaderSize:], &c) != nil {
+		return ""
+	}
+	return c.Revoke
+}
+
+// Revokes reports whether an entry revokes a credential.
+func Revokes(entry []byte, id string) bool { return id != "" && Revocation(entry) == id }

@@ -37,3 +37,28 @@ func TestWhatAnotherLogAcknowledgedIsAlwaysCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestAChunkLosesOnlyTheRecordsThatAreKnown(t *testing.T) {
+	b := recorded("ams", 1, epoch)
+	hops := []evidence.Hop{{TTL: 1}, {TTL: 2}}
+	// In order, these are worth 1, 2, 4 and 8 results.
+	b.Traces = []evidence.Trace{{Time: at(2), Hops: hops}}
+	b.Probes = []evidence.Probes{{Time: at(1), Sent: 1}, {Time: at(2), Sent: 4}, {Time: at(3), Sent: 8}}
+	ids := []api.RecordID{{1}, {2}, {3}, {4}}
+	entry := ChunkEntry(1, &api.Chunk{IDs: ids, Batch: evidence.Append(nil, b)}, b, epoch)
+	for known := uint64(1); known < 16; known++ {
+		s := New()
+		for i, id := range ids {
+			if known>>i&1 == 1 {
+				s.Imports.add(id)
+			}
+		}
+		rest, err := ChunkWithout(2, entry, s.Apply(entry).Known, epoch)
+		if rest != nil {
+			s.Apply(rest)
+		}
+		if got := s.Totals.Results; err != nil || got != 15-known || len(s.Apply(entry).Known) != len(ids) {
+			t.Errorf("with %04b known, %d more results were counted: %v", known, got, err)
+		}
+	}
+}

@@ -21,7 +21,8 @@ var ErrNoCheckpoint = errors.New("no checkpoint")
 
 type checkpoint struct {
 	Position
-	Membership []byte `json:"membership"`
+	Membership []byte     `json:"membership"`
+	Terms      []Position `json:"terms,omitempty"`
 	size       int64
 }
 
@@ -49,7 +50,7 @@ func (s *Store) OldestCheckpoint() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.checkpoints {
-		if c.Index+1 >= s.segments[0].first {
+		if c.Index+1 >= s.oldest().first {
 			return c.Index
 		}
 	}
@@ -64,7 +65,7 @@ func (s *Store) SaveCheckpoint(index uint64, write func(io.Writer) error) error 
 	}
 	s.mu.Lock()
 	held := s.log.spans(index)
-	c := checkpoint{Position: s.log.position(index), Membership: s.log.membershipAt(index)}
+	c := checkpoint{Position: s.log.position(index), Membership: s.log.membershipAt(index), Terms: s.log.termsUpTo(index)}
 	s.mu.Unlock()
 	if !held {
 		return fmt.Errorf("cannot checkpoint entry %d, which is not in this node's log", index)
@@ -146,7 +147,7 @@ func (c *checkpoint) read(file io.Reader, read func(io.Reader) error) error {
 	if err != nil {
 		return err
 	}
-	c.Position, c.Membership = header.Position, header.Membership
+	c.Position, c.Membership, c.Terms = header.Position, header.Membership, header.Terms
 	chunks := &chunkReader{in: file}
 	// The reader's own error counts even if read has hidden it.
 	if err = read(chunks); errors.Is(chunks.err, ErrCorrupt) {

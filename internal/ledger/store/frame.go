@@ -43,7 +43,7 @@ func readFrame(r io.Reader) ([]byte, error) {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, cutShort(err)
 	}
-	if checksum(header[:8]) != binary.LittleEndian.Uint32(header[8:]) {
+	if !soundHeader(header[:]) {
 		return nil, fmt.Errorf("%w: bad checksum in a frame header", ErrCorrupt)
 	}
 	payload := make([]byte, binary.LittleEndian.Uint32(header[:]))
@@ -54,6 +54,10 @@ func readFrame(r io.Reader) ([]byte, error) {
 		return nil, fmt.Errorf("%w: bad checksum in a frame", ErrCorrupt)
 	}
 	return payload, nil
+}
+
+func soundHeader(header []byte) bool {
+	return checksum(header[:8]) == binary.LittleEndian.Uint32(header[8:])
 }
 
 func cutShort(err error) error {

@@ -22,12 +22,13 @@ type membershipEntry struct {
 
 // index is the memory-resident map of the entries after base, up to last.
 type index struct {
-	base, last  Position
-	extents     []extent
-	terms       []Position // the first entry of each term
-	memberships []membershipEntry
-	tail        []*pb.Entry // the newest entries
-	tailBytes   int
+	base, last   Position
+	extents      []extent
+	terms        []Position // the first entry of each term
+	trimmedTerms []Position // the same, up to base
+	memberships  []membershipEntry
+	tail         []*pb.Entry // the newest entries
+	tailBytes    int
 }
 
 func newIndex(base Position) index { return index{base: base, last: base} }
@@ -76,6 +77,7 @@ func (x *index) advance(base uint64) {
 	if base <= x.base.Index || base > x.last.Index {
 		return
 	}
+	x.trimmedTerms = x.termsUpTo(base)
 	x.base = x.position(base)
 	x.extents = slices.Delete(x.extents, 0, x.extentOf(base))
 	x.terms = slices.DeleteFunc(x.terms, func(p Position) bool { return p.Index <= base })

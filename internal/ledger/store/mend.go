@@ -23,7 +23,7 @@ type Segment struct {
 func (s *Store) Segments() (list []Segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, g := range s.segments {
+	for _, g := range slices.Concat(s.past, s.segments) {
 		list = append(list, Segment{g, g.size})
 	}
 	return list
@@ -41,6 +41,11 @@ type Rot struct {
 // span returns the index after a segment's last live entry, and the segment that
 // takes over there, if any does. Nothing is live in a segment that has been trimmed.
 func (s *Store) span(g *segment) (end uint64, next *segment) {
+	if g.last > 0 {
+		if held, end, next := s.holder(g.first, g.last+1); held == g {
+			return end, next
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := slices.Index(s.segments, g)
@@ -94,12 +99,16 @@ func (s *Store) seal(g *segment) error {
 
 // CopyEntries writes committed entries for another node's Mend.
 func (s *Store) CopyEntries(from, to uint64, w io.Writer) error {
+	return s.Replay(from, to, copier(w))
+}
+
+func copier(w io.Writer) func(*pb.Entry) error {
 	var frame []byte
-	return s.Replay(from, to, func(e *pb.Entry) error {
+	return func(e *pb.Entry) error {
 		frame = appendRecord(frame[:0], State{}, []*pb.Entry{e})
 		_, err := w.Write(frame)
 		return err
-	})
+	}
 }
 
 // Mend replaces the damaged segment, given what CopyEntries wrote for the rot's

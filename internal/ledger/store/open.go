@@ -71,16 +71,22 @@ func (s *Store) Start(now clock.Time, owner Owner) error {
 	}
 	// These go first, or a crash could leave them behind a segment that does not void them.
 	err := s.remove(s.voided...)
+	if err == nil {
+		err = s.shelve(now, s.shelveFirst)
+	}
 	if err != nil {
 		return err
 	}
 	if s.mark, err = s.opts.FS.OpenReadWrite(s.path(markName), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	if err := s.rotate(now, segmentHeader{State: s.state, Prev: s.log.last, Fresh: len(s.segments) == 0}); err != nil {
+	if err := s.rotate(now, segmentHeader{State: s.state, Prev: s.log.last, Fresh: len(s.segments) == 0, Kept: s.shelveAfter.kept}); err != nil {
 		return err
 	}
-	return s.remove(s.garbage...)
+	if err := s.remove(s.garbage...); err != nil {
+		return err
+	}
+	return s.shelve(now, s.shelveAfter)
 }
 
 func (s *Store) load() error {
@@ -98,9 +104,11 @@ func (s *Store) load() error {
 	empty := len(s.segments) == 0
 	if !s.log.holds(newest.Position) {
 		// The node stopped while installing a checkpoint, or its log is damaged.
-		s.discardFrom(0)
+		s.supersede(min(s.state.Commit, newest.Index))
 		s.log = newIndex(newest.Position)
 	}
+	s.log.remember(newest)
+	s.voidPastAfter(newest.Index)
 	if len(s.segments) == 0 {
 		s.garbage = append(s.garbage, s.dropCheckpoints(newest.Index)...)
 	}
@@ -127,6 +135,9 @@ func (s *Store) list() error {
 		if g, ok := parseSegmentName(name); ok {
 			g.size, s.nextSeq = info.Size(), g.seq+1
 			s.segments = append(s.segments, g)
+		} else if g, ok := parsePastName(name); ok {
+			g.size = info.Size()
+			s.addPast(g)
 		} else if index, ok := parseCheckpointName(name); ok {
 			s.checkpoints = append(s.checkpoints, checkpoint{Position: Position{Index: index}, size: info.Size()})
 		} else if strings.HasPrefix(name, temporaryPrefix) && strings.HasSuffix(name, temporarySuffix) {
@@ -167,19 +178,19 @@ func (s *Store) loadSegments(checkpoint uint64) error {
 	var end logEnd
 	for n := start; n < len(s.segments); n++ {
 		g := s.segments[n]
-		next, fresh, err := s.loadSegment(g, n == start)
+		next, header, err := s.loadSegment(g, n == start)
 		if errors.Is(err, ErrCorrupt) {
 			s.damage = err
 			s.discardFrom(n)
 			if n == start {
-				s.discardFrom(0)
+				s.supersede(g.first - 1)
 			}
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if end = next; fresh && n == start {
-			s.voided = append(s.voided, segmentNames(s.segments[:n])...)
+		if end = next; header.Fresh && n == start {
+			s.shelveFirst = superseded{s.segments[:n], header.Kept}
 			s.segments, start, n = s.segments[n:], 0, 0
 		}
 	}
@@ -197,10 +208,10 @@ type logEnd struct {
 	continues bool // sound records lie beyond an unsound one here
 }
 
-func (s *Store) loadSegment(g *segment, first bool) (end logEnd, fresh bool, err error) {
+func (s *Store) loadSegment(g *segment, first bool) (end logEnd, header segmentHeader, err error) {
 	r, err := s.openSegment(g)
 	if err != nil {
-		return end, false, err
+		return end, header, err
 	}
 	defer r.Close()
 	switch prev := r.header.Prev; {
@@ -209,7 +220,7 @@ func (s *Store) loadSegment(g *segment, first bool) (end logEnd, fresh bool, err
 	case s.log.holds(prev):
 		s.log.cut(prev.Index)
 	default:
-		return end, false, fmt.Errorf("%s: %w: entries between %d and this segment were saved but cannot be read",
+		return end, header, fmt.Errorf("%s: %w: entries between %d and this segment were saved but cannot be read",
 			s.path(g.name()), ErrCorrupt, s.log.last.Index)
 	}
 	s.owner, s.state = r.header.Owner, r.header.State
@@ -217,7 +228,19 @@ func (s *Store) loadSegment(g *segment, first bool) (end logEnd, fresh bool, err
 		s.state = state
 		s.log.add(entries, g, offset, s.opts.TailBytes)
 	})
-	return logEnd{g.seq, r.offset, r.continues()}, r.header.Fresh, err
+	return logEnd{g.seq, r.offset, r.continues()}, r.header, err
+}
+
+// supersede gives up the log, and keeps its entries up to a committed one.
+func (s *Store) supersede(kept uint64) {
+	s.shelveAfter, s.segments = superseded{s.segments, kept}, nil
+}
+
+// voidPastAfter drops what a log that has fallen back to an earlier checkpoint will hold again.
+func (s *Store) voidPastAfter(checkpoint uint64) {
+	for n := len(s.past) - 1; n >= 0 && s.past[n].last > checkpoint; n-- {
+		s.voided, s.past = append(s.voided, s.past[n].name()), s.past[:n]
+	}
 }
 
 func (s *Store) discardFrom(n int) {

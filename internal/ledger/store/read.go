@@ -100,25 +100,19 @@ func between(entries []*pb.Entry, lo, hi uint64) []*pb.Entry {
 // Replay reads committed entries from..to off the disk, including those that
 // only the retention period has kept.
 func (s *Store) Replay(from, to uint64, visit func(*pb.Entry) error) error {
-	s.mu.Lock()
-	segments := slices.Clone(s.segments)
-	s.mu.Unlock()
 	for from <= to {
-		n := segmentFor(segments, from)
-		if n < 0 {
+		g, end, next := s.holder(from, to+1)
+		if g == nil {
 			return ErrTrimmed
 		}
-		end, next := spanOf(segments, n, to+1)
-		content, err := s.readSegment(segments[n], end, next)
+		content, err := s.readSegment(g, end, next)
 		if errors.Is(err, fs.ErrNotExist) {
 			return ErrTrimmed
 		} else if err != nil {
 			return err
 		}
-		for _, e := range between(content.entries, from, end) {
-			if err := visit(e); err != nil {
-				return err
-			}
+		if err := eachOf(between(content.entries, from, min(end, to+1)), visit); err != nil {
+			return err
 		}
 		from = end
 	}
@@ -158,7 +152,14 @@ func (s *Store) readSegment(g *segment, end uint64, next *segment) (c segmentCon
 			c.entries = append(c.entries[:entries[0].GetIndex()-g.first], entries...)
 		}
 	})
-	if err == nil && (g.first+uint64(len(c.entries)) < end || !s.leadsTo(c.entries[end-1-g.first], next)) {
+	switch {
+	case err != nil:
+	case g.first+uint64(len(c.entries)) < end:
+		err = ErrCorrupt
+	case s.leadsTo(c.entries[end-1-g.first], next):
+	case g.last > 0:
+		err = fmt.Errorf("%w: %w", ErrCorrupt, ErrDiverged)
+	default:
 		err = ErrCorrupt
 	}
 	if err != nil {

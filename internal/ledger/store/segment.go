@@ -20,18 +20,26 @@ type segment struct {
 	seq, first uint64
 	created    clock.Time
 	size       int64
+	// Only a file of the past has these: see past.go.
+	last  uint64
+	ended clock.Time
 }
 
 type segmentHeader struct {
 	Owner Owner    `json:"owner"`
 	State State    `json:"state"`
 	Prev  Position `json:"prev"`
-	// Fresh voids every earlier segment: the log starts again from a checkpoint.
-	Fresh bool `json:"fresh,omitempty"`
+	// Fresh supersedes every earlier segment: the log starts again from a checkpoint. Their entries up to Kept are committed.
+	Fresh bool   `json:"fresh,omitempty"`
+	Kept  uint64 `json:"kept,omitempty"`
 }
 
 func (g *segment) name() string {
-	return fmt.Sprintf(segmentName, g.seq, g.first, int64(g.created)/int64(time.Millisecond))
+	const ms = clock.Time(time.Millisecond)
+	if g.last > 0 {
+		return fmt.Sprintf(pastName, g.first, g.last, int64(g.created/ms), int64(g.ended/ms))
+	}
+	return fmt.Sprintf(segmentName, g.seq, g.first, int64(g.created/ms))
 }
 
 func parseSegmentName(name string) (*segment, bool) {

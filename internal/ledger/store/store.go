@@ -48,6 +48,8 @@ type Store struct {
 	scratch []byte
 	voided  []string // files that Start removes before it begins a segment
 	garbage []string // and after
+	// Likewise the segments that it moves to the past.
+	shelveFirst, shelveAfter superseded
 
 	// readBack is set when entries were read that are no longer in memory. The log then stays in the page cache,
 	// since a leader reads for a follower that trails, and commits nothing while it waits for the disk.
@@ -60,6 +62,7 @@ type Store struct {
 	state       State
 	log         index
 	segments    []*segment   // oldest first; the last is active
+	past        []*segment   // oldest first
 	checkpoints []checkpoint // oldest first
 	temporaries uint64
 	holds       int
@@ -122,22 +125,12 @@ func (s *Store) Close() error {
 
 func (s *Store) path(name string) string { return s.opts.FS.PathJoin(s.opts.Dir, name) }
 
-// Span returns the first and last index that Replay can reach.
-func (s *Store) Span() (first, last uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	first = s.log.last.Index + 1
-	for _, g := range s.segments {
-		first = min(first, g.first)
-	}
-	return first, s.log.last.Index
-}
-
 // IsData reports whether a file of this name is part of a log.
 func IsData(name string) bool {
 	_, segment := parseSegmentName(name)
 	_, checkpoint := parseCheckpointName(name)
-	return segment || checkpoint || isStash(name) || name == markName
+	_, past := parsePastName(name)
+	return segment || past || checkpoint || isStash(name) || name == markName
 }
 
 func (s *Store) syncDir(dir string) error { return SyncDir(s.opts.FS, dir) }

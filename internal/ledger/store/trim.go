@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
@@ -9,7 +10,7 @@ import (
 
 // Disk describes what a node keeps, and how much room it has.
 type Disk struct {
-	// First is the oldest entry kept, and Since is when its segment began.
+	// First is the oldest entry from which all are kept, and Since is when its segment began.
 	First uint64     `json:"first_index"`
 	Since clock.Time `json:"since"`
 	// Checkpoint is the index of the newest checkpoint, or 0.
@@ -44,8 +45,8 @@ func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.disk = disk
-	s.disk.First, s.disk.Since = s.segments[0].first, s.segments[0].created
-	for _, g := range s.segments {
+	s.disk.First, s.disk.Since = s.oldest().first, s.oldest().created
+	for _, g := range slices.Concat(s.past, s.segments) {
 		s.disk.Bytes += g.size
 	}
 	for _, c := range s.checkpoints {
@@ -111,7 +112,8 @@ func (s *Store) unlink(now clock.Time, covered, applied uint64, missing int64) [
 	}
 	// The one before the newest is kept, with its log, in case the newest rots.
 	keep := s.checkpoints[max(usable-2, 0)].Index
-	names := s.unlinkSegments(now, min(keep, covered), &missing)
+	names := s.unlinkPast(now, covered, &missing)
+	names = append(names, s.unlinkSegments(now, min(keep, covered), &missing)...)
 	if missing > 0 {
 		keep = s.checkpoints[usable-1].Index
 		names = append(names, s.unlinkSegments(now, min(keep, covered), &missing)...)

@@ -156,24 +156,30 @@ func (s *Store) rotate(now clock.Time, header segmentHeader) error {
 func (s *Store) install(now clock.Time, state State, at Position) error {
 	s.mu.Lock()
 	n := slices.IndexFunc(s.checkpoints, func(c checkpoint) bool { return c.Position == at })
-	var membership []byte
+	var received checkpoint
 	if n >= 0 {
-		membership = s.checkpoints[n].Membership
+		received = s.checkpoints[n]
 	}
+	kept := min(s.state.Commit, at.Index)
 	s.mu.Unlock()
 	if n < 0 {
 		return fmt.Errorf("%w: the checkpoint at entry %d is gone", ErrCorrupt, at.Index)
 	}
 	state.Commit = at.Index
-	if err := s.rotate(now, segmentHeader{State: state, Prev: at, Fresh: true}); err != nil {
+	if err := s.rotate(now, segmentHeader{State: state, Prev: at, Fresh: true, Kept: kept}); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	last := len(s.segments) - 1
-	garbage := append(segmentNames(s.segments[:last]), s.dropCheckpoints(at.Index)...)
+	old, garbage := superseded{s.segments[:last], kept}, s.dropCheckpoints(at.Index)
 	s.segments, s.state, s.log = s.segments[last:], state, newIndex(at)
-	s.log.memberships = []membershipEntry{{0, membership}}
+	s.log.memberships = []membershipEntry{{0, received.Membership}}
+	s.log.remember(received)
 	s.mu.Unlock()
+	if err := s.shelve(now, old); err != nil {
+		// Only a start can finish this, so it must not pass for a write that may be repeated.
+		return fmt.Errorf("%w: cannot keep the entries before the checkpoint: %s", ErrCorrupt, err.Error())
+	}
 	return s.remove(garbage...)
 }
 

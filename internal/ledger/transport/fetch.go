@@ -19,7 +19,11 @@ const (
 )
 
 // Item names the committed entries From to To of a cluster's log.
-type Item struct{ Cluster, From, To uint64 }
+type Item struct {
+	Cluster, From, To uint64
+	// Piece asks only for the last of them, as many as one file holds.
+	Piece bool
+}
 
 const itemFormat = "%d:%d-%d"
 
@@ -30,7 +34,11 @@ func (t *Transport) Fetch(ctx context.Context, addr string, item Item, use func(
 	// A peer that is paused or cut off must not keep the caller from the next one.
 	quiet := time.AfterFunc(fetchQuietLimit, cancel)
 	defer quiet.Stop()
-	query := url.Values{"item": {fmt.Sprintf(itemFormat, item.Cluster, item.From, item.To)}}
+	key := "item"
+	if item.Piece {
+		key = "piece"
+	}
+	query := url.Values{key: {fmt.Sprintf(itemFormat, item.Cluster, item.From, item.To)}}
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, t.url(addr, storedPath, query), nil)
 	if err != nil {
 		return err
@@ -64,8 +72,8 @@ func refusal(resp *http.Response) error {
 }
 
 func (t *Transport) serveItem(w http.ResponseWriter, req *http.Request) {
-	var item Item
-	_, err := fmt.Sscanf(req.FormValue("item"), itemFormat, &item.Cluster, &item.From, &item.To)
+	item := Item{Piece: req.FormValue("piece") != ""}
+	_, err := fmt.Sscanf(req.FormValue("item")+req.FormValue("piece"), itemFormat, &item.Cluster, &item.From, &item.To)
 	if err == nil {
 		control, deadline := http.NewResponseController(w), time.Now().Add(fetchLimit)
 		err = errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline))

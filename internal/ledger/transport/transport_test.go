@@ -208,10 +208,10 @@ func TestEntriesAreFetchedOrTheRefusalIsTold(t *testing.T) {
 		got, err = io.ReadAll(r)
 		return err
 	}
-	if err := p.Fetch(t.Context(), p.addr, Item{7, 3, 5}, read); err != nil || string(got) != "3 5" {
+	if err := p.Fetch(t.Context(), p.addr, Item{Cluster: 7, From: 3, To: 5}, read); err != nil || string(got) != "3 5" {
 		t.Errorf("got %q, %v", got, err)
 	}
-	if err := p.Fetch(t.Context(), p.addr, Item{8, 3, 5}, read); err == nil || !strings.Contains(err.Error(), "another cluster") {
+	if err := p.Fetch(t.Context(), p.addr, Item{Cluster: 8, From: 3, To: 5}, read); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -2,8 +2,11 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/offline/recording"
 )
@@ -17,6 +20,8 @@ type offer struct {
 type offered struct {
 	id     api.RecordID
 	packed []byte
+	// place orders the ids as the batch's own times do, so that a node can tell which is whose.
+	place clock.Time
 }
 
 // fits relies on a record taking less room in a batch than packed on its own.
@@ -25,7 +30,7 @@ func (o *offer) fits(packed []byte) bool {
 }
 
 func (o *offer) add(id api.RecordID, packed []byte) {
-	o.records, o.bytes = append(o.records, offered{id, bytes.Clone(packed)}), o.bytes+len(packed)
+	o.records, o.bytes = append(o.records, offered{id: id, packed: bytes.Clone(packed)}), o.bytes+len(packed)
 }
 
 // drop removes the records at the given rising places, and reports whether they were all there.
@@ -51,8 +56,14 @@ func (o *offer) encode() (body []byte, results uint64, err error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		chunk.IDs[i] = one.id
+		if o.records[i].place = record.Time() / clock.Time(evidence.TimeStep) * 2; !record.IsTrace {
+			o.records[i].place++
+		}
 		batcher.Add(record)
+	}
+	slices.SortStableFunc(o.records, func(a, b offered) int { return cmp.Compare(a.place, b.place) })
+	for i, one := range o.records {
+		chunk.IDs[i] = one.id
 	}
 	chunk.Batch = evidence.Append(nil, batcher.Batch())
 	return chunk.Append(nil), batcher.Batch().Results(), nil

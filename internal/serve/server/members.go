@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
+	"hopscope/internal/model/clock"
 )
 
 func (n *Node) describeMembers(into *api.Status) {
@@ -27,6 +29,11 @@ func (n *Node) describeMembers(into *api.Status) {
 			into.Nodes = append(into.Nodes, node)
 		}
 	})
+}
+
+func (n *Node) revoked(id string) (revoked bool) {
+	n.inspect(func(s *state.State) { revoked = s.IsRevoked(id) })
+	return revoked
 }
 
 // servePeer ends a node's long-lived stream as soon as its credential is revoked.
@@ -68,20 +75,23 @@ func (n *Node) addNode(w http.ResponseWriter, r *http.Request, caller auth.Princ
 	return n.changeMembers(w, r, caller, func(ctx context.Context) error {
 		switch {
 		case join.Replaces != "":
-			return n.ledger.Replace(ctx, join.Replaces, join.Addr)
+			return n.ledger.Replace(ctx, caller.ID, join.Replaces, join.Addr)
 		case join.Worker:
-			return n.ledger.AddWorker(ctx, join.Addr)
+			return n.ledger.AddWorker(ctx, caller.ID, join.Addr)
 		}
-		return n.ledger.AddVoter(ctx, join.Addr)
+		return n.ledger.AddVoter(ctx, caller.ID, join.Addr)
 	})
 }
 
 func (n *Node) removeNode(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	return n.changeMembers(w, r, caller, func(ctx context.Context) error { return n.ledger.Remove(ctx, r.PathValue("addr")) })
+	return n.changeMembers(w, r, caller, func(ctx context.Context) error { return n.ledger.Remove(ctx, caller.ID, r.PathValue("addr")) })
 }
 
 // changeMembers waits for as long as the caller does: a new voter must first copy the state.
 func (n *Node) changeMembers(w http.ResponseWriter, r *http.Request, caller auth.Principal, change func(context.Context) error) error {
+	if n.clocks.stalled(clock.Now()) {
+		return errHeld
+	}
 	if _, err := n.ReadAs(r.Context(), caller); err != nil {
 		return err
 	}
@@ -91,43 +101,36 @@ func (n *Node) changeMembers(w http.ResponseWriter, r *http.Request, caller auth
 
 // drain makes the node safe to stop: it gives up its shards and leadership, and sends agents elsewhere.
 func (n *Node) drain(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	if _, err := n.ReadAs(r.Context(), caller); err != nil {
-		return err
-	}
-	status := n.ledger.Status()
-	var voters, others int
-	for _, m := range status.Members {
-		if m.Voter {
-			voters++
-			if m.Addr != status.Self && m.Reachable && !m.Joining {
-				others++
+	return n.changeMembers(w, r, caller, func(ctx context.Context) error {
+		err := n.ledger.Leave(ctx, func() error {
+			if err := cmp.Or(n.host.Drain(ctx), n.recheck(caller)); err != nil {
+				return err
 			}
+			return n.ledger.Drain(ctx)
+		})
+		if err == nil {
+			n.draining.Store(true)
 		}
-	}
-	if 2*others <= voters {
-		return api.Errorf(api.Conflict, "without this node only %d of %d voters would be up", others, voters)
-	}
-	extend(w, time.Time{})
-	err := n.host.Drain(r.Context())
-	if err == nil {
-		err = n.ledger.Drain(r.Context())
-	}
-	if err == nil {
-		n.draining.Store(true)
-	}
-	return n.confirm(w, r, caller, err)
+		return err
+	})
 }
 
 var errDraining = api.Errorf(api.NoQuorum, "this node is drained until it restarts")
 
 func (n *Node) forceRecover(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	return n.confirm(w, r, caller, n.ledger.ForceRecover(r.Context()))
+	if n.clocks.stalled(clock.Now()) {
+		return errHeld
+	}
+	extend(w, time.Time{})
+	return n.confirm(w, r, caller, n.ledger.ForceRecover(r.Context(), caller.ID))
 }
 
 // confirm answers an operator's command, and logs who gave it.
 func (n *Node) confirm(w http.ResponseWriter, r *http.Request, caller auth.Principal, err error) error {
 	if _, refused := errors.AsType[*api.Error](err); refused || errors.Is(err, ledger.ErrNoQuorum) || errors.Is(err, ledger.ErrClosed) {
 		return err
+	} else if errors.Is(err, ledger.ErrRevoked) {
+		return api.Errorf(api.Unauthorized, "the credential of %s is revoked", caller)
 	} else if err != nil {
 		return api.Errorf(api.Conflict, "%v", err)
 	}

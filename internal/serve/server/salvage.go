@@ -3,63 +3,122 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"hopscope/internal/base/wait"
+	"hopscope/internal/ledger"
 	"hopscope/internal/ledger/state"
+	"hopscope/internal/tier"
 )
 
 const (
 	salvageWindow = 64
 	salvageRetry  = 200 * time.Millisecond
+	// A scrub may set old entries aside while the node runs.
+	salvageEvery = 10 * time.Second
 )
 
-// salvage hands the cluster whatever evidence this node acknowledged on a log that
-// it then set aside. What the cluster has already is a repeat, and counts once.
+// salvage hands the cluster whatever this node confirmed on a log that it then set aside.
+// What the cluster has already is a repeat, and counts once.
 func (n *Node) salvage(ctx context.Context) {
-	strays, err := n.ledger.Strays()
-	for i := 0; i < len(strays) && err == nil; i++ {
-		err = n.salvageLog(ctx, strays[i])
-	}
-	if err != nil && ctx.Err() == nil {
-		n.log.Error("cannot recover the evidence in a log that was set aside; the next start tries again", "error", err)
+	failed := map[string]bool{}
+	for more := true; more; more = wait.Sleep(ctx, salvageEvery) {
+		strays, _ := n.ledger.Strays() // A directory that cannot be listed stops the ledger.
+		for _, name := range strays {
+			if failed[name] {
+				continue
+			}
+			if err := n.salvageLog(ctx, name); err != nil && ctx.Err() == nil {
+				failed[name] = true
+				n.log.Error("cannot recover a log that was set aside; the next start tries again", "folder", name, "error", err)
+			}
+		}
 	}
 }
 
+// strayState is the state that a log which was set aside had reached.
+type strayState struct{ *state.State }
+
+func (s *strayState) Apply(_ uint64, entry []byte) { s.State.Apply(entry) }
+
+func (s *strayState) Restore(_ uint64, checkpoint io.Reader) error {
+	saved, err := tier.ReadCheckpoint(checkpoint, 0)
+	if err == nil {
+		s.State = saved.State
+	}
+	return err
+}
+
+// salvageLog takes revocations first: they are urgent, and decide whose lists may follow.
 func (n *Node) salvageLog(ctx context.Context, name string) error {
+	stray := strayState{state.New()}
+	if err := n.ledger.ReplayStray(ctx, name, &stray); err != nil && !errors.Is(err, ledger.ErrCorrupt) {
+		return err
+	}
+	if !n.awaitCurrent(ctx) {
+		return ctx.Err()
+	}
+	for _, id := range stray.Revocations() {
+		n.salvageRevocation(ctx, id)
+	}
 	var commits errgroup.Group
 	commits.SetLimit(salvageWindow)
 	var recovered, refused atomic.Int64
-	err := n.ledger.ReadStray(ctx, name, func(data []byte) {
+	damaged, err := n.ledger.ScavengeStray(ctx, name, func(data []byte) {
+		n.salvageRevocation(ctx, state.Revocation(data)) // It may lie beyond damage.
 		ticket := newTicket()
 		if entry := state.EvidenceEntry(ticket, data); entry != nil {
 			commits.Go(func() error {
-				out := n.insist(ctx, ticket, entry)
-				if out.Took {
+				if out := n.salvageEvidence(ctx, ticket, entry); out.Took {
 					recovered.Add(1)
 				} else if out.Err != nil {
 					refused.Add(1)
 				}
-				return ctx.Err()
+				return nil
 			})
 		}
 	})
-	if waitErr := commits.Wait(); err != nil || waitErr != nil {
-		return cmp.Or(err, waitErr)
+	if err = cmp.Or(commits.Wait(), err, ctx.Err()); err != nil {
+		return err
 	}
 	folder, err := n.ledger.Salvaged(name)
-	n.log.Warn("recovered the evidence in a log that was set aside; repeat any list or revocation that was sent to it",
-		"batches", recovered.Load(), "refused", refused.Load(), "folder", folder)
+	n.log.Warn("recovered the evidence and revocations in a log that was set aside; repeat any list that was sent to it",
+		"batches", recovered.Load(), "refused", refused.Load(), "damaged_places", damaged, "folder", folder)
 	return err
 }
 
-// insist repeats an entry until the state machine has seen it, or ctx ends. It gives way to live evidence.
-func (n *Node) insist(ctx context.Context, ticket state.Ticket, entry []byte) (out state.Outcome) {
+func (n *Node) salvageRevocation(ctx context.Context, id string) {
+	if id == "" || n.revoked(id) {
+		return
+	}
+	ticket := newTicket()
+	if entry, err := state.ChangeEntry(ticket, state.Change{Revoke: id}); err == nil {
+		n.insist(ctx, ticket, entry, func() bool { return true })
+	}
+}
+
+// salvageEvidence offers what is left of an import's chunk until the cluster has every record. It gives way to live evidence.
+func (n *Node) salvageEvidence(ctx context.Context, ticket state.Ticket, entry []byte) (out state.Outcome) {
+	for entry != nil {
+		if out = n.insist(ctx, ticket, entry, func() bool { return n.host.Pressure() < backlogPressure }); out.Known == nil {
+			break
+		}
+		now, _ := n.clocks.now()
+		ticket = newTicket()
+		entry, out.Err = state.ChunkWithout(ticket, entry, out.Known, now)
+	}
+	return out
+}
+
+// insist repeats an entry, whenever there is room for it, until the state machine has seen it or ctx ends.
+func (n *Node) insist(ctx context.Context, ticket state.Ticket, entry []byte, room func() bool) (out state.Outcome) {
 	for ctx.Err() == nil {
-		if n.host.Pressure() < backlogPressure {
+		if room() {
 			if out, _ = n.commit(ctx, commandPatience, ticket, entry); out.Ticket == ticket {
 				break
 			}

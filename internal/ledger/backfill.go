@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"hopscope/internal/base/wait"
+	"hopscope/internal/ledger/store"
+	"hopscope/internal/ledger/transport"
+)
+
+const (
+	// backfillBytesPerS is twice what 2M results a second add to the log.
+	backfillBytesPerS = 16 << 20
+	// While no node can fill a gap, the wait between tries doubles up to mostBackfillRest.
+	mostBackfillRest = time.Minute
+)
+
+// backfill fetches the entries that this node skipped by catching up from a checkpoint.
+func (r *run) backfill(ctx context.Context) error {
+	pace := func(bytes int64) { wait.Sleep(ctx, time.Duration(bytes)*time.Second/backfillBytesPerS) }
+	for rest := trimEvery; wait.Sleep(ctx, rest); {
+		if status := r.status.Load(); status.Joining || status.Leader == "" || r.fillGaps(ctx, r.disk, pace) {
+			rest = trimEvery
+		} else {
+			rest = min(2*rest, mostBackfillRest)
+		}
+	}
+	return nil
+}
+
+// fillGaps fetches what the other nodes can give, and reports whether that left no gap.
+func (l *Ledger) fillGaps(ctx context.Context, disk *store.Store, fetched func(bytes int64)) bool {
+	for ctx.Err() == nil {
+		size, gaps := l.fillOne(ctx, disk)
+		if size == 0 {
+			return gaps == 0
+		}
+		fetched(size)
+	}
+	return false
+}
+
+func (l *Ledger) fillOne(ctx context.Context, disk *store.Store) (size int64, gaps int) {
+	l.filling.Lock()
+	defer l.filling.Unlock()
+	all := disk.Gaps(wallClock())
+	for _, gap := range all {
+		err := l.fetch(ctx, transport.Item{From: gap.From, To: gap.To, Piece: true}, func(copied io.Reader) (err error) {
+			size, err = disk.Fill(wallClock(), gap, copied)
+			return err
+		})
+		if err == nil {
+			break
+		}
+		l.cfg.Logger.Debug("cannot fetch old entries", "cause", err)
+	}
+	return size, len(all)
+}
