@@ -168,7 +168,8 @@ func (r *run) tick(core *replica.Core) {
 		r.lagTarget, r.lagSince = core.Committed(), now
 	}
 	core.SetLagging(now.Sub(r.lagSince) > lagLimit)
-	core.Tick(clock.Now(), wallClock().Add(r.cfg.ClockSkew))
+	wall := wallClock() // Read first, so that a pause here cannot put it ahead.
+	core.Tick(clock.Now(), wall.Add(r.cfg.ClockSkew))
 	if core.Stray() {
 		r.ending.Store(&ErrStray)
 	}

@@ -107,6 +107,15 @@ func (c *Core) peerByID(id uint64) *peer {
 	return nil
 }
 
+// noteClock takes a reading that was made at some point of a round trip. A pause can put that anywhere,
+// so the offset starts at the least that it can be, and moves only as far as a reading proves.
+func (p *peer) noteClock(least, trip time.Duration) {
+	if !p.hasOffset {
+		p.offset, p.hasOffset = least, true
+	}
+	p.offset = min(max(p.offset, least), least+trip)
+}
+
 func (c *Core) recent(p *peer) bool { return p.hello != nil && c.ticks-p.helloTick <= recentTicks }
 
 // otherVoters goes by the newest membership known.
@@ -239,7 +248,7 @@ func (c *Core) stepHello(p *peer, env Envelope) {
 		if trip := c.now.Sub(h.Echo); h.Echo != 0 {
 			p.echo = max(p.echo, h.Echo)
 			if c.noteTrip(p, trip); trip < time.Second {
-				p.offset, p.hasOffset = h.Wall.Sub(c.now)+trip/2, true
+				p.noteClock(h.Wall.Sub(c.now), trip)
 			}
 		}
 		if p.id == c.leader && h.Leader != p.id && (h.Rejoining || h.Term >= c.state.Term) {

@@ -57,9 +57,13 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 	}
 	// With one good clock, one bad and one dead, the readings alone cannot say
 	// which is which. Less their logged offsets, the two agree on cluster time,
-	// and that stands in for the third. In a tie, later is the safe side.
+	// and that stands in for the third. In a tie, the clock that has moved is the wrong one,
+	// as is that of a new voter. With nothing to go by, later is the safe side.
 	slices.Sort(guesses)
 	guess := guesses[len(guesses)/2]
+	if earlier := guesses[(len(guesses)-1)/2]; k.ready && guess-earlier > offsetDrift && k.median-earlier < guess-k.median {
+		guess = earlier
+	}
 	for _, voter := range voters {
 		if _, ok := k.ahead[voter]; !ok {
 			readings = append(readings, guess+logged[voter])

@@ -1,0 +1,20 @@
+package state
+
+import (
+	"testing"
+	"time"
+)
+
+func TestANewVotersClockDoesNotMoveClusterTime(t *testing.T) {
+	for _, off := range []time.Duration{time.Hour, -time.Hour} {
+		var k Timekeeper
+		k.Hear("founder", epoch, epoch)
+		k.Hear("new", epoch.Add(off), epoch)
+		k.Vote([]string{"founder"}, nil)
+		both := []string{"founder", "new"}
+		k.Vote(both, nil)
+		if now, _ := k.Now(epoch); now != epoch || k.Drifted(both, nil)["new"] != off {
+			t.Errorf("a clock that is off by %v moved it by %v, and the log is told %v", off, now.Sub(epoch), k.Drifted(both, nil))
+		}
+	}
+}
