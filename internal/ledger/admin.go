@@ -149,6 +149,10 @@ func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role
 	if _, err := l.ReadBarrier(ctx); err != nil {
 		return err
 	}
+	var founder string
+	if l.call(func(c *replica.Core) { founder = c.LoneFounder() }); founder != "" && founder != addr && role == replica.Voter {
+		return fmt.Errorf("first restart %s with --peers naming every voter, the new ones too: without that it would found a second cluster if it lost its disk", founder)
+	}
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
 	var cleared, joined bool

@@ -54,3 +54,25 @@ func TestAnEmptyNodeJoinsALoneSurvivorThoughOldWorkersGreetIt(t *testing.T) {
 	check(t, survivor.AddVoter(t.Context(), "", empty.cfg.Listen))
 	empty.expect("a")
 }
+
+func TestAClusterOfOneGrowsOnlyOnceItsCommandNamesTheOthers(t *testing.T) {
+	t.Parallel()
+	nodes := newCluster(t, 2)
+	founder, second := nodes[0], nodes[1]
+	founder.cfg.Peers = nil
+	founder.start()
+	founder.commit("a")
+	if err := founder.AddVoter(briefly(t), "", second.cfg.Listen); err == nil || !strings.Contains(err.Error(), "--peers") {
+		t.Fatalf("growing gave %v", err)
+	}
+	founder.cfg.Peers = second.cfg.Peers
+	for range 2 { // A disk from any time before the growth may come back after it.
+		founder.stop()
+		founder.start()
+		founder.expectNoQuorum("waiting for " + second.cfg.Listen)
+	}
+	second.start()
+	founder.expect("a")
+	check(t, founder.AddVoter(t.Context(), "", second.cfg.Listen))
+	second.expect("a")
+}

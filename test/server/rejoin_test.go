@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/proc"
 	"hopscope/internal/model/api"
 )
@@ -22,7 +23,9 @@ import (
 // growing is a cluster whose nodes each keep the command that they first had.
 type growing struct {
 	*cluster
-	founders     int
+	founders int
+	// firstPeers, if set, replaces the first node's --peers.
+	firstPeers   []string
 	acknowledged uint64
 	// alerted is set by a webhook that gets an alert with the text in awaited.
 	webhook string
@@ -53,7 +56,11 @@ func (g *growing) data(i int) string { return g.path(fmt.Sprint("node", i)) }
 func (g *growing) boot(nodes ...int) {
 	for _, i := range nodes {
 		args := []string{"server", "--data", g.data(i), "--listen", g.addrs[i], "--webhook", g.webhook}
-		if peers := g.addrs[:max(g.founders, i+1)]; len(peers) > 1 {
+		peers := g.addrs[:max(g.founders, i+1)]
+		if i == 0 && g.firstPeers != nil {
+			peers = g.firstPeers
+		}
+		if len(peers) > 1 {
 			args = append(args, "--peers", strings.Join(peers, ","))
 		}
 		g.nodes[i] = must(proc.Start(fmt.Sprint("node", i), g.data(i)+".log", program, args...))
@@ -193,15 +200,42 @@ func grownFromOne(t *testing.T, backUp bool) *growing {
 	if backUp {
 		g.backUp(0)
 	}
-	g.add(1, 2)
+	g.boot(1, 2)
+	g.expect("cluster add "+g.addrs[1]+" --server "+g.addrs[0], 1, "first restart")
+	g.kill(0)
+	g.firstPeers = g.addrs
+	g.boot(0)
+	g.save(0)
+	for _, addr := range g.addrs[1:] {
+		g.expect("cluster add "+addr+" --server "+g.addrs[0], 0, "")
+	}
 	g.save(0)
 	g.neverLess()
 	return g
 }
 
-func TestALoneFounderWithABadDiskRejoins(t *testing.T) {
+// grownWithoutPeers is what earlier versions allowed: the founder keeps its first command.
+func grownWithoutPeers(t *testing.T, backUp bool) *growing {
+	g := grownFromOne(t, backUp)
+	g.firstPeers = nil
+	return g
+}
+
+func TestAFounderThatGrewWaitsForTheOthersWhateverItsDisk(t *testing.T) {
 	eitherDisk(t, func(t *testing.T, old bool) {
 		g := grownFromOne(t, old)
+		g.kill(0, 1, 2)
+		g.loseDisks(0)
+		g.boot(0)
+		g.waitsAndSays(0, "waiting for ")
+		g.boot(1, 2)
+		g.neverLess()
+	})
+}
+
+func TestALoneFounderWithABadDiskRejoins(t *testing.T) {
+	eitherDisk(t, func(t *testing.T, old bool) {
+		g := grownWithoutPeers(t, old)
 		for range 2 { // The second time it is wiped, and does not lead.
 			g.kill(0)
 			g.loseDisks(0)
@@ -215,7 +249,7 @@ func TestALoneFounderWithABadDiskRejoins(t *testing.T) {
 
 func TestWhatALoneFounderAcknowledgesOutOfEarshotIsCounted(t *testing.T) {
 	eitherDisk(t, func(t *testing.T, old bool) {
-		g := grownFromOne(t, old)
+		g := grownWithoutPeers(t, old)
 		g.kill(0, 1, 2)
 		g.loseDisks(0)
 		g.boot(0)
@@ -264,6 +298,17 @@ func TestARolledBackMajorityStopsWhenItHearsBetterAndLosesNothing(t *testing.T) 
 	}
 	g.expect("cluster recover --accept-loss", 0, "")
 	g.countsAllInTheEnd()
+}
+
+func TestARolledBackMajorityServesNoOldHistory(t *testing.T) {
+	g := grownBehindOnesBack(t, true)
+	var wrong error
+	for end := time.Now().Add(15 * time.Second); wrong == nil && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if counted, refusal := g.read(0); refusal == "" && counted < g.acknowledged {
+			wrong = fmt.Errorf("it serves %d of %d acknowledged results", counted, g.acknowledged)
+		}
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestTwoOldDisksWaitForTheLastCopy(t *testing.T) {

@@ -78,6 +78,7 @@ type Core struct {
 	id     uint64
 	boot   uint64 // random for each start
 	worker bool
+	owner  store.Owner
 	store  *store.Store
 	raft   *raft.RawNode
 	rand   *rand.Rand
@@ -128,11 +129,12 @@ func New(now clock.Time, cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cfg.Store.Start(now, store.Owner{Addr: cfg.Addr, Peers: cfg.Peers}); err != nil {
+	owner := nextOwner(cfg, members)
+	if err := cfg.Store.Start(now, owner); err != nil {
 		return nil, err
 	}
 	c := &Core{
-		addr: cfg.Addr, id: nodeID(cfg.Addr), boot: cfg.Rand.Uint64() | 1, worker: cfg.Worker,
+		addr: cfg.Addr, id: nodeID(cfg.Addr), boot: cfg.Rand.Uint64() | 1, worker: cfg.Worker, owner: owner,
 		store: cfg.Store, rand: cfg.Rand, log: cfg.Logger, now: now,
 		members: members, known: members, loggedVersion: logged.Version, latest: latest, latestIndex: last.Index,
 		state: state, last: last, applied: state.Commit,

@@ -34,10 +34,11 @@ type Hello struct {
 	Last       store.Position `json:"last"` // durable
 	Committed  store.Position `json:"committed"`
 	Checkpoint uint64         `json:"checkpoint,omitempty"`
-	Short      bool           `json:"short,omitempty"`   // of disk space
-	Unfit      bool           `json:"unfit,omitempty"`   // should not be handed leadership
-	Shaky      bool           `json:"shaky,omitempty"`   // has sound links to no majority
-	Leaving    bool           `json:"leaving,omitempty"` // is drained, or being so
+	Short      bool           `json:"short,omitempty"`    // of disk space
+	Unfit      bool           `json:"unfit,omitempty"`    // should not be handed leadership
+	Shaky      bool           `json:"shaky,omitempty"`    // has sound links to no majority
+	Leaving    bool           `json:"leaving,omitempty"`  // is drained, or being so
+	Peerless   bool           `json:"peerless,omitempty"` // was started without --peers
 	Refusing   Refusal        `json:"refusing,omitempty"`
 
 	// Workers do not greet each other, so a voter names those that it hears, each with whether it is joining.
@@ -204,7 +205,7 @@ func (c *Core) hello() Hello {
 		Members: c.known, Leader: c.leader, Term: state.Term, Last: last, Checkpoint: checkpoint.Index,
 		Short: c.store.Disk().Short, Unfit: c.unfit(), Shaky: !c.steadyWithout(nil), Refusing: c.ownRefusal(),
 		Rejoining: !c.rejoin.admitted, Blank: c.state.Partial || state.Partial, Floor: c.rejoin.floor, Logged: logged.Version,
-		Forced: c.forced(), Order: c.ownOrder(), Leaving: c.leaving > 0,
+		Forced: c.forced(), Order: c.ownOrder(), Leaving: c.leaving > 0, Peerless: slices.Equal(c.owner.Peers, []string{c.addr}),
 	}
 	if logged.Version > c.known.Version {
 		h.Pending = logged.Voters

@@ -104,7 +104,7 @@ type tally struct {
 // rollVoters are those of the newest membership known, and of any later one in a log.
 // That may have been committed, and be in force among nodes that are now silent.
 func (c *Core) rollVoters() []string {
-	voters := slices.Clone(c.known.Voters)
+	voters := slices.Concat(c.known.Voters, c.newcomers())
 	if own := c.newestLogged(); own.Version > c.known.Version {
 		voters = append(voters, own.Voters...)
 	}

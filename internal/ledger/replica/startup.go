@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"hopscope/internal/ledger/store"
 )
 
 // startingMembership squares the command line with the directory, or refuses.
@@ -18,6 +19,39 @@ func startingMembership(cfg Config, committed, latest Membership) (Membership, e
 	return checkedMembership(cfg, committed, latest)
 }
 
+func beganAlone(owner store.Owner) bool {
+	return owner.Growing || slices.Equal(owner.Peers, []string{owner.Addr})
+}
+
+// nextOwner is what the directory records of this start.
+func nextOwner(cfg Config, members Membership) store.Owner {
+	alone := []string{cfg.Addr}
+	growing := beganAlone(cfg.Store.Owner()) && slices.Equal(members.Voters, alone) && !slices.Equal(cfg.Peers, alone) && !cfg.ForceAlone
+	return store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing}
+}
+
+// newcomers are the voters that a cluster of one is about to add. For all that its
+// disk can tell it added them long ago, so it must hear from them before it serves.
+func (c *Core) newcomers() []string {
+	if !c.owner.Growing || len(c.known.Voters) > 1 {
+		return nil
+	}
+	return c.owner.Peers
+}
+
+// LoneFounder returns the only voter if it runs without peers. Were it to gain any
+// and then lose its disk, it would found a second cluster.
+func (c *Core) LoneFounder() string {
+	if len(c.known.Voters) != 1 {
+		return ""
+	}
+	founder := c.known.Voters[0]
+	if founder == c.addr && c.hello().Peerless || founder != c.addr && c.recent(c.peer(founder)) && c.peer(founder).hello.Peerless {
+		return founder
+	}
+	return ""
+}
+
 func checkedMembership(cfg Config, committed, latest Membership) (Membership, error) {
 	owner, damaged, alone := cfg.Store.Owner(), cfg.Store.Damaged(), []string{cfg.Addr}
 	m := committed
@@ -25,14 +59,14 @@ func checkedMembership(cfg Config, committed, latest Membership) (Membership, er
 		m.Voters = cfg.Peers
 	}
 	startsAlone := slices.Equal(cfg.Peers, alone)
-	wasAlone := slices.Equal(owner.Peers, []string{owner.Addr}) && len(latest.Voters) <= 1 && !latest.Changed
+	wasAlone := beganAlone(owner) && len(latest.Voters) <= 1 && !latest.Changed
 	switch {
 	case wasAlone && startsAlone:
 		if latest.Version > 0 && !committed.IsVoter(cfg.Addr) { // A cluster of one may move.
 			m = Membership{Cluster: latest.Cluster, Version: latest.Version + 1, Voters: alone}
 		}
-	case wasAlone && !damaged:
-		return m, errors.New("the data directory holds a cluster of one: start it without --peers and add voters to it, or use an empty directory")
+	case wasAlone && !damaged && (cfg.Worker || !committed.IsVoter(cfg.Addr)):
+		return m, fmt.Errorf("the data directory holds a cluster of one at %s: to grow it, start it once at this address without --peers; or use an empty directory", owner.Addr)
 	case owner.Addr != "" && owner.Addr != cfg.Addr:
 		return m, fmt.Errorf("the data directory belongs to node %s of the cluster %s, not to %s",
 			owner.Addr, strings.Join(m.Voters, ","), cfg.Addr)

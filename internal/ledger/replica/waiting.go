@@ -51,6 +51,8 @@ func (c *Core) waiting() string {
 			"waiting for their disks, or for any voter that was added later (if there is none, run %s)", list(t.blank), acceptLoss)
 	case missing == "":
 		return "this node has just started, and is comparing logs with the other voters"
+	case c.newcomers() != nil:
+		return "this node was a cluster of one, and serves once all its --peers are up; waiting for " + missing + " (to stay alone, start it without --peers)"
 	case c.known.Version == 0 && c.last.Index == 0:
 		return "an empty node starts when every other voter is up, or a leader confirms it; waiting for " + missing
 	}

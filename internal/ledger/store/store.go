@@ -33,6 +33,8 @@ type Options struct {
 type Owner struct {
 	Addr  string   `json:"addr"`
 	Peers []string `json:"peers"`
+	// Growing marks a cluster of one that has been given Peers, and has yet to add them.
+	Growing bool `json:"growing,omitempty"`
 }
 
 // Store is an open, locked data directory.
