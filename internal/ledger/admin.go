@@ -114,7 +114,9 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 		return errors.New("this node is already being recovered")
 	}
 	defer l.recovering.Unlock()
-	serving := func(Status) (yes bool) {
+	led, before := false, l.Status().Term
+	serving := func(s Status) (yes bool) {
+		led = led || s.Leader != "" && s.Term > before && s.Cluster != 0
 		l.call(func(c *replica.Core) { yes = c.Serving() })
 		return yes
 	}
@@ -129,6 +131,9 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 	if l.call((*replica.Core).WithdrawOrder); err != nil {
 		// The others may yet act on it, and the operator must not be told otherwise.
 		err = try(replica.OrderLease+retryEvery, func(*replica.Core) {})
+	}
+	if led { // Its first commit may wait for a long checkpoint to be copied.
+		return nil
 	}
 	return err
 }

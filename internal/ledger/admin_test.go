@@ -53,6 +53,10 @@ func TestAnEmptyNodeJoinsALoneSurvivorThoughOldWorkersGreetIt(t *testing.T) {
 	eventually(t, "the survivor's word", func() bool { return empty.Status().Cluster == survivor.Status().Cluster })
 	check(t, survivor.AddVoter(t.Context(), "", empty.cfg.Listen))
 	empty.expect("a")
+
+	// The flag was for one outage.
+	survivor.stop()
+	survivor.expectRefusal("also given at the last start")
 }
 
 func TestAClusterOfOneGrowsOnlyOnceItsCommandNamesTheOthers(t *testing.T) {

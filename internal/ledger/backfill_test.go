@@ -1,10 +1,14 @@
 package ledger_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"hopscope/internal/ledger"
 )
 
 func TestReadingTheLogNeverStopsShort(t *testing.T) {
@@ -46,13 +50,32 @@ func TestRollingRestartsLeaveEveryEntryOnEveryNode(t *testing.T) {
 		away.expect(entries[:3*i+3]...)
 	}
 	for _, n := range nodes {
-		eventually(t, "every entry on "+n.cfg.Listen, func() bool {
-			var raw []string
-			err := n.ReadLog(t.Context(), 1, n.Status().Applied, func(_ uint64, data []byte) error {
-				raw = append(raw, string(data))
-				return nil
-			})
-			return err == nil && slices.Equal(slices.Compact(raw), entries)
-		})
+		n.awaitRawLog(entries)
 	}
+
+	// A wiped node fetches them too, so that it can mend the others' rot.
+	nodes[0].wipe()
+	nodes[0].start()
+	nodes[0].awaitRawLog(entries)
+	for _, n := range nodes[1:] {
+		n.corrupt(entries[0])
+	}
+	for _, n := range nodes[1:] {
+		found := n.Scrub(t.Context(), ledger.Scrubber{Checked: func(int64) {}, Checkpoint: func(context.Context) error { return errors.ErrUnsupported }})
+		if len(found) != 1 || found[0].Unrepaired != nil {
+			t.Errorf("the scrub found %v", found)
+		}
+		n.awaitRawLog(entries)
+	}
+}
+
+func (n *node) awaitRawLog(want []string) {
+	eventually(n.t, "every entry on "+n.cfg.Listen, func() bool {
+		var raw []string
+		err := n.ReadLog(n.t.Context(), 1, n.Status().Applied, func(_ uint64, data []byte) error {
+			raw = append(raw, string(data))
+			return nil
+		})
+		return err == nil && slices.Equal(slices.Compact(raw), want)
+	})
 }

@@ -12,7 +12,7 @@ import (
 //   - The order names the runs of the voters that were up when it was given, and binds no other.
 //   - It lapses soon after its command ends, and once the node serves. Only the node that took it passes it on.
 //   - Every voter that answers must agree, each by what its own disk knows of the author.
-//   - A node that it admitted goes back to the roll call if it lapses before the cluster serves.
+//   - A node that it admitted goes back to the roll call if it lapses before there is a leader.
 
 // OrderLease is how long an order outlives its last renewal.
 const OrderLease = 1500 * time.Millisecond
@@ -107,21 +107,23 @@ func (c *Core) ownOrder() *Order {
 // hearOrder dates an order by the question that it answers, so one that was held up has lapsed.
 func (c *Core) hearOrder(p *peer, h *Hello) {
 	if o := h.Order; o != nil && h.Echo != 0 && slices.Contains(o.Runs, c.boot) {
-		p.order = heldOrder{*o, h.Echo.Add(OrderLease), p.order.trusted && p.order.By == o.By && c.now < p.order.until}
+		p.order = heldOrder{*o, max(p.order.until, h.Echo.Add(OrderLease)), p.order.trusted && p.order.By == o.By && c.now < p.order.until}
 	}
 }
 
 func (c *Core) tickRecovery() {
+	// A leader has logged an entry of the new era, which cannot be taken back.
+	c.rejoin.onOrder = c.rejoin.onOrder && (c.leader == 0 || !c.rejoin.admitted)
 	switch r := &c.recovery; {
 	case c.rejoin.admitted && c.Serving():
-		*r, c.rejoin.onOrder = recovery{}, false
+		*r = recovery{}
 		for _, p := range c.peers {
 			p.order = heldOrder{}
 		}
 	case c.rejoin.onOrder && !c.forced():
-		c.log.Warn("the order to recover ended before the cluster served, so this node waits for every voter again")
+		c.log.Warn("the order to recover ended before there was a leader, so this node waits for every voter again")
 		c.rejoin = rejoin{}
-		c.raiseTerm(c.state.Term + 1) // It may lead, or stand.
+		c.raiseTerm(c.state.Term + 1) // It may be standing.
 	case c.ticks < r.namingUntil:
 		for _, p := range c.peers {
 			if c.recent(p) && !slices.Contains(r.own.Runs, p.boot) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,10 @@ import (
 func startingMembership(cfg Config, committed, latest Membership) (Membership, error) {
 	alone := []string{cfg.Addr}
 	if state, _ := cfg.Store.Durable(); cfg.ForceAlone && (state.Partial || !slices.Equal(committed.Voters, alone)) {
+		if len(committed.Voters) > 1 && committed.Cluster == cfg.Store.Owner().Forced && !cfg.Store.Damaged() {
+			return committed, errors.New("--force-alone was also given at the last start, and this node has gained voters since: " +
+				"start it without; if a majority is lost again, then start it once more with it")
+		}
 		cfg.Logger.Warn("forced to become a new cluster of one; entries that this disk lacks are lost")
 		return Membership{Cluster: cfg.Rand.Uint64() | 1, Version: max(latest.Version, 1) + 1, Voters: alone}, nil
 	}
@@ -27,7 +32,11 @@ func beganAlone(owner store.Owner) bool {
 func nextOwner(cfg Config, members Membership) store.Owner {
 	alone := []string{cfg.Addr}
 	growing := beganAlone(cfg.Store.Owner()) && slices.Equal(members.Voters, alone) && !slices.Equal(cfg.Peers, alone) && !cfg.ForceAlone
-	return store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing}
+	owner := store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing}
+	if cfg.ForceAlone {
+		owner.Forced = members.Cluster
+	}
+	return owner
 }
 
 // newcomers are the voters that a cluster of one is about to add. For all that its

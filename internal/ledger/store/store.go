@@ -35,6 +35,8 @@ type Owner struct {
 	Peers []string `json:"peers"`
 	// Growing marks a cluster of one that has been given Peers, and has yet to add them.
 	Growing bool `json:"growing,omitempty"`
+	// Forced is the cluster that it was, if it was started with orders to stand alone.
+	Forced uint64 `json:"forced,omitempty"`
 }
 
 // Store is an open, locked data directory.
