@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"hopscope/internal/ledger/replica"
@@ -113,6 +114,16 @@ func (l *Ledger) ReplayStray(ctx context.Context, name string, machine StateMach
 		more, err = applier.Step(stray, last.Index)
 	}
 	return errors.Join(err, stray.Close())
+}
+
+// LeaveInStray writes a file for the operator beside a log that was set aside.
+func (l *Ledger) LeaveInStray(name, file string, content []byte) error {
+	f, err := l.cfg.FS.Create(l.path(name, file), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // Salvaged takes a folder off the list of Strays, and leaves it for an operator to delete.

@@ -1,8 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 
 	"hopscope/internal/model/api"
@@ -89,3 +91,26 @@ func Revocation(entry []byte) string {
 
 // Revokes reports whether an entry revokes a credential.
 func Revokes(entry []byte, id string) bool { return id != "" && Revocation(entry) == id }
+
+// Lists names the settings that have been set.
+func (s *State) Lists() []api.Setting { return slices.Sorted(maps.Keys(s.Settings)) }
+
+// StrayList judges a list of another history, which the given node held. It returns the command that
+// puts it in force here, or why it must stay out, or neither if it is in force already.
+func (s *State) StrayList(stray *State, name api.Setting, node string) (*Command, error) {
+	subject := ListSubject(name)
+	own, theirs := s.Overwrites[subject], stray.Overwrites[subject]
+	// That history may have had only this node's clock.
+	theirs.Time = theirs.Time.Add(-max(s.ClockOffsets[node], 0))
+	switch {
+	case bytes.Equal(s.Settings[name].Packed, stray.Settings[name].Packed):
+		return nil, nil
+	case theirs.Number == 0:
+		return nil, errors.New("an earlier version saved it, and not who set it or when")
+	case s.Revoked[theirs.Author]:
+		return nil, errors.New("its author is revoked")
+	case own.Time > theirs.Time || own.Time == theirs.Time && own.Number >= theirs.Number:
+		return nil, errors.New("the cluster has changed that list since")
+	}
+	return &Command{Author: theirs.Author, Subject: subject, After: s.Commands}, nil
+}

@@ -13,6 +13,7 @@ import (
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger"
 	"hopscope/internal/ledger/state"
+	"hopscope/internal/model/api"
 	"hopscope/internal/tier"
 )
 
@@ -66,6 +67,11 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	for _, id := range stray.Revocations() {
 		n.salvageRevocation(ctx, id)
 	}
+	for _, list := range stray.Lists() {
+		if err := n.salvageList(ctx, name, stray.State, list); err != nil {
+			return err
+		}
+	}
 	var commits errgroup.Group
 	commits.SetLimit(salvageWindow)
 	var recovered, refused atomic.Int64
@@ -87,9 +93,32 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 		return err
 	}
 	folder, err := n.ledger.Salvaged(name)
-	n.log.Warn("recovered the evidence and revocations in a log that was set aside; repeat any list that was sent to it",
+	n.log.Warn("recovered the evidence, revocations and lists in a log that was set aside",
 		"batches", recovered.Load(), "refused", refused.Load(), "damaged_places", damaged, "folder", folder)
 	return err
+}
+
+// salvageList puts a list in force, or leaves it to the operator.
+func (n *Node) salvageList(ctx context.Context, folder string, stray *state.State, name api.Setting) error {
+	text, err := stray.Setting(name).Text()
+	for self := n.Addr(); err == nil && n.awaitCurrent(ctx); {
+		var command *state.Command
+		var objection error
+		n.inspect(func(s *state.State) { command, objection = s.StrayList(stray, name, self) })
+		switch {
+		case objection != nil:
+			file := string(name) + ".txt"
+			n.log.Warn("a log that was set aside has another list than the cluster; it is kept in that log's folder, to set again if it should hold",
+				"list", name, "file", file, "cause", objection)
+			return n.ledger.LeaveInStray(folder, file, text)
+		case command == nil:
+			return nil
+		case n.saveSetting(ctx, *command, name, text) == nil:
+			n.log.Warn("restored a list from a log that was set aside", "list", name)
+			return nil
+		}
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 func (n *Node) salvageRevocation(ctx context.Context, id string) {

@@ -9,8 +9,10 @@ import (
 	"testing"
 
 	"hopscope/internal/client"
+	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
 
@@ -47,6 +49,14 @@ func (m *member) takeStray(other *member) string {
 	return folder
 }
 
+func (m *member) awaitCut() {
+	since := clock.Now()
+	eventually(m.t, "a cut", func() (cut bool) {
+		m.inspect(func(s *state.State) { cut = s.Time() > since })
+		return cut
+	})
+}
+
 func revocationOf(id string) client.Request {
 	return client.Request{Method: http.MethodPut, Path: api.PathRevocations + "/" + id}
 }
@@ -60,5 +70,33 @@ func TestSalvageMergesRecordsAndRevocations(t *testing.T) {
 	own[0].takeStray(stray[0])
 	if counted := own.settle().ResultsCounted; counted != 50 || !own[0].revoked(leaked.ID) {
 		t.Errorf("%d of 50 results are counted; revoked: %v", counted, own[0].revoked(leaked.ID))
+	}
+}
+
+func TestAStrayListHoldsOnlyIfItIsTheLatestAndItsAuthorIsNotRevoked(t *testing.T) {
+	own, stray := twoHistories(t)
+	ex := must(own[0].settings.Credential.Issue(auth.Admin, "ex"))
+	own.do(revocationOf(ex.ID), nil)
+	put := func(list api.Setting, text string) client.Request {
+		return client.Request{Method: http.MethodPut, Path: api.PathSettings + string(list), Body: []byte(text)}
+	}
+	const older, newer, aliases = "192.0.2.1\n", "192.0.2.2\n", "192.0.2.1 192.0.2.2\n"
+	own.do(putForbidden(older), nil)
+	stray.do(put(api.Targets, older), nil)
+	stray[0].awaitCut()
+	stray.do(putForbidden(newer), nil)
+	own[0].awaitCut()
+	own.do(put(api.Targets, newer), nil)
+	asEx := must(client.New(stray.addrs(), ex))
+	defer asEx.Close()
+	if err := asEx.Call(t.Context(), put(api.Aliases, aliases), nil); err != nil {
+		t.Fatal(err)
+	}
+	folder := own[0].takeStray(stray[0])
+	for list, want := range map[api.Setting]struct{ inForce, kept string }{api.Forbidden: {newer, ""}, api.Targets: {newer, older}, api.Aliases: {"", aliases}} {
+		kept, _ := os.ReadFile(filepath.Join(folder, string(list)+".txt"))
+		if inForce := must(own[0].setting(list)); string(inForce) != want.inForce || string(kept) != want.kept {
+			t.Errorf("%s: %q is in force, and %q is kept", list, inForce, kept)
+		}
 	}
 }
