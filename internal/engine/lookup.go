@@ -33,10 +33,13 @@ type Atlas struct {
 	watched planner.Watched
 }
 
+// Router returns one address for all those that may be one router's.
+func (a *Atlas) Router(addr netip.Addr) netip.Addr { return cmp.Or(a.globals.Routers[addr].Kin, addr) }
+
 func (a *Atlas) hop(addr netip.Addr) api.Hop {
 	owner := a.globals.Owners.Of(addr, a.lists.Network)
 	return api.Hop{
-		Router: cmp.Or(a.globals.Routers[addr].Kin, addr), RepliesPerS: float64(a.globals.Limits[addr]),
+		Router: a.Router(addr), RepliesPerS: float64(a.globals.Limits[addr]),
 		ASN: owner.ASN, Network: owner.Name, OrASN: owner.Or.ASN,
 	}
 }
@@ -227,15 +230,31 @@ func (l Lookup) Replies() *api.Replies {
 	return r
 }
 
-// LastProbed returns, to within a few seconds, when a probe last crossed the link, or 0 if none is
-// known to have. With one end unset, it takes any link at the other.
-func (l Lookup) LastProbed(near, far netip.Addr) (at clock.Time) {
-	findings := l.Ask(&shard.Question{Topic: shard.AboutProbed, Query: api.Query{Near: near, Far: far}})
-	exact := slices.ContainsFunc(findings, func(f *shard.Finding) bool { return f.Found })
-	for _, f := range findings {
-		if f.Found == exact {
-			at = max(at, f.Probed)
+// LastProbed returns, to within a few seconds, when a probe was last seen to cross the link, or 0.
+// With one end unset, it takes any link at the other.
+func (l Lookup) LastProbed(near, far netip.Addr) clock.Time {
+	var last shard.Crossing
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutProbed, Query: api.Query{Near: near, Far: far}}) {
+		last = surer(last, shard.Crossing{At: f.Probed, Exact: f.Found})
+	}
+	return last.At
+}
+
+// EachProbed is LastProbed for many links in one question.
+func (l Lookup) EachProbed(links []verdict.Link) []shard.Crossing {
+	last := make([]shard.Crossing, len(links))
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutEachProbed, Links: links}) {
+		for i, c := range f.Each {
+			last[i] = surer(last[i], c)
 		}
 	}
-	return at
+	return last
+}
+
+// surer prefers a shard that knows just that link, and then the later probe.
+func surer(a, b shard.Crossing) shard.Crossing {
+	if b.Exact && !a.Exact || b.Exact == a.Exact && b.At > a.At {
+		return b
+	}
+	return a
 }
