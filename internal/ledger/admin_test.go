@@ -1,8 +1,12 @@
 package ledger_test
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
+
+	"hopscope/internal/ledger"
 )
 
 func TestAVoterLeavesOnlyIfTheRestHaveAQuorumNow(t *testing.T) {
@@ -79,4 +83,68 @@ func TestAClusterOfOneGrowsOnlyOnceItsCommandNamesTheOthers(t *testing.T) {
 	founder.expect("a")
 	check(t, founder.AddVoter(t.Context(), "", second.cfg.Listen))
 	second.expect("a")
+}
+
+// The voters go back to before a worker joined. It is heard before they resume, or after.
+func TestAnOperatorOverrulesAWorkerThatKnowsMore(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]bool{"early": false, "late": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes, worker := startCluster(t, 2), newNode(t)
+			nodes[0].commit("a")
+			backups := []string{t.TempDir(), t.TempDir()}
+			for i, n := range nodes {
+				n.stop()
+				check(t, os.CopyFS(backups[i], os.DirFS(n.cfg.Dir)))
+				n.start()
+			}
+			worker.cfg.Peers, worker.cfg.Worker = nodes[0].cfg.Peers, true
+			worker.start()
+			worker.commit("b")
+			if late {
+				worker.stop()
+			}
+			for _, n := range nodes {
+				n.stop()
+			}
+			for i, n := range nodes {
+				n.cfg.Dir = backups[i]
+				n.start()
+			}
+			if late {
+				nodes[0].expect("a")
+				worker.start()
+			}
+			eventually(t, "a refusal", func() bool { return strings.Contains(nodes[0].Status().Waiting, worker.cfg.Listen+" holds") })
+			check(t, nodes[0].ForceRecover(t.Context(), ""))
+			eventually(t, "the worker to set its log aside", func() bool { return errors.Is(worker.Err(), ledger.ErrStray) })
+			worker.stop()
+			worker.start()
+			worker.commit("c")
+		})
+	}
+}
+
+func TestAVoterThatReturnsWithALaterMembershipGivesWayToARecovery(t *testing.T) {
+	t.Parallel()
+	nodes, worker := startCluster(t, 3), newNode(t)
+	behind, wiped, away := nodes[0], nodes[1], nodes[2]
+	behind.stop()
+	worker.cfg.Peers, worker.cfg.Worker = behind.cfg.Peers, true
+	worker.start()
+	worker.expect()
+	away.commit("abandoned")
+	worker.stop()
+	away.stop()
+	wiped.wipe()
+	behind.start()
+	wiped.start()
+	check(t, behind.ForceRecover(t.Context(), ""))
+	behind.commit("a")
+	away.start()
+	eventually(t, "the old log to be set aside", func() bool { return errors.Is(away.Err(), ledger.ErrStray) })
+	away.stop()
+	away.start()
+	away.expect("a")
 }

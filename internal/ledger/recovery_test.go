@@ -33,7 +33,7 @@ func (n *node) expectRefusal(reason string) {
 // corrupt changes a byte of an entry where it lies on disk.
 func (n *node) corrupt(entry string) {
 	n.t.Helper()
-	segments, err := filepath.Glob(filepath.Join(n.cfg.Dir, "*-*-*.*"))
+	segments, err := filepath.Glob(filepath.Join(n.cfg.Dir, "*.log*"))
 	check(n.t, err)
 	for _, path := range segments {
 		data, err := os.ReadFile(path)

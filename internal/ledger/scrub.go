@@ -41,7 +41,10 @@ func (l *Ledger) Scrub(ctx context.Context, s Scrubber) (found []Damage) {
 			size, err = io.Copy(io.Discard, r)
 			return err
 		})
-		if cause != nil && !errors.Is(cause, ErrNoCheckpoint) {
+		if errors.Is(cause, ErrNoCheckpoint) {
+			cause = fmt.Errorf("the checkpoint at entry %d is missing from %s", index, l.cfg.Dir)
+		}
+		if cause != nil && slices.Contains(disk.Checkpoints(), index) { // It may have been trimmed meanwhile.
 			found = append(found, Damage{Cause: cause, Unrepaired: errors.Join(l.outgrow(ctx, s, index), disk.DropCheckpoint(index))})
 		}
 		s.Checked(size)

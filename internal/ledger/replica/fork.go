@@ -88,10 +88,10 @@ func (c *Core) contradicts(theirs store.Position) bool {
 	return theirs.Term > own.Term || term != 0 && term != theirs.Term
 }
 
-// rivals are the nodes whose history outranks this one's, and names it.
+// rivals are the nodes whose history outranks this one's.
 func (c *Core) rivals() (rivals []*peer) {
 	for _, p := range c.peers {
-		if p.rival != nil {
+		if p.rival != nil && era(p.rival.Committed.Term) >= era(c.committed().Term) {
 			rivals = append(rivals, p)
 		}
 	}
@@ -100,7 +100,13 @@ func (c *Core) rivals() (rivals []*peer) {
 
 // outdated reports that this node's log is known not to be the cluster's latest, so that it must not lead.
 func (c *Core) outdated() bool {
-	return c.known.Version > c.newestLogged().Version || len(c.rivals()) > 0
+	own := c.newestLogged()
+	return c.known.Version > own.Version && (!c.forced() || !slices.Equal(c.known.Voters, own.Voters)) || c.outranked()
+}
+
+// outranked reports a rival that this history must give way to. An operator may overrule workers: no voter is left to go back to.
+func (c *Core) outranked() bool {
+	return slices.ContainsFunc(c.rivals(), func(p *peer) bool { return p.rival.Members.IsVoter(p.addr) || !c.forced() })
 }
 
 // Stray reports that the directory should be set aside, for the node to start again empty.

@@ -217,6 +217,10 @@ func (c *Core) recordMembership() {
 		c.proposeMembership(m)
 	} else if m.Version > c.loggedVersion {
 		c.proposeMembership(m)
+	} else if c.forced() && c.known.Version > c.newestLogged().Version {
+		m = c.known // It is from the history that was given up, and differs only in its workers.
+		m.Version++
+		c.proposeMembership(m)
 	}
 }
 

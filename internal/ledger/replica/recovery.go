@@ -76,7 +76,7 @@ func (c *Core) Trust(by string, trusted bool) {
 
 // Serving reports that the cluster has committed an entry under its present leader.
 func (c *Core) Serving() bool {
-	return c.leader != 0 && c.loggedVersion > 0 && c.committed().Term == c.state.Term && len(c.rivals()) == 0
+	return c.leader != 0 && c.loggedVersion >= max(c.known.Version, 1) && c.committed().Term == c.state.Term && len(c.rivals()) == 0
 }
 
 func (c *Core) orders() (live []*heldOrder) {
@@ -124,6 +124,8 @@ func (c *Core) tickRecovery() {
 		c.log.Warn("the order to recover ended before there was a leader, so this node waits for every voter again")
 		c.rejoin = rejoin{}
 		c.raiseTerm(c.state.Term + 1) // It may be standing.
+	case c.rejoin.admitted && !c.rejoin.onOrder && c.leader == 0 && len(c.rivals()) > 0 && !c.outranked():
+		c.rejoin = rejoin{} // Only a roll call starts the era that overrules them.
 	case c.ticks < r.namingUntil:
 		for _, p := range c.peers {
 			if c.recent(p) && !slices.Contains(r.own.Runs, p.boot) {

@@ -141,7 +141,7 @@ func (c *Core) count(minTerm uint64) tally {
 		t.term, t.last, t.floor = max(t.term, h.Term), t.last.Later(h.Last), t.floor.Later(h.Floor)
 	}
 	t.Silent, t.Blank = len(t.missing), len(t.blank)
-	t.Short = t.Silent == 0 && slices.ContainsFunc(c.peers, func(p *peer) bool { return c.recent(p) && t.last.Before(p.hello.Committed) })
+	t.Short = len(c.rivals()) > 0 || t.Silent == 0 && slices.ContainsFunc(c.peers, func(p *peer) bool { return c.recent(p) && t.last.Before(p.hello.Committed) })
 	return t
 }
 
@@ -159,7 +159,7 @@ func (c *Core) wantedFence() uint64 {
 // survey admits this node if there is no leader to do it, and it is safe.
 func (c *Core) survey() {
 	r := &c.rejoin
-	if r.admitted || c.ticks < listenTicks || len(c.rivals()) > 0 {
+	if r.admitted || c.ticks < listenTicks || c.outranked() {
 		return
 	}
 	t, voters := c.count(0), c.rollVoters()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -13,7 +14,7 @@ func (c *Core) waiting() string {
 	var foreign, forked, rivals, ahead []string
 	for _, p := range c.peers {
 		switch {
-		case p.rival != nil:
+		case slices.Contains(c.rivals(), p):
 			rivals = append(rivals, p.addr)
 		case p.forked:
 			forked = append(forked, p.addr)
@@ -27,7 +28,7 @@ func (c *Core) waiting() string {
 	switch {
 	case len(rivals) > 0:
 		return fmt.Sprintf("this node started on an old or empty disk, and %s holds a later history of the cluster; "+
-			"start that history's other voters, or run %s on every node to go back to it", list(rivals), acceptLoss)
+			"start that history's other voters, or run %s on every node: they then go back to it, unless only workers hold it", list(rivals), acceptLoss)
 	case !c.known.Has(c.addr) && !c.worker:
 		return "this node is not a member of the cluster; add it with `hopscope cluster add`"
 	case c.leader != 0 && c.known.Version == 0 && missing != "":

@@ -18,15 +18,15 @@ import (
 // entries that Raft no longer reads, all before the first segment. The gaps between them are filled
 // from other nodes, newest first, so that each piece can be checked against the entry after it.
 
-// The name of a file of the past also holds its last entry, and when that was written.
-const pastName = "%d-%d-%d-%d.past"
+// A file of the past has its segment's name, and then its last entry and when that was written.
+const pastName = segmentName + ".%d-%d.past"
 
 // ErrDiverged means that a sound file of the past does not lead to the entries after it.
 var ErrDiverged = errors.New("the entries are of another history")
 
 func parsePastName(name string) (*segment, bool) {
 	var g segment
-	_, err := fmt.Sscanf(name, pastName, &g.first, &g.last, &g.created, &g.ended)
+	_, err := fmt.Sscanf(name, pastName, &g.seq, &g.first, &g.created, &g.last, &g.ended)
 	g.created *= clock.Time(time.Millisecond)
 	g.ended *= clock.Time(time.Millisecond)
 	return &g, err == nil && g.name() == name
@@ -53,7 +53,7 @@ func (s *Store) shelve(now clock.Time, old superseded) error {
 		return err
 	}
 	for n, g := range live {
-		kept := &segment{first: g.first, last: old.kept, created: g.created, ended: now, size: g.size}
+		kept := &segment{seq: g.seq, first: g.first, last: old.kept, created: g.created, ended: now, size: g.size}
 		if n+1 < len(live) {
 			kept.last, kept.ended = live[n+1].first-1, live[n+1].created
 		}

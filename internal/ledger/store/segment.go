@@ -37,7 +37,7 @@ type segmentHeader struct {
 func (g *segment) name() string {
 	const ms = clock.Time(time.Millisecond)
 	if g.last > 0 {
-		return fmt.Sprintf(pastName, g.first, g.last, int64(g.created/ms), int64(g.ended/ms))
+		return fmt.Sprintf(pastName, g.seq, g.first, int64(g.created/ms), g.last, int64(g.ended/ms))
 	}
 	return fmt.Sprintf(segmentName, g.seq, g.first, int64(g.created/ms))
 }
