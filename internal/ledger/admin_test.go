@@ -59,8 +59,13 @@ func TestAnEmptyNodeJoinsALoneSurvivorThoughOldWorkersGreetIt(t *testing.T) {
 	empty.expect("a")
 
 	// The flag was for one outage.
-	survivor.stop()
-	survivor.expectRefusal("also given at the last start")
+	for range 2 {
+		survivor.stop()
+		survivor.start()
+		if survivor.expect("a"); survivor.Status().Cluster != empty.Status().Cluster {
+			t.Fatal("a flag that was left in the command split the cluster")
+		}
+	}
 }
 
 func TestAClusterOfOneGrowsOnlyOnceItsCommandNamesTheOthers(t *testing.T) {

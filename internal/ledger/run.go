@@ -267,7 +267,8 @@ func (r *run) trim(ctx context.Context) error {
 	for reserved := false; wait.Sleep(ctx, trimEvery); {
 		reserved = reserved || !r.disk.Disk().Full && r.keepReserve() == nil
 		applied := min(r.applied.get(), r.committed.Load())
-		if err := r.disk.Trim(wallClock(), r.status.Load().Covered, applied); err != nil {
+		status := r.status.Load()
+		if err := r.disk.Trim(wallClock(), min(status.Covered, status.Needed), applied); err != nil {
 			return err
 		}
 	}

@@ -129,7 +129,7 @@ func New(now clock.Time, cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	owner := nextOwner(cfg, members)
+	owner := nextOwner(cfg, members, latest)
 	if err := cfg.Store.Start(now, owner); err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func New(now clock.Time, cfg Config) (*Core, error) {
 		members: members, known: members, loggedVersion: logged.Version, latest: latest, latestIndex: last.Index,
 		state: state, last: last, applied: state.Commit,
 	}
-	c.recovery.alone = cfg.ForceAlone && members.Cluster != latest.Cluster
+	c.recovery.alone = cfg.ForceAlone && members.Version > 0 && members.Cluster != latest.Cluster
 	c.learn(Membership{Voters: cfg.Peers})
 	c.learn(members)
 	c.raft, err = raft.NewRawNode(&raft.Config{

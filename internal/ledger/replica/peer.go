@@ -88,6 +88,9 @@ type peer struct {
 	// At a leader: the entry whose commit admits the peer.
 	barrier   store.Position
 	announced bool
+	// And the checkpoint that it was last sent, and when.
+	sentIndex uint64
+	sentTick  int
 }
 
 func (c *Core) peer(addr string) *peer {
@@ -184,6 +187,9 @@ func (c *Core) appendEnvelope(list []Envelope, m *pb.Message) []Envelope {
 	p := c.peerByID(m.GetTo())
 	if p == nil {
 		return list
+	}
+	if m.GetType() == pb.MsgSnap {
+		p.sentIndex, p.sentTick = m.GetSnapshot().GetMetadata().GetIndex(), c.ticks
 	}
 	env := c.envelope(p)
 	env.Raft = m

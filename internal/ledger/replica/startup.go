@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,12 +11,15 @@ import (
 // startingMembership squares the command line with the directory, or refuses.
 // latest is the last membership in the log, which may not be committed.
 func startingMembership(cfg Config, committed, latest Membership) (Membership, error) {
-	alone := []string{cfg.Addr}
-	if state, _ := cfg.Store.Durable(); cfg.ForceAlone && (state.Partial || !slices.Equal(committed.Voters, alone)) {
-		if len(committed.Voters) > 1 && committed.Cluster == cfg.Store.Owner().Forced && !cfg.Store.Damaged() {
-			return committed, errors.New("--force-alone was also given at the last start, and this node has gained voters since: " +
-				"start it without; if a majority is lost again, then start it once more with it")
-		}
+	alone, owner := []string{cfg.Addr}, cfg.Store.Owner()
+	switch state, _ := cfg.Store.Durable(); {
+	case !cfg.ForceAlone || !state.Partial && slices.Equal(committed.Voters, alone):
+	case owner.Addr == "" && !cfg.Store.Damaged():
+		cfg.Logger.Warn("ignoring --force-alone, because the data directory is empty")
+	case owner.ForceAlone && len(committed.Voters) > 1 && committed.Cluster != owner.Left:
+		// It holds for one outage, and may have been left in the command.
+		cfg.Logger.Warn("ignoring --force-alone, because the last start had it too; if a majority is lost again, start once without it, and then with it")
+	default:
 		cfg.Logger.Warn("forced to become a new cluster of one; entries that this disk lacks are lost")
 		return Membership{Cluster: cfg.Rand.Uint64() | 1, Version: max(latest.Version, 1) + 1, Voters: alone}, nil
 	}
@@ -29,12 +31,12 @@ func beganAlone(owner store.Owner) bool {
 }
 
 // nextOwner is what the directory records of this start.
-func nextOwner(cfg Config, members Membership) store.Owner {
+func nextOwner(cfg Config, members, latest Membership) store.Owner {
 	alone := []string{cfg.Addr}
 	growing := beganAlone(cfg.Store.Owner()) && slices.Equal(members.Voters, alone) && !slices.Equal(cfg.Peers, alone) && !cfg.ForceAlone
-	owner := store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing}
-	if cfg.ForceAlone {
-		owner.Forced = members.Cluster
+	owner := store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing, ForceAlone: cfg.ForceAlone}
+	if members.Version > 0 && members.Cluster != latest.Cluster {
+		owner.Left = latest.Cluster
 	}
 	return owner
 }

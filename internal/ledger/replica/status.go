@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -21,6 +22,8 @@ type Status struct {
 	Members []Member `json:"members"`
 	// Covered is the newest checkpoint index that a majority of voters hold.
 	Covered uint64 `json:"covered"`
+	// Needed is the entry after which the log should stay, for nodes that are catching up.
+	Needed uint64 `json:"-"`
 	// WantCheckpoint means that a member is short of disk, and can trim once this node has a newer checkpoint.
 	WantCheckpoint bool `json:"want_checkpoint"`
 }
@@ -61,8 +64,22 @@ func (c *Core) Status() Status {
 		}
 	}
 	slices.Sort(checkpoints)
-	s.Covered = checkpoints[len(checkpoints)-c.known.quorum()]
+	s.Covered, s.Needed = checkpoints[len(checkpoints)-c.known.quorum()], c.needed()
 	return s
+}
+
+// catchUpTicks is how long the log is kept for a node that was sent a checkpoint.
+const catchUpTicks = int(15 * time.Minute / TickEvery)
+
+// needed keeps a node on a slow link from being sent one checkpoint after another, each out of date when it arrives.
+func (c *Core) needed() uint64 {
+	needed := uint64(math.MaxUint64)
+	for _, p := range c.peers {
+		if p.sentIndex > 0 && c.ticks-p.sentTick < catchUpTicks && c.isLeader() && c.known.Has(p.addr) && !c.store.Disk().Short {
+			needed = min(needed, max(p.sentIndex, c.match(p.id)))
+		}
+	}
+	return needed
 }
 
 func (c *Core) member(addr string) Member {

@@ -17,6 +17,8 @@ type network struct {
 	cut         map[[2]string]bool
 	// hold makes a cut link keep its messages until it heals, as TCP does.
 	hold bool
+	// copying is added to the time that a checkpoint takes.
+	copying time.Duration
 }
 
 func (w *World) node(addr string) *node {
@@ -64,12 +66,12 @@ func (w *World) sendCheckpoint(from *node, env replica.Envelope) {
 	err := sender.store.CopyCheckpoint(env.Raft.GetSnapshot().GetMetadata().GetIndex(), &file)
 	sent := false
 	if err == nil && to.life != nil && !w.net.cut[[2]string{env.From, env.To}] {
-		to.life.after(w.between(0, 200*time.Millisecond), func(l *life) {
+		to.life.after(w.net.copying+w.between(0, 200*time.Millisecond), func(l *life) {
 			if sent = !l.core.Status().Joining && l.store.ReceiveCheckpoint(&file) == nil; sent {
 				w.Faults["catch-up from a checkpoint"]++
 				l.core.Step(w.now, env)
 			}
 		})
 	}
-	sender.after(250*time.Millisecond, func(l *life) { l.core.CheckpointSent(env.To, sent) })
+	sender.after(w.net.copying+250*time.Millisecond, func(l *life) { l.core.CheckpointSent(env.To, sent) })
 }

@@ -178,7 +178,7 @@ func (l *life) trim() {
 	}
 	l.backfill()
 	status := l.core.Status()
-	must(l.store.Trim(l.world.now, status.Covered, min(l.applier.Applied, l.core.Committed())))
+	must(l.store.Trim(l.world.now, min(status.Covered, status.Needed), min(l.applier.Applied, l.core.Committed())))
 	if !status.Joining && l.caughtUpAt == 0 {
 		l.caughtUpAt = l.world.acked + 1
 	}

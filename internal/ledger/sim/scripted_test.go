@@ -137,3 +137,22 @@ func TestScripted(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeCatchesUpThoughACheckpointIsOldWhenItArrives(t *testing.T) {
+	err := NewWorld(1, 3, 0, nil).Play(func(w *World) {
+		w.run(3 * time.Second)
+		slow := w.nodes[0]
+		slow.kill()
+		w.run(15 * time.Second)
+		w.net.copying = 17 * time.Second
+		w.heal()
+		w.run(time.Second)
+		target := w.acked + 1
+		if !w.runUntil(time.Minute, func() bool { return slow.life.machine.index >= max(target, w.acked) }) {
+			w.failf("it was sent %d checkpoints, and is still behind", w.Faults["catch-up from a checkpoint"])
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

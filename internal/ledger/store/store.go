@@ -35,8 +35,9 @@ type Owner struct {
 	Peers []string `json:"peers"`
 	// Growing marks a cluster of one that has been given Peers, and has yet to add them.
 	Growing bool `json:"growing,omitempty"`
-	// Forced is the cluster that it was, if it was started with orders to stand alone.
-	Forced uint64 `json:"forced,omitempty"`
+	// ForceAlone says that it was told to stand alone, and Left is the cluster that it then gave up, if any.
+	ForceAlone bool   `json:"force_alone,omitempty"`
+	Left       uint64 `json:"left,omitempty"`
 }
 
 // Store is an open, locked data directory.

@@ -48,6 +48,9 @@ func (t *Transport) Fetch(ctx context.Context, addr string, item Item, use func(
 		return err
 	}
 	defer resp.Body.Close()
+	if err := t.recheck(resp); err != nil {
+		return err
+	}
 	if resp.StatusCode != http.StatusOK {
 		return refusal(resp)
 	}

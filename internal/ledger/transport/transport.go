@@ -152,12 +152,26 @@ func (t *Transport) post(addr, path string, limit time.Duration, body io.ReadClo
 	resp, err := t.RoundTripper.RoundTrip(req)
 	if err == nil {
 		defer resp.Body.Close()
-		err = readReplies(resp, func() { watchdog.Reset(limit) })
+		err = readReplies(resp, func() {
+			watchdog.Reset(limit)
+			if err := t.recheck(resp); err != nil {
+				cancel(err)
+			}
+		})
 	}
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// recheck repeats the handshake's check of a peer, which may have been revoked since.
+func (t *Transport) recheck(resp *http.Response) error {
+	client, _ := t.RoundTripper.(*http.Transport)
+	if resp.TLS == nil || client == nil || client.TLSClientConfig == nil || client.TLSClientConfig.VerifyConnection == nil {
+		return nil
+	}
+	return client.TLSClientConfig.VerifyConnection(*resp.TLS)
 }
 
 func (t *Transport) url(addr, path string, query url.Values) string {

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -60,7 +61,7 @@ type pair struct {
 	deaf atomic.Bool
 }
 
-func newPair(t *testing.T, tls bool) *pair {
+func newPair(t *testing.T, secure bool) *pair {
 	newRecorder := func() *recorder {
 		return &recorder{delivered: make(chan replica.Envelope, 1000), unreachable: make(chan bool, 1), sent: make(chan bool, 1)}
 	}
@@ -75,12 +76,12 @@ func newPair(t *testing.T, tls bool) *pair {
 		}
 		receiver.Handler().ServeHTTP(w, r)
 	})
-	if tls {
+	if secure {
 		server.StartTLS()
 	} else {
 		server.Start()
 	}
-	p.Transport = New(Config{Addr: "sender:1", RoundTripper: server.Client().Transport, TLS: tls, Node: p.from, Logger: logger})
+	p.Transport = New(Config{Addr: "sender:1", RoundTripper: server.Client().Transport, TLS: secure, Node: p.from, Logger: logger})
 	t.Cleanup(func() {
 		p.Close()
 		receiver.Close()
@@ -213,5 +214,25 @@ func TestEntriesAreFetchedOrTheRefusalIsTold(t *testing.T) {
 	}
 	if err := p.Fetch(t.Context(), p.addr, Item{Cluster: 8, From: 3, To: 5}, read); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStreamEndsWhenItsReceiverIsRevoked(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, true)
+	var revoked atomic.Bool
+	p.RoundTripper.(*http.Transport).TLSClientConfig.VerifyConnection = func(tls.ConnectionState) error {
+		if revoked.Load() {
+			return errors.New("revoked")
+		}
+		return nil
+	}
+	p.Send(p.message(pb.MsgApp, 1, nil))
+	receive(t, p.to.delivered)
+	revoked.Store(true)
+	select {
+	case <-p.from.unreachable:
+	case <-time.After(10 * time.Second):
+		t.Error("the stream goes on")
 	}
 }
