@@ -1,0 +1,19 @@
+# An accepted loss stayed armed
+
+Found by a model's independent check of the operator's tools.
+
+**How it showed.** After a harmless `cluster recover --accept-loss`, or one that failed, a later outage recovered with no operator. 10 of 110 results were served, and a
+list and a revocation were lost.
+
+**Cause.** The order was a flag that every node passed on, and that only a node with a leader cleared. A running non-member kept it for ever.
+
+**Fix.** An order names the runs of the nodes that were up, and is a lease that the running command renews. Only the node that took it passes it on, in answers, so that
+one which was held up has lapsed. A node that it admitted goes back to the roll call if it lapses before there is a leader.
+
+**Test.** `TestRecoveries` in the simulator draws harmless, failed and lossy recoveries, with non-members, and then an outage with no operator. `TestPlantedBugsAreCaught`
+puts the flag back.
+
+**Cost.** A failing `recover` takes 1.6 s longer, to outwait the lease. One that a further voter walks in on must be repeated.
+
+**Wrong turns and limits.** At first an admission held only once the node had seen a commit, and a late answer could shorten a lease. Seed 1295 showed a voter that the
+new leader needed going back to the roll call. It now holds from the first leader, whose entry cannot be taken back.
