@@ -78,6 +78,7 @@ type Core struct {
 	id     uint64
 	boot   uint64 // random for each start
 	worker bool
+	owner  store.Owner
 	store  *store.Store
 	raft   *raft.RawNode
 	rand   *rand.Rand
@@ -103,7 +104,10 @@ type Core struct {
 	applied      uint64
 	recentCommit uint64 // the commit index at most a second ago
 
+	leaving int
+
 	rejoin    rejoin
+	recovery  recovery
 	election  election
 	rollCall  rollCall
 	proposals proposals
@@ -125,16 +129,17 @@ func New(now clock.Time, cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cfg.Store.Start(now, store.Owner{Addr: cfg.Addr, Peers: cfg.Peers}); err != nil {
+	owner := nextOwner(cfg, members, latest)
+	if err := cfg.Store.Start(now, owner); err != nil {
 		return nil, err
 	}
 	c := &Core{
-		addr: cfg.Addr, id: nodeID(cfg.Addr), boot: cfg.Rand.Uint64() | 1, worker: cfg.Worker,
+		addr: cfg.Addr, id: nodeID(cfg.Addr), boot: cfg.Rand.Uint64() | 1, worker: cfg.Worker, owner: owner,
 		store: cfg.Store, rand: cfg.Rand, log: cfg.Logger, now: now,
 		members: members, known: members, loggedVersion: logged.Version, latest: latest, latestIndex: last.Index,
 		state: state, last: last, applied: state.Commit,
 	}
-	c.rejoin.forced = cfg.ForceAlone && members.Cluster != latest.Cluster
+	c.recovery.alone = cfg.ForceAlone && members.Version > 0 && members.Cluster != latest.Cluster
 	c.learn(Membership{Voters: cfg.Peers})
 	c.learn(members)
 	c.raft, err = raft.NewRawNode(&raft.Config{
@@ -166,6 +171,7 @@ func (c *Core) Tick(now, wall clock.Time) {
 	if c.ticks%helloTicks == 0 {
 		c.recentCommit = c.applied
 	}
+	c.tickRecovery()
 	c.tickRejoin()
 	c.survey()
 	c.markCaughtUp()

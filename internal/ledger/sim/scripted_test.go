@@ -84,7 +84,8 @@ func forgottenAcknowledgement(forced bool) func(*World, *node, []*node) {
 		w.connectOnly([]*node{wiped, late}, []*node{wiped, rest[2]}, []*node{wiped, rest[3]})
 		wiped.wipeAndStart()
 		if forced {
-			wiped.life.core.ForceRecover()
+			leader.suspect = true // It holds an entry that the recovery drops.
+			wiped.acceptLoss(15 * time.Second)
 		}
 		w.runUntil(5*time.Second, func() bool { return !wiped.life.core.Status().Joining })
 
@@ -134,5 +135,24 @@ func TestScripted(t *testing.T) {
 				t.Errorf("%s, seed %d: %v", script.name, seed, err)
 			}
 		}
+	}
+}
+
+func TestANodeCatchesUpThoughACheckpointIsOldWhenItArrives(t *testing.T) {
+	err := NewWorld(1, 3, 0, nil).Play(func(w *World) {
+		w.run(3 * time.Second)
+		slow := w.nodes[0]
+		slow.kill()
+		w.run(15 * time.Second)
+		w.net.copying = 17 * time.Second
+		w.heal()
+		w.run(time.Second)
+		target := w.acked + 1
+		if !w.runUntil(time.Minute, func() bool { return slow.life.machine.index >= max(target, w.acked) }) {
+			w.failf("it was sent %d checkpoints, and is still behind", w.Faults["catch-up from a checkpoint"])
+		}
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

@@ -1,6 +1,16 @@
 package state
 
-import "slices"
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
 
 // EvidenceEntry copies an entry from another log under a new ticket, or returns nil if it holds no evidence.
 // That log may be of an earlier version, and has acknowledged the evidence, so no allowance may refuse it now.
@@ -24,4 +34,83 @@ func EvidenceEntry(ticket Ticket, entry []byte) []byte {
 		return BatchEntry(ticket, r, in.Rest())
 	}
 	return nil
+}
+
+// ChunkWithout returns a chunk's entry less the records at the given rising places, or nil if that leaves none.
+func ChunkWithout(ticket Ticket, entry []byte, known []int, now clock.Time) ([]byte, error) {
+	in := readEntry(entry[entryHeaderSize:])
+	in.Varint()
+	for range in.count() {
+		in.text()
+		in.Varint()
+	}
+	chunk, err := api.ParseChunk(in.Rest())
+	if err != nil || len(known) == len(chunk.IDs) {
+		return nil, err
+	}
+	var all evidence.Batch
+	if err := evidence.Decode(chunk.Batch, &all); err != nil {
+		return nil, err
+	}
+	if len(all.Traces)+len(all.Probes) != len(chunk.IDs) {
+		return nil, errors.New("the chunk does not have one id for each record")
+	}
+	var ids []api.RecordID
+	rest := evidence.Batch{Recorded: true}
+	used := map[evidence.Ref]bool{}
+	// The ids are in order of time, and a trace comes before the probes of its instant.
+	for i, id := range chunk.IDs {
+		_, drop := slices.BinarySearch(known, i)
+		if len(all.Probes) == 0 || len(all.Traces) > 0 && all.Traces[0].Time <= all.Probes[0].Time {
+			if !drop {
+				rest.Traces, used[all.Traces[0].Flow] = append(rest.Traces, all.Traces[0]), true
+			}
+			all.Traces = all.Traces[1:]
+		} else {
+			if !drop {
+				rest.Probes, used[all.Probes[0].Flow] = append(rest.Probes, all.Probes[0]), true
+			}
+			all.Probes = all.Probes[1:]
+		}
+		if !drop {
+			ids = append(ids, id)
+		}
+	}
+	rest.Flows = slices.DeleteFunc(all.Flows, func(f evidence.FlowDef) bool { return !used[f.Ref] })
+	return ChunkEntry(ticket, &api.Chunk{IDs: ids, Batch: evidence.Append(nil, &rest)}, &rest, now), nil
+}
+
+// Revocation returns the id of the credential that an entry revokes, or "".
+func Revocation(entry []byte) string {
+	var c Change
+	if len(entry) < entryHeaderSize || kind(entry[1]) != kindChange || json.Unmarshal(entry[entryHeaderSize:], &c) != nil {
+		return ""
+	}
+	return c.Revoke
+}
+
+// Revokes reports whether an entry revokes a credential.
+func Revokes(entry []byte, id string) bool { return id != "" && Revocation(entry) == id }
+
+// Lists names the settings that have been set.
+func (s *State) Lists() []api.Setting { return slices.Sorted(maps.Keys(s.Settings)) }
+
+// StrayList judges a list of another history, which the given node held. It returns the command that
+// puts it in force here, or why it must stay out, or neither if it is in force already.
+func (s *State) StrayList(stray *State, name api.Setting, node string) (*Command, error) {
+	subject := ListSubject(name)
+	own, theirs := s.Overwrites[subject], stray.Overwrites[subject]
+	// That history may have had only this node's clock.
+	theirs.Time = theirs.Time.Add(-max(s.ClockOffsets[node], 0))
+	switch {
+	case bytes.Equal(s.Settings[name].Packed, stray.Settings[name].Packed):
+		return nil, nil
+	case theirs.Number == 0:
+		return nil, errors.New("an earlier version saved it, and not who set it or when")
+	case s.Revoked[theirs.Author]:
+		return nil, errors.New("its author is revoked")
+	case own.Time > theirs.Time || own.Time == theirs.Time && own.Number >= theirs.Number:
+		return nil, errors.New("the cluster has changed that list since")
+	}
+	return &Command{Author: theirs.Author, Subject: subject, After: s.Commands}, nil
 }
