@@ -14,8 +14,8 @@ import (
 	"hopscope/internal/shard/planner"
 )
 
-// These change whenever a saved field changes its meaning.
-const snapshotVersion, hubVersion = 4, 1
+// These change whenever a saved field does. Earlier hubs only lack fields. No node stores a whole engine.
+const snapshotVersion, hubVersion = 5, 2
 
 // HubSnapshot is a copy of a hub's state, less the lists. It can be written once, while the hub goes on.
 type HubSnapshot struct {
@@ -61,8 +61,8 @@ func RestoreHub(r io.Reader, config Config, getLists func() *shard.Lists) (*Hub,
 	h, dec, space := NewHub(config, new(shard.Lists)), gob.NewDecoder(r), new(flat.Space)
 	var version int
 	err := dec.Decode(&version)
-	if err == nil && version != hubVersion {
-		err = fmt.Errorf("it has version %d, but this build reads version %d", version, hubVersion)
+	if err == nil && (version < 1 || version > hubVersion) {
+		err = fmt.Errorf("it has version %d, but this build reads versions 1 to %d", version, hubVersion)
 	}
 	if err == nil {
 		err = flat.Load(dec, &s, s.parts(), space)

@@ -44,6 +44,8 @@ type Directive struct {
 	// Orders hold only if Solved. Retell is set if the solver has started afresh.
 	Orders         seam.Orders
 	Solved, Retell bool
+	// Resumed is set on the first after the shards have resumed.
+	Resumed bool
 	// Flows and Policed sum those of the reports.
 	Flows   int
 	Policed []int

@@ -148,6 +148,9 @@ func (s *Shard) Obey(d *Directive) {
 	if d.Solved {
 		s.desk.Obey(&d.Orders)
 	}
+	if d.Resumed {
+		s.desk.TellFollowed()
+	}
 	for _, errand := range mail.Errands {
 		s.desk.Run(errand)
 	}

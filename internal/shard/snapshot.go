@@ -16,8 +16,8 @@ import (
 	"hopscope/internal/shard/topo"
 )
 
-// snapshotVersion changes whenever a saved field changes its meaning.
-const snapshotVersion = 1
+// snapshotVersion changes whenever a saved field does. Earlier ones only lack fields.
+const snapshotVersion = 2
 
 // Snapshot is a copy of a shard's state. It can be written once, while the shard goes on.
 type Snapshot struct {
@@ -74,8 +74,8 @@ func Read(r io.Reader) (*Saved, error) {
 	s, space, dec := new(Saved), new(flat.Space), gob.NewDecoder(r)
 	var version int
 	err := dec.Decode(&version)
-	if err == nil && version != snapshotVersion {
-		err = fmt.Errorf("it has version %d, but this build reads version %d", version, snapshotVersion)
+	if err == nil && (version < 1 || version > snapshotVersion) {
+		err = fmt.Errorf("it has version %d, but this build reads versions 1 to %d", version, snapshotVersion)
 	}
 	if err == nil {
 		err = flat.Load(dec, s, append(s.tables(), flat.TableAt(&s.Topo.Flows), s.agents()), space)

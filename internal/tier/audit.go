@@ -14,6 +14,7 @@ const maxProblems = 20
 type Audit struct {
 	replay *Replay
 	report *api.Audit
+	shop   *Shop
 	batch  evidence.Batch
 }
 
@@ -23,7 +24,7 @@ const ReadAll = everyShard
 // NewAudit starts from a checkpoint, and keeps its findings in report.
 func NewAudit(from *Saved, shop *Shop, report *api.Audit) *Audit {
 	report.Inherited = from.State.Acknowledged().Results
-	return &Audit{replay: NewReplay(from, everyShard, shop), report: report}
+	return &Audit{replay: NewReplay(from, everyShard, shop), report: report, shop: shop}
 }
 
 // Apply takes the log's next entry.
@@ -41,6 +42,26 @@ func (a *Audit) Apply(index uint64, entry []byte) {
 		a.report.Recounted += a.batch.Results()
 	}
 	a.report.At = index
+}
+
+// Unchecked returns the shards whose outputs it cannot reproduce, as they go back to an earlier release.
+func (a *Audit) Unchecked() (set Set) {
+	a.replay.Flush()
+	for _, c := range a.replay.Copies {
+		if c.Listening {
+			set |= 1 << c.ID
+		}
+	}
+	return set
+}
+
+// Adopt goes on with those shards from a checkpoint of the last entry applied.
+func (a *Audit) Adopt(from *Saved, set Set) {
+	later := NewReplay(from, set, a.shop)
+	for _, c := range later.Copies {
+		a.replay.Copies[c.ID] = c
+	}
+	a.replay.Errors = append(a.replay.Errors, later.Errors...)
 }
 
 // Finish compares the replay with the live state after the same entry.

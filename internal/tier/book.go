@@ -62,7 +62,7 @@ func (s Set) Has(id ID) bool { return s>>id&1 != 0 }
 
 // Book is the tier's part of the replicated state. Apply must not run beside anything else that uses it.
 type Book struct {
-	// Generation goes up whenever all shards start afresh, and Cuts counts the cuts since.
+	// Generation goes up at each birth, and Cuts counts the cuts since.
 	Generation int
 	Cuts       uint64
 	Shards     [Count]Line
@@ -86,6 +86,8 @@ type Line struct {
 	Seq    uint64
 	Cut    clock.Time
 	Author uint32
+	// Lineage is that of the generation's first output, and so of all.
+	Lineage uint64
 	// Partial is the start of the next output, whose checksum is PartialSum.
 	Partial    []byte
 	PartialSum uint32
@@ -141,6 +143,8 @@ type Item struct {
 	// For has the shards that must be given it.
 	For   Set
 	Birth *Birth
+	// Earlier is set if an earlier release wrote the entry.
+	Earlier bool
 
 	Batch  []byte
 	Offset time.Duration
@@ -160,21 +164,26 @@ func (it *Item) Size() int {
 	return overhead + len(it.Batch)
 }
 
-// Birth starts every shard afresh.
+// Birth starts every shard afresh, unless it is a Handover.
 type Birth struct {
 	state.Heritage
 	// BlindUntil is when the solver may start to answer.
 	BlindUntil clock.Time
+	Handover   bool
 }
 
 // Apply takes the outcome of the entry that s has just applied, and completes it if the entry was the tier's.
 func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
-	w, it := &out.Work, Item{Index: index}
+	w, it := &out.Work, Item{Index: index, Earlier: out.Work.Earlier}
 	if w.Bygone {
 		return it
 	}
 	if w.Heritage != nil {
-		b.begin(&it, &Birth{Heritage: *w.Heritage})
+		birth := &Birth{Heritage: *w.Heritage, Handover: w.Upgraded}
+		if birth.Handover {
+			birth.Generation = b.Generation + 1
+		}
+		b.begin(&it, birth)
 	}
 	switch {
 	case w.Batch != nil:
@@ -197,7 +206,7 @@ func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
 func (b *Book) begin(it *Item, birth *Birth) {
 	b.Generation, b.Cuts = birth.Generation, 0
 	for i := range b.Shards {
-		b.Shards[i].Seq, b.Shards[i].Partial = 0, nil
+		b.Shards[i].Seq, b.Shards[i].Lineage, b.Shards[i].Partial = 0, 0, nil
 	}
 	it.Birth, it.For = birth, everyShard
 }

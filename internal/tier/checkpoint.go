@@ -5,23 +5,26 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/klauspost/compress/s2"
 
+	"hopscope/internal/base/fields"
 	"hopscope/internal/ledger/state"
 )
 
-// A checkpoint is a version byte and then blocks, each after its length: the State and the Book, and then a snapshot
-// of each shard, whoever hosts it. A snapshot may be from a later entry than the rest, and then skips what it covers.
-// So any one node's checkpoint and log give back every shard, and the log is trimmed only behind them all.
+// A checkpoint is a version byte and then blocks, each after its length: the State and the Book, some entries, each after
+// its index, an empty block, and a snapshot of each shard, whoever hosts it. The snapshots are from later entries than
+// the State, and each from another, so the entries bring them all to one place. A checkpoint thus needs no log.
 const (
-	checkpointVersion = 3
-	releasedVersion   = 1
+	checkpointVersion = 4
+	// Version 3 has no entries, and needs the log to bring its State up to its snapshots. Version 1 has only a State.
+	version3, version1 = 3, 1
 )
 
-// Checkpoint is the replicated state as it stood after one entry.
+// Checkpoint is the replicated state as it stood after the entry that a checkpoint starts from.
 type Checkpoint struct {
 	state func(io.Writer) error
 	book  bytes.Buffer
@@ -33,8 +36,8 @@ func NewCheckpoint(s *state.State, b *Book) (*Checkpoint, error) {
 	return c, gob.NewEncoder(&c.book).Encode(b)
 }
 
-// Write saves the checkpoint, with a snapshot of each shard that covers its entry.
-func (c *Checkpoint) Write(w io.Writer, snapshotOf func(ID) ([]byte, error)) error {
+// Write saves the checkpoint. Each snapshot must cover its entry, and readLog must give the entries from there up to the last that any covers.
+func (c *Checkpoint) Write(w io.Writer, snapshots *[Count][]byte, readLog func(visit func(index uint64, entry []byte) error) error) error {
 	if _, err := w.Write([]byte{checkpointVersion}); err != nil {
 		return err
 	}
@@ -43,13 +46,14 @@ func (c *Checkpoint) Write(w io.Writer, snapshotOf func(ID) ([]byte, error)) err
 		return err
 	}
 	err := writeBlock(w, s2.Encode(nil, append(head.Bytes(), c.book.Bytes()...))) //nolint:staticcheck // The snapshots are S2 too.
-	for _, id := range All() {
-		var snapshot []byte
+	if err == nil {
+		err = readLog(func(index uint64, entry []byte) error {
+			return writeBlock(w, append(binary.AppendUvarint(nil, index), entry...))
+		})
+	}
+	for _, block := range append([][]byte{nil}, snapshots[:]...) {
 		if err == nil {
-			snapshot, err = snapshotOf(id)
-		}
-		if err == nil {
-			err = writeBlock(w, snapshot)
+			err = writeBlock(w, block)
 		}
 	}
 	return err
@@ -81,8 +85,9 @@ func readBlock(r io.Reader, keep bool) ([]byte, error) {
 type Saved struct {
 	State *state.State
 	Book  *Book
-	// Snapshots holds those that were wanted. A shard has none if it had yet to be born.
+	// Snapshots holds those that were wanted, and items what they must yet take. A shard has none if it had yet to be born.
 	Snapshots [Count][]byte
+	items     []Item
 }
 
 // Empty is what stands before the first entry.
@@ -95,12 +100,12 @@ func ReadCheckpoint(r io.Reader, wanted Set) (*Saved, error) {
 	_, err := io.ReadFull(r, version[:])
 	switch {
 	case err != nil:
-	case version[0] == checkpointVersion:
-		err = saved.read(r, wanted)
-	case version[0] == releasedVersion:
+	case version[0] >= version3 && version[0] <= checkpointVersion:
+		err = saved.read(r, version[0], wanted)
+	case version[0] == version1:
 		saved.State, err = state.LoadVersion1(bufio.NewReader(s2.NewReader(r)))
 	default:
-		return nil, fmt.Errorf("the checkpoint has version %d, but this program reads versions %d and %d", version[0], releasedVersion, checkpointVersion)
+		return nil, fmt.Errorf("the checkpoint has version %d, but this program reads versions %d and %d to %d", version[0], version1, version3, checkpointVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the checkpoint: %w", err)
@@ -108,7 +113,7 @@ func ReadCheckpoint(r io.Reader, wanted Set) (*Saved, error) {
 	return saved, nil
 }
 
-func (s *Saved) read(r io.Reader, wanted Set) error {
+func (s *Saved) read(r io.Reader, version byte, wanted Set) error {
 	head, err := readBlock(r, true)
 	if err == nil {
 		head, err = s2.Decode(nil, head)
@@ -120,10 +125,30 @@ func (s *Saved) read(r io.Reader, wanted Set) error {
 	if err == nil {
 		err = gob.NewDecoder(plain).Decode(s.Book)
 	}
+	if err == nil && version > version3 {
+		err = s.readEntries(r, wanted)
+	}
 	for _, id := range All() {
 		if err == nil && wanted>>id != 0 {
 			s.Snapshots[id], err = readBlock(r, wanted.Has(id))
 		}
 	}
 	return err
+}
+
+func (s *Saved) readEntries(r io.Reader, wanted Set) error {
+	for {
+		block, err := readBlock(r, true)
+		if err != nil || len(block) == 0 {
+			return err
+		}
+		in := fields.NewReader(block)
+		index := in.Uvarint()
+		out := s.State.Apply(in.Rest())
+		if it := s.Book.Apply(index, s.State, &out); errors.Is(out.Err, state.ErrNewerEntry) {
+			return out.Err
+		} else if it.For&wanted != 0 {
+			s.items = append(s.items, it)
+		}
+	}
 }

@@ -31,6 +31,9 @@ type core interface {
 	// take returns the outputs that the item leads to, with their Cut, Schema and Data.
 	// It panics if it cannot go on. The error is for the operator to see.
 	take(*Item) ([]Offer, error)
+	// overhear is take for a copy that is Listening, and resume ends that.
+	overhear(*Item) error
+	resume(*Birth)
 	// snapshot is quick, and what it returns may run beside the core.
 	snapshot() func(io.Writer) error
 	// restore asks for the lists last, as they are parsed meanwhile.
@@ -52,7 +55,7 @@ type Offer struct {
 type Copy struct {
 	ID ID
 	position
-	// Unsound is why the copy must not be believed. It then ignores everything but a birth.
+	// Unsound is why the copy must not be believed. Unless it is astray, it then ignores everything but a birth that starts it afresh.
 	Unsound error
 	// Agreed counts the outputs in the log that it has reproduced.
 	Agreed uint64
@@ -68,6 +71,11 @@ type position struct {
 	// Index is the last entry that it covers.
 	Index      uint64
 	Generation int
+	// Version is checkpointVersion in the program that wrote it, or 0 for version 3.
+	Version int
+	// Copies with one Lineage are alike. One that is Listening gives no outputs. See lineage.go.
+	Lineage   uint64
+	Listening bool
 	// Seq counts its outputs, and Time is the cut of the last.
 	Seq      uint64
 	Time     clock.Time
@@ -93,11 +101,13 @@ func (c *Copy) newCore(birth *Birth, lists *shard.Lists) core {
 // Take is given each item for the shard, in order, and skips those that the copy covers.
 // An error is for the operator to see, and comes once.
 func (c *Copy) Take(it *Item) (err error) {
-	born := it.Birth != nil && (it.Index > c.Index || it.Birth.Generation > c.Generation)
+	// An earlier release's snapshot may be ahead of a log that has lost its end.
+	awaited := c.Listening && c.Unsound == nil && !it.Earlier
+	born := it.Birth != nil && (it.Index > c.Index || it.Birth.Generation > c.Generation || awaited)
 	if it.Index <= c.Index && !born {
 		return nil
 	}
-	if c.Index = it.Index; c.Unsound != nil && !born {
+	if c.Index = it.Index; c.Unsound != nil && !errors.Is(c.Unsound, ErrAstray) && (!born || it.Birth.Handover) {
 		return nil
 	}
 	// Every copy meets the same entry, and meets it again after a restart, so
@@ -109,25 +119,47 @@ func (c *Copy) Take(it *Item) (err error) {
 		}
 	}()
 	if born {
-		c.position, c.Unsound = position{Index: it.Index, Generation: it.Birth.Generation, Settings: it.Birth.Settings}, nil
-		c.core.Store(new(c.newCore(it.Birth, must(c.shop.Lists(c.Settings)))))
+		c.begin(it.Birth)
+	}
+	o := it.Output
+	own := o != nil && o.Shard == c.ID
+	if it.Earlier {
+		c.listen()
+	} else if c.Listening || own && o.Lineage != c.Lineage {
+		c.stray()
 	}
 	core := *c.core.Load()
-	switch o := it.Output; {
+	switch {
 	case it.Settings != nil:
 		c.Settings = it.Settings
 		core.setLists(must(c.shop.Lists(c.Settings)))
 		return nil
-	case o != nil && o.Shard == c.ID:
+	case c.Listening:
+		return core.overhear(it)
+	case own:
 		return c.compare(o)
 	}
 	offers, err := core.take(it)
 	for _, offer := range offers {
 		o := offer.Output
 		c.Seq, c.Time, c.Outbox = c.Seq+1, o.Cut, append(c.Outbox, offer)
-		o.Shard, o.Generation, o.Seq = c.ID, c.Generation, c.Seq
+		o.Shard, o.Generation, o.Lineage, o.Seq = c.ID, c.Generation, c.Lineage, c.Seq
 	}
 	return err
+}
+
+func (c *Copy) begin(birth *Birth) {
+	lineage := c.Lineage
+	c.position, c.Unsound = position{Index: c.Index, Generation: birth.Generation, Settings: birth.Settings}, nil
+	lists := must(c.shop.Lists(c.Settings))
+	if !birth.Handover {
+		c.core.Store(new(c.newCore(birth, lists)))
+		return
+	}
+	c.branch(lineage)
+	core := *c.core.Load()
+	core.setLists(lists)
+	core.resume(birth)
 }
 
 func must[T any](value T, err error) T {
@@ -167,7 +199,7 @@ func Askable() []ID {
 // packs it for RestoreCopy, and may be called once, beside anything.
 func (c *Copy) Snapshot(index uint64) func() ([]byte, error) {
 	at, write := c.position, (*c.core.Load()).snapshot()
-	at.Index, at.Outbox = max(at.Index, index), nil
+	at.Index, at.Version, at.Outbox = max(at.Index, index), checkpointVersion, nil
 	for _, offer := range c.Outbox {
 		at.Outbox = append(at.Outbox, Offer{Output: offer.Output})
 	}
@@ -191,6 +223,12 @@ func RestoreCopy(id ID, shop *Shop, snapshot []byte) (*Copy, error) {
 	c, r := NewCopy(id, shop), bufio.NewReader(s2.NewReader(bytes.NewReader(snapshot)))
 	if err := gob.NewDecoder(r).Decode(&c.position); err != nil {
 		return nil, fmt.Errorf("read a snapshot of %v: %w", id, err)
+	}
+	if c.Version > checkpointVersion {
+		return nil, fmt.Errorf("a snapshot of %v has version %d, but this program reads up to version %d", id, c.Version, checkpointVersion)
+	} else if c.Version < checkpointVersion {
+		c.branch(c.Index)
+		c.listen()
 	}
 	var unparsed error
 	lists := sync.OnceValue(func() (parsed *shard.Lists) {

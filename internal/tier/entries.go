@@ -16,8 +16,10 @@ import (
 
 // The body of a tier entry is a kind, and then a piece of an output or a Command as JSON.
 const (
-	kindOutput = iota + 1
+	// kindPlainOutput has no lineage. Only version 2 wrote it.
+	kindPlainOutput = iota + 1
 	kindCommand
+	kindOutput
 )
 
 const (
@@ -34,32 +36,40 @@ const (
 // AuthorOf is the short name by which outputs know a node.
 func AuthorOf(addr string) uint32 { return crc32.ChecksumIEEE([]byte(addr)) }
 
-// Entries offers an output to the book.
-func (b *Book) Entries(o *Output, author uint32) (entries [][]byte) {
-	schemaSum, sum := crc32.ChecksumIEEE(o.Schema), crc32.ChecksumIEEE(o.Data)
+// Entries offers the book the bytes of an output from one place up to another, or a little further. It returns where they end.
+func (b *Book) Entries(o *Output, author uint32, at, upTo int) (entries [][]byte, end int) {
+	schemaSum := crc32.ChecksumIEEE(o.Schema)
 	var schema []byte
 	if b.Schemas[schemaSum] == nil {
 		schema = o.Schema
 	}
-	for at := 0; at < len(o.Data); at += pieceBytes {
+	for at < min(upTo, len(o.Data)) {
 		piece := o.Data[at:min(at+pieceBytes, len(o.Data))]
 		entry := append(state.TierEntry(0, 64+len(schema)+len(piece)), kindOutput, byte(o.Shard))
 		for _, n := range []uint64{
 			uint64(o.Generation), o.Seq, uint64(o.Cut), uint64(author), uint64(o.Busy.Microseconds()),
-			uint64(sum), uint64(at), uint64(len(o.Data)), uint64(schemaSum), uint64(len(schema)),
+			uint64(o.checksum()), uint64(at), uint64(len(o.Data)), uint64(schemaSum), o.Lineage, uint64(len(schema)),
 		} {
 			entry = binary.AppendUvarint(entry, n)
 		}
-		entries = append(entries, append(append(entry, schema...), piece...))
+		entries, at = append(entries, append(append(entry, schema...), piece...)), at+len(piece)
 	}
-	return entries
+	return entries, at
+}
+
+// Holds returns how many bytes the line has of the output that it waits for.
+func (l *Line) Holds(o *Output) int {
+	if o.Seq != l.Seq+1 || len(l.Partial) == 0 || l.PartialSum != o.checksum() {
+		return 0
+	}
+	return len(l.Partial)
 }
 
 func (b *Book) applyEntry(body []byte, s *state.State, it *Item) (took bool, err error) {
 	in := fields.NewReader(body)
-	switch in.Byte() {
-	case kindOutput:
-		return b.applyOutput(&in, it)
+	switch kind := in.Byte(); kind {
+	case kindOutput, kindPlainOutput:
+		return b.applyOutput(&in, kind, it)
 	case kindCommand:
 		var c Command
 		if err := json.Unmarshal(in.Rest(), &c); err != nil {
@@ -78,17 +88,20 @@ type piece struct {
 	at, size               uint64
 }
 
-func readPiece(in *fields.Reader) (p piece) {
+func readPiece(in *fields.Reader, kind byte) (p piece) {
 	p.Output = &Output{Shard: ID(in.UpTo(Count-1, "shards")), Generation: int(in.Uvarint()), Seq: in.Uvarint(), Cut: clock.Time(in.Uvarint())}
 	p.author, p.busy = uint32(in.Uvarint()), time.Duration(in.Uvarint())*time.Microsecond
 	p.sum, p.at, p.size, p.schemaSum = uint32(in.Uvarint()), in.Uvarint(), in.Uvarint(), uint32(in.Uvarint())
+	if kind != kindPlainOutput {
+		p.Lineage = in.Uvarint()
+	}
 	p.Schema = in.Take(in.UpTo(len(in.Rest()), "bytes of types"))
 	p.Data = in.Rest()
 	return p
 }
 
-func (b *Book) applyOutput(in *fields.Reader, it *Item) (bool, error) {
-	p := readPiece(in)
+func (b *Book) applyOutput(in *fields.Reader, kind byte, it *Item) (bool, error) {
+	p := readPiece(in, kind)
 	if in.Err() != nil {
 		return false, in.Err()
 	}
@@ -101,7 +114,7 @@ func (b *Book) applyOutput(in *fields.Reader, it *Item) (bool, error) {
 	}
 	line := &b.Shards[o.Shard]
 	// This is the fence.
-	if o.Schema = b.Schemas[p.schemaSum]; o.Schema == nil || o.Generation != b.Generation || o.Seq != line.Seq+1 || o.Seq > b.Cuts {
+	if o.Schema = b.Schemas[p.schemaSum]; o.Schema == nil || o.Generation != b.Generation || o.Seq != line.Seq+1 || o.Seq > b.Cuts || o.Seq > 1 && !line.Leads(o) {
 		return false, nil
 	}
 	if uint64(len(o.Data)) < p.size {
@@ -121,7 +134,7 @@ func (b *Book) applyOutput(in *fields.Reader, it *Item) (bool, error) {
 	// One long output may be a pause of its node.
 	line.Usual += (min(p.busy, 2*line.Usual+state.CutInterval) - line.Usual) / 4
 	b.Busy, line.Slowest = b.Busy+p.busy, max(p.busy, line.Slowest-line.Slowest/16)
-	line.Seq, line.Cut, line.Author, line.Partial = o.Seq, o.Cut, p.author, nil
+	line.Seq, line.Cut, line.Author, line.Lineage, line.Partial = o.Seq, o.Cut, p.author, o.Lineage, nil
 	if it.Output, it.For = o, it.For|1<<o.Shard|1<<Solver; o.Shard == Solver {
 		it.For = everyShard
 	}
@@ -137,6 +150,8 @@ type Command struct {
 	Differed *ID `json:"differed,omitempty"`
 	// Restart is the generation to start, since some shard has no sound copy left.
 	Restart int `json:"restart,omitempty"`
+	// Handover is the generation to start, since all that is left of some shard is astray.
+	Handover int `json:"handover,omitempty"`
 }
 
 // Placement replaces some shards' hosts, if the book is still at Version.
@@ -176,6 +191,8 @@ func (b *Book) obey(c *Command, s *state.State, it *Item) (bool, error) {
 	case c.Restart == b.Generation+1:
 		heritage := s.Heritage(c.Restart)
 		b.begin(it, &Birth{Heritage: *heritage, BlindUntil: s.Time().Add(blindFor)})
+	case c.Handover == b.Generation+1:
+		b.begin(it, &Birth{Heritage: *s.Heritage(c.Handover), Handover: true})
 	default:
 		return false, nil
 	}

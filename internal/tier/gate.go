@@ -18,10 +18,12 @@ type Gate struct {
 	shards     [Count]passage
 }
 
-// passage says that the outputs up to last were let in, in order. The book has stood at taken since then.
+// passage says that the outputs up to last were let in, in order, and then so many bytes of the one with that sum.
+// The book has stood at taken, with held bytes of the next, since then.
 type passage struct {
-	last, taken uint64
-	since       clock.Time
+	last, bytes, taken, held uint64
+	sum                      uint32
+	since                    clock.Time
 }
 
 // Admit takes the body of a tier entry, and reports false only if the fence would refuse it.
@@ -30,25 +32,31 @@ func (g *Gate) Admit(b *Book, body []byte, now clock.Time) bool {
 	if in.Byte() != kindOutput {
 		return true
 	}
-	p := readPiece(&in)
+	p := readPiece(&in, kindOutput)
 	if in.Err() != nil || p.Generation != b.Generation {
 		return true
 	}
 	if g.generation != b.Generation {
 		*g = Gate{generation: b.Generation}
 	}
-	s, taken := &g.shards[p.Shard], b.Shards[p.Shard].Seq
-	if s.taken != taken {
-		s.taken, s.since = taken, now
+	s, line := &g.shards[p.Shard], &b.Shards[p.Shard]
+	if held := uint64(len(line.Partial)); s.taken != line.Seq || s.held != held {
+		s.taken, s.held, s.since = line.Seq, held, now
 	}
-	if s.last <= taken || now.Sub(s.since) > gateFor {
-		s.last, s.since = taken, now
+	if s.last < s.taken || s.last == s.taken && s.bytes <= s.held || now.Sub(s.since) > gateFor {
+		s.last, s.bytes, s.sum, s.since = s.taken, s.held, line.PartialSum, now
 	}
-	if p.Seq <= s.last {
+	if p.Seq != s.last+1 {
+		return p.Seq > s.last
+	}
+	if p.at == 0 && p.sum != s.sum {
+		s.bytes, s.sum = 0, p.sum
+	}
+	if p.sum != s.sum || p.at != s.bytes {
 		return false
 	}
-	if p.Seq == s.last+1 && uint64(len(p.Data)) == p.size {
-		s.last++
+	if s.bytes += uint64(len(p.Data)); s.bytes == p.size {
+		s.last, s.bytes = s.last+1, 0
 	}
 	return true
 }

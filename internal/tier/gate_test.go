@@ -10,7 +10,7 @@ import (
 )
 
 func offerOf(s *sim, seq uint64, author uint32) []byte {
-	return s.Book.Entries(&Output{Seq: seq, Cut: epoch, Schema: reports.Schema, Data: []byte{1}}, author)[0]
+	return s.entries(&Output{Seq: seq, Cut: epoch, Schema: reports.Schema, Data: []byte{1}}, author)[0]
 }
 
 func (s *sim) took(entry []byte) bool {

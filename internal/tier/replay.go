@@ -25,7 +25,7 @@ type Replay struct {
 
 // NewReplay starts the wanted shards from a checkpoint, which it uses up. One whose snapshot cannot be read is unsound.
 func NewReplay(from *Saved, wanted Set, shop *Shop) *Replay {
-	r := &Replay{State: from.State, Book: from.Book, workers: shop.Engine.Shards}
+	r := &Replay{State: from.State, Book: from.Book, workers: shop.Engine.Shards, items: from.items}
 	ids := slices.DeleteFunc(All(), func(id ID) bool { return !wanted.Has(id) })
 	r.Copies = make([]*Copy, len(ids))
 	r.each(func(i int) (err error) {
@@ -40,6 +40,8 @@ func NewReplay(from *Saved, wanted Set, shop *Shop) *Replay {
 		}
 		return err
 	})
+	from.items = nil
+	r.Flush()
 	return r
 }
 

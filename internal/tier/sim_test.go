@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -42,11 +41,15 @@ type sim struct {
 	// checkpoint is of the entry at saved.
 	checkpoint []byte
 	saved      uint64
+	// meanwhile, if set, runs between the snapshots of a checkpoint.
+	meanwhile func()
 	// rough turns the faults on.
-	rough    bool
-	rebuilt  int
-	answers  map[clock.Time]string
-	lastSeen clock.Time
+	rough           bool
+	rebuilt, healed int
+	answers         map[clock.Time]string
+	lastSeen        clock.Time
+	// skew is added to every batch's offset, which makes the shards count as another release's might.
+	skew time.Duration
 }
 
 type simNode struct {
@@ -69,6 +72,7 @@ func (s *sim) commit(entry []byte) state.Outcome {
 	s.log = append(s.log, entry)
 	out := s.State.Apply(entry)
 	it := s.Book.Apply(uint64(len(s.log)), s.State, &out)
+	it.Offset += s.skew
 	for _, n := range s.nodes {
 		for id, c := range n.copies {
 			if c != nil && it.For.Has(c.ID) {
@@ -82,6 +86,11 @@ func (s *sim) commit(entry []byte) state.Outcome {
 	}
 	s.lastSeen = at
 	return out
+}
+
+func (s *sim) entries(o *Output, author uint32) [][]byte {
+	entries, _ := s.Book.Entries(o, author, 0, len(o.Data))
+	return entries
 }
 
 func (s *sim) chance(p float64) bool { return s.rough && s.random.Float64() < p }
@@ -118,8 +127,9 @@ func (s *sim) work(n *simNode, id ID) {
 func (s *sim) snapshot(id ID) []byte {
 	for _, n := range s.nodes {
 		if n.copies[id] != nil && n.back <= s.now {
-			s.work(n, id)
-			return must(n.copies[id].Snapshot(uint64(len(s.log)))())
+			if s.work(n, id); n.copies[id].Unsound == nil {
+				return must(n.copies[id].Snapshot(uint64(len(s.log)))())
+			}
 		}
 	}
 	return nil
@@ -146,17 +156,24 @@ func (s *sim) load(id ID) *Copy {
 // save lets the log go on between the state and the snapshots, as it does in a server.
 func (s *sim) save() {
 	var file bytes.Buffer
-	index := uint64(len(s.log))
-	err := must(NewCheckpoint(s.State, s.Book)).Write(&file, func(id ID) ([]byte, error) {
+	var snapshots [Count][]byte
+	from, c := len(s.log), must(NewCheckpoint(s.State, s.Book))
+	for _, id := range All() {
 		s.deliver()
-		if snapshot := s.snapshot(id); snapshot != nil {
-			return snapshot, nil
+		if s.meanwhile != nil {
+			s.meanwhile()
 		}
-		return nil, os.ErrNotExist
-	})
-	if err == nil {
-		s.checkpoint, s.saved = file.Bytes(), index
+		if snapshots[id] = s.snapshot(id); snapshots[id] == nil {
+			return
+		}
 	}
+	must(0, c.Write(&file, &snapshots, func(visit func(uint64, []byte) error) error {
+		for i := from; i < len(s.log); i++ {
+			must(0, visit(uint64(i+1), s.log[i]))
+		}
+		return nil
+	}))
+	s.checkpoint, s.saved = file.Bytes(), uint64(len(s.log))
 }
 
 func (s *sim) host(n *simNode) {
@@ -171,14 +188,26 @@ func (s *sim) host(n *simNode) {
 		if own.Ready |= 1 << id; n.woken <= s.now {
 			s.work(n, id)
 		}
+		if n.copies[id].Unsound != nil {
+			s.heal(n, id)
+		}
 		// Both copies offer everything, every time. Only the book keeps that from counting twice.
 		for _, offer := range n.copies[id].Outbox {
-			if s.flying = append(s.flying, s.Book.Entries(offer.Output, AuthorOf(n.addr))...); offer.Answer != nil {
+			if s.flying = append(s.flying, s.entries(offer.Output, AuthorOf(n.addr))...); offer.Answer != nil && s.Book.Shards[id].Leads(offer.Output) {
 				s.flying = append(s.flying, must(state.AnswerEntry(*offer.Answer, s.State.Latest())))
 			}
 		}
 	}
 	s.flying = append(s.flying, Command{Presence: &own}.Entry(0))
+}
+
+// heal is for a copy that is astray. Any other fault has ended the test.
+func (s *sim) heal(n *simNode, id ID) {
+	if twin := s.snapshot(id); twin != nil {
+		n.copies[id], s.healed = must(RestoreCopy(id, s.shop, twin)), s.healed+1
+	} else {
+		s.flying = append(s.flying, Command{Handover: s.Book.Generation + 1}.Entry(0))
+	}
 }
 
 func (s *sim) hurt() {
@@ -223,8 +252,9 @@ func (s *sim) step() {
 func (s *sim) anyCopy(id ID) *Copy {
 	for _, n := range s.nodes {
 		if n.copies[id] != nil {
-			s.work(n, id)
-			return n.copies[id]
+			if s.work(n, id); n.copies[id].Unsound == nil {
+				return n.copies[id]
+			}
 		}
 	}
 	return nil
@@ -243,10 +273,10 @@ func (s *sim) named() bool {
 	return slices.ContainsFunc(s.State.Record().Changes, func(v verdict.Verdict) bool { return v.State == verdict.Named })
 }
 
-// runFleet has agents obey their plans on a small network, in which links start to lose.
-func (s *sim) runFleet() {
+// fleet has agents obey their plans on a small network, in which links start to lose. It returns a function that runs it for one cut.
+func (s *sim) fleet(faults gen.Schedule) func() {
 	network := must(gen.Classic.New("internet", "tiny", 1))
-	if err := (gen.Schedule{Faults: 4, GapS: 1, HoldS: 60}).Stage(network, gen.Options{WarmS: 12}); err != nil {
+	if err := faults.Stage(network, gen.Options{WarmS: 12}); err != nil {
 		s.Fatal(err)
 	}
 	for i := range network.Events {
@@ -264,7 +294,9 @@ func (s *sim) runFleet() {
 		drones = append(drones, loadgen.NewDrone(who.Name, 1, who.Hello, epoch))
 		drones[len(drones)-1].Flat = true
 	}
-	for seq := uint64(1); s.now.Sub(epoch) < 40*time.Second || !s.named() && s.now.Sub(epoch) < 2*time.Minute; seq++ {
+	var seq uint64
+	return func() {
+		seq++
 		for i, drone := range drones {
 			var b evidence.Batch
 			drone.Step(s.now, oracle, &b)
@@ -285,6 +317,12 @@ func (s *sim) runFleet() {
 		}
 		s.step()
 		s.step()
+	}
+}
+
+func (s *sim) runFleet() {
+	for fly := s.fleet(gen.Schedule{Faults: 4, GapS: 1, HoldS: 60}); s.now.Sub(epoch) < 40*time.Second || !s.named() && s.now.Sub(epoch) < 2*time.Minute; {
+		fly()
 	}
 	s.rough = false
 	for range 24 {
@@ -403,7 +441,7 @@ func TestLargeOutputIsTakenWholeFromOneAuthor(t *testing.T) {
 	var entries [2][][]byte
 	for i := range entries {
 		o := &Output{Seq: 1, Cut: epoch, Schema: reports.Schema, Data: bytes.Repeat([]byte{byte(i)}, 2*pieceBytes+1)}
-		entries[i] = s.Book.Entries(o, 0)
+		entries[i] = s.entries(o, 0)
 	}
 	a, b := entries[0], entries[1]
 	for i, entry := range [][]byte{a[0], a[2], a[1], b[0], a[2], b[1], b[1], b[2], a[0], a[1], a[2]} {

@@ -52,6 +52,21 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 	return nil, nil
 }
 
+// overhear obeys too, since rulings bring the ways back whose replies it counts.
+func (s *siteCore) overhear(it *Item) error {
+	if it.Cut != nil {
+		s.shard.Cut(it.Cut.Time)
+		return nil
+	}
+	_, err := s.take(it)
+	return err
+}
+
+func (s *siteCore) resume(*Birth) {
+	s.watch = nil
+	s.shard.Resume()
+}
+
 func (s *siteCore) snapshot() func(io.Writer) error {
 	watch, snapshot := s.watch, s.shard.Snapshot()
 	return func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(watch), snapshot.Write(w)) }

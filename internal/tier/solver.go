@@ -31,6 +31,8 @@ type solverCore struct {
 
 type solverState struct {
 	Heir heir
+	// Resuming is set from a handover until the first step.
+	Resuming bool
 	// Cuts and each shard's Reports wait for the slowest shard.
 	Cuts    []*state.Cut
 	Reports [shard.Count][]*Output
@@ -91,7 +93,11 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		all[i], s.Reports[i] = must(o.asReport()), slices.Clone(s.Reports[i][1:])
 		plain[i] = &all[i].Report
 	})
-	found, directive, crash := s.hub.Step(plain)
+	step := s.hub.Step
+	if s.Resuming {
+		step, s.Resuming = s.hub.Resume, false
+	}
+	found, directive, crash := step(plain)
 	watched := engine.Lookup{Ask: func(q *shard.Question) (findings []*shard.Finding) {
 		for _, r := range all {
 			for _, p := range r.Probed {
@@ -103,6 +109,14 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		return findings
 	}}
 	return []Offer{s.Heir.rule(cut, found, &ruling{Directive: *directive}, watched.LastProbed)}, crash
+}
+
+// overhear skips all. The reports answer orders that this solver has not given.
+func (s *solverCore) overhear(*Item) error { return nil }
+
+func (s *solverCore) resume(b *Birth) {
+	estate := s.Heir.Estate.HandOver(b.Generation, b.Verdicts, s.hub.Keep)
+	s.solverState = solverState{Heir: heir{estate, b.Results, s.Heir.BlindUntil}, Resuming: true}
 }
 
 func (s *solverCore) snapshot() func(io.Writer) error {

@@ -3,6 +3,7 @@ package tier
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 type Output struct {
 	Shard      ID
 	Generation int
+	Lineage    uint64
 	Seq        uint64
 	Cut        clock.Time
 	// Data is a record, compressed. Its types, which are far larger than a quiet shard's report, are in Schema.
@@ -30,6 +32,14 @@ type Output struct {
 	ruling *ruling
 	report *report
 	err    error
+	// sum is kept, since a large output is offered a piece at a time.
+	summed sync.Once
+	sum    uint32
+}
+
+func (o *Output) checksum() uint32 {
+	o.summed.Do(func() { o.sum = crc32.ChecksumIEEE(o.Data) })
+	return o.sum
 }
 
 // report is a site shard's output.

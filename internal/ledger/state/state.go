@@ -90,10 +90,12 @@ type Outcome struct {
 
 // Work is what an entry means for the shards. Besides Heritage, at most one of its pointers and slices is set.
 type Work struct {
-	// Heritage starts inference afresh before the rest is done.
+	// Heritage starts another generation of inference before the rest is done.
 	Heritage *Heritage
 	// Bygone work is from before an upgrade, and no shard sees it.
 	Bygone bool
+	// Earlier is set if an earlier release wrote the entry, and Upgraded on the first of a release whose shards go on from the last one's.
+	Earlier, Upgraded bool
 	// Batch is encoded evidence. Its times plus Offset are cluster times.
 	Batch  []byte
 	Offset time.Duration
@@ -120,9 +122,13 @@ func (s *State) Apply(entry []byte) Outcome {
 		return Outcome{}
 	case version > s.Version && s.upgrading():
 		heritage = s.upgrade()
+	case version > s.Version && s.Version != 0:
+		heritage = s.Heritage(0)
 	}
+	upgraded := s.Version > version1 && entry[0] > s.Version
 	s.Version = entry[0]
 	out := s.applyBody(entry)
+	out.Work.Earlier, out.Work.Upgraded = s.earlier(), upgraded
 	out.Work.Heritage, out.Work.Bygone = heritage, s.upgrading() && out.Err == nil
 	out.Ticket = ticketOf(entry)
 	return out

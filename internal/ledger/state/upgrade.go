@@ -24,6 +24,10 @@ const (
 
 func (s *State) upgrading() bool { return s.Version == version1 }
 
+// earlier reports whether the entry being applied is an earlier release's. No rule that it lacked may apply to it:
+// it may have been acknowledged, and other nodes have it in their checkpoints.
+func (s *State) earlier() bool { return s.Version < entryVersion }
+
 // upgrade runs before the first entry of a later version.
 func (s *State) upgrade() *Heritage {
 	s.Upgraded = s.LastCut

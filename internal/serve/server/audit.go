@@ -94,9 +94,29 @@ func (n *Node) replay(ctx context.Context, report *api.Audit, progress func()) (
 		return nil, err
 	}
 	replay := tier.NewAudit(saved, n.host.Shop, report)
-	return replay, n.ledger.ReadLog(ctx, report.From+1, report.To, func(index uint64, entry []byte) error {
-		replay.Apply(index, entry)
-		progress()
-		return nil
-	})
+	at := report.From
+	readTo := func(end uint64) error {
+		from := at + 1
+		at = end
+		return n.host.ReadLog(ctx, from, end, func(index uint64, entry []byte) error {
+			replay.Apply(index, entry)
+			progress()
+			return nil
+		})
+	}
+	for _, index := range n.ledger.Checkpoints() {
+		if index <= at || index > report.To {
+			continue
+		}
+		if err := readTo(index); err != nil {
+			return nil, err
+		}
+		if unchecked := replay.Unchecked(); unchecked != 0 {
+			// A damaged one is reported with the files.
+			if saved, err := n.host.ReadCheckpoint(index, unchecked); err == nil {
+				replay.Adopt(saved, unchecked)
+			}
+		}
+	}
+	return replay, readTo(report.To)
 }

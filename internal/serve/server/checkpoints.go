@@ -33,15 +33,16 @@ type checkpoints struct {
 	underWay atomic.Bool
 	// last is when the newest was begun, on this node's clock, and cost is the time that it took.
 	last, cost atomic.Int64
-	// saved is the book's Busy in it, and size its bytes.
-	saved, size atomic.Int64
+	// saved is the book's Busy in it, generation the book's, and size its bytes.
+	saved, generation, size atomic.Int64
 }
 
 type checkpoint struct {
 	*tier.Checkpoint
-	index uint64
-	busy  time.Duration
-	err   error
+	index      uint64
+	busy       time.Duration
+	generation int
+	err        error
 }
 
 // dialMeekly makes the connections that fetch a checkpoint. All nodes do that at once, and would fill the queues of the
@@ -63,6 +64,14 @@ func (n *Node) unsaved() (work time.Duration) {
 	return work
 }
 
+// outdated reports whether the shards have begun a generation that the last checkpoint may not lead to, as after an upgrade.
+func (n *Node) outdated() (is bool) {
+	n.host.Inspect(func(b *tier.Book) {
+		is = int64(b.Generation) != n.checkpoints.generation.Load() && b.Shards[tier.Solver].Seq > 1
+	})
+	return is
+}
+
 // considerCheckpoint runs in the applier, after each cut.
 func (n *Node) considerCheckpoint(before, now clock.Time) {
 	period, age, cost := leastPeriod, n.checkpoints.age(), time.Duration(n.checkpoints.cost.Load())
@@ -78,7 +87,7 @@ func (n *Node) considerCheckpoint(before, now clock.Time) {
 	// After a restart, the shards need every core until the watermark has passed it.
 	recovered := n.state.Summary().Watermark >= clock.Time(n.clocks.first.Load())
 	replay := min(max(time.Duration(n.checkpoints.size.Load()/bytesPerReplay)*time.Second, minReplay), maxReplay)
-	if age+period >= n.config.CheckpointInterval || n.unsaved() >= replay && recovered {
+	if age+period >= n.config.CheckpointInterval || (n.unsaved() >= replay || n.outdated()) && recovered {
 		n.checkpoints.underWay.Store(true)
 		n.checkpoints.started <- n.startCheckpoint()
 	}
@@ -88,7 +97,7 @@ func (n *Node) considerCheckpoint(before, now clock.Time) {
 func (n *Node) startCheckpoint() (c checkpoint) {
 	c.index = n.applied
 	n.host.Inspect(func(b *tier.Book) {
-		c.busy = b.Busy
+		c.busy, c.generation = b.Busy, b.Generation
 		c.Checkpoint, c.err = tier.NewCheckpoint(n.state, b)
 	})
 	return c
@@ -146,6 +155,7 @@ func (n *Node) save(ctx context.Context, c checkpoint) error {
 		n.log.Debug("saved a checkpoint", "index", c.index, "took", clock.Now().Sub(began).Round(time.Millisecond))
 		n.checkpoints.last.Store(int64(began))
 		n.checkpoints.saved.Store(int64(c.busy))
+		n.checkpoints.generation.Store(int64(c.generation))
 		n.checkpoints.size.Store(size)
 		n.checkpoints.cost.Store(int64(clock.Now().Sub(began)))
 	}

@@ -32,7 +32,9 @@ func (m machine) apply(index uint64, entry []byte) error {
 	m.mu.Lock()
 	out := m.state.Apply(entry)
 	m.mu.Unlock()
-	m.host.Apply(index, m.state, &out)
+	if !errors.Is(out.Err, state.ErrNewerEntry) {
+		m.host.Apply(index, m.state, &out)
+	}
 	if m.halted = errors.Is(out.Err, state.ErrNewerEntry); m.halted {
 		return out.Err
 	}
@@ -65,6 +67,7 @@ func (m machine) Restore(index uint64, checkpoint io.Reader) error {
 	m.state, m.applied = fast, index
 	m.mu.Unlock()
 	m.checkpoints.saved.Store(int64(saved.Book.Busy))
+	m.checkpoints.generation.Store(int64(saved.Book.Generation))
 	m.host.Restore(index, saved.Book)
 	m.cutResults.Store(fast.Totals.Results)
 	m.clocks.sawCut(fast.Time())

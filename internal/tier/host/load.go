@@ -164,12 +164,25 @@ func (h *Host) replayFrom(from uint64, job *rebuild) (*tier.Replay, error) {
 		return nil, err
 	}
 	replay := tier.NewReplay(saved, job.wanted, h.Shop)
-	err = h.ledger.ReadLog(job.ctx, from+1, job.upTo, func(index uint64, entry []byte) error {
+	err = h.ReadLog(job.ctx, from+1, job.upTo, func(index uint64, entry []byte) error {
 		replay.Apply(index, entry)
 		return nil
 	})
 	replay.Flush()
 	return replay, err
+}
+
+// ReadLog visits every entry from one up to another that the host has been given. The ledger learns a little later that it was applied.
+func (h *Host) ReadLog(ctx context.Context, from, to uint64, visit func(index uint64, entry []byte) error) error {
+	if from > to {
+		return nil
+	}
+	for h.ledger.Status().Applied < to {
+		if !wait.Sleep(ctx, time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return h.ledger.ReadLog(ctx, from, to, visit)
 }
 
 // ReadCheckpoint reads this node's checkpoint at index, where 0 is the start of the log.

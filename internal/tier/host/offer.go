@@ -17,17 +17,22 @@ const (
 	standInAfter = 200 * time.Millisecond
 	// An offer is made again when the leader changes, and after this long in case it was lost on the way.
 	offerAgainAfter = 1250 * time.Millisecond
-	// offerWindow bounds one shard's outputs on their way to the log.
+	// These bound what one shard has on its way to the log, which refuses all once too much is.
 	offerWindow = 8
+	offerBytes  = 8 << 20
 )
 
 // offering is how far one copy's outputs have been offered.
 type offering struct {
-	// The log has lacked the output after taken since waiting. Those up to offered were offered, the first of them at sent.
-	generation     int
-	taken, offered uint64
+	// The log has lacked what comes after reached since waiting.
+	reached reach
+	// Outputs up to offered were offered, and then so many bytes of the one that was begun: the first of all that at sent.
+	offered, begun uint64
+	bytes          int
 	waiting, sent  time.Time
 }
+
+func (o *offering) forget() { o.offered, o.bytes = 0, 0 }
 
 func (h *Host) offerOutputs(ctx context.Context) {
 	ticker := time.NewTicker(standInAfter / 4)
@@ -42,7 +47,7 @@ func (h *Host) offerOutputs(ctx context.Context) {
 			if now := h.ledger.Status().Leader; now != leader {
 				leader = now
 				for i := range offerings {
-					offerings[i].offered = 0
+					offerings[i].forget()
 				}
 			}
 		case <-h.offers:
@@ -84,31 +89,45 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 		return nil, nil
 	}
 	line, author, now := &h.book.Shards[id], tier.AuthorOf(h.self), time.Now()
-	if o.generation != h.book.Generation {
-		*o = offering{generation: h.book.Generation}
-	}
-	if o.taken != line.Seq {
-		o.taken, o.waiting, o.sent = line.Seq, time.Time{}, now
+	if reached := h.reach(id); o.reached.generation != reached.generation {
+		*o = offering{reached: reached}
+	} else if o.reached != reached {
+		o.reached, o.waiting, o.sent = reached, time.Time{}, now
 	}
 	if now.Sub(o.sent) > offerAgainAfter {
-		o.offered = 0
+		o.forget()
 	}
 	twinLeads := line.Author != author && slices.ContainsFunc(line.Hosts, func(host tier.Host) bool { return tier.AuthorOf(host.Addr) == line.Author })
+	room := offerBytes
 	for _, offer := range *outbox {
 		out := offer.Output
-		if out.Generation != o.generation || out.Seq <= max(o.taken, o.offered) || out.Seq > o.taken+offerWindow {
+		if out.Generation != h.book.Generation || out.Seq <= line.Seq || out.Seq > line.Seq+offerWindow {
+			continue
+		}
+		held := line.Holds(out)
+		upTo := held + room
+		if room -= len(out.Data) - held; out.Seq <= o.offered {
 			continue
 		}
 		if o.waiting.IsZero() {
 			o.waiting = now
 		}
-		if twinLeads && now.Sub(o.waiting) < standInAfter+min(out.Busy/2, standInAfter) {
+		// To start another lineage's output while one is coming in would spoil both.
+		rival := out.Seq == line.Seq+1 && len(line.Partial) > held && now.Sub(o.waiting) < offerAgainAfter
+		if rival || out.Seq > 1 && !line.Leads(out) || twinLeads && now.Sub(o.waiting) < standInAfter+min(out.Busy/2, standInAfter) {
 			break
 		}
-		if o.offered <= o.taken {
+		if o.begun != out.Seq {
+			o.begun, o.bytes = out.Seq, 0
+		}
+		if o.offered <= line.Seq && out.Seq == line.Seq+1 && o.bytes <= held {
 			o.sent = now
 		}
-		if o.offered, entries = out.Seq, append(entries, h.book.Entries(out, author)...); offer.Answer != nil {
+		pieces, end := h.book.Entries(out, author, max(o.bytes, held), upTo)
+		if entries, o.bytes = append(entries, pieces...), end; end < len(out.Data) {
+			break
+		}
+		if o.offered = out.Seq; offer.Answer != nil && line.Leads(out) {
 			answer = offer.Answer
 		}
 	}

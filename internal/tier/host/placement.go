@@ -60,11 +60,23 @@ func (h *Host) keepPlacement(ctx context.Context) {
 	}
 }
 
-// silence is since when a shard has owed the output after seq, under one leader.
+// silence is since when a shard has owed more than it had reached, under one leader.
 type silence struct {
-	seq    uint64
-	leader string
-	since  time.Time
+	reached reach
+	leader  string
+	since   time.Time
+}
+
+// reach is how far a shard's outputs have entered the log.
+type reach struct {
+	generation, held int
+	seq              uint64
+}
+
+// reach needs mu.
+func (h *Host) reach(id tier.ID) reach {
+	line := &h.book.Shards[id]
+	return reach{h.book.Generation, len(line.Partial), line.Seq}
 }
 
 // noteSilence does not hold it against a shard that this node has itself stood still.
@@ -72,8 +84,8 @@ func (h *Host) noteSilence(leader string, stood time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, id := range tier.All() {
-		if s, seq := &h.silences[id], h.book.Shards[id].Seq; s.seq != seq || s.leader != leader || leader == "" || h.book.Owed(id) == 0 {
-			*s = silence{seq, leader, time.Now()}
+		if s, reached := &h.silences[id], h.reach(id); s.reached != reached || s.leader != leader || leader == "" || h.book.Owed(id) == 0 {
+			*s = silence{reached, leader, time.Now()}
 		} else if stood > standInAfter {
 			s.since = s.since.Add(stood)
 		}
@@ -83,11 +95,16 @@ func (h *Host) noteSilence(leader string, stood time.Duration) {
 // silent returns the shards that have owed an output for so long. It needs mu.
 func (h *Host) silent(atLeast time.Duration) (set tier.Set) {
 	for _, id := range tier.All() {
-		if s := &h.silences[id]; !s.since.IsZero() && time.Since(s.since) > atLeast && s.seq == h.book.Shards[id].Seq {
+		if h.silentFor(id, atLeast) {
 			set |= 1 << id
 		}
 	}
 	return set
+}
+
+func (h *Host) silentFor(id tier.ID, atLeast time.Duration) bool {
+	s := &h.silences[id]
+	return !s.since.IsZero() && time.Since(s.since) > atLeast && s.reached == h.reach(id)
 }
 
 // stuck needs mu.

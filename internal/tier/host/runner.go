@@ -29,6 +29,8 @@ const (
 	// restartAfter is how long a shard may be silent, with a copy that is unsound, before all shards start afresh.
 	// That leaves a sound twin time to restart.
 	restartAfter = 10 * time.Second
+	// handoverAfter is the same for a copy that is astray. It comes first, since it loses nothing.
+	handoverAfter = restartAfter / 2
 )
 
 // task is an item of the log, or else a visit to the copy, which is nil unless it is sound.
@@ -123,7 +125,7 @@ func (r *runner) run() {
 		if fed && r.copy.Unsound == nil && r.copy.Index > index && time.Since(began) < currentWithin {
 			r.current.Store(true)
 		}
-		if r.copy.Unsound != nil && time.Since(tried) > time.Second {
+		if r.checkStep(); r.copy.Unsound != nil && time.Since(tried) > time.Second {
 			r.heal()
 			tried = time.Now()
 		}
@@ -189,10 +191,25 @@ func (r *runner) do(t task) {
 	if r.host.Tamper != nil {
 		t.item = r.host.Tamper(r.copy, t.item)
 	}
-	if err := r.copy.Take(t.item); err != nil && r.copy.Unsound != nil {
-		r.disown(err)
+	was := r.copy.Unsound
+	if err := r.copy.Take(t.item); r.copy.Unsound != nil && !errors.Is(r.copy.Unsound, was) {
+		r.disown(r.copy.Unsound)
 	} else if err != nil {
 		r.host.complain(err)
+	}
+}
+
+// checkStep finds a copy that is idle, and yet lacks the output that its shard has long owed. It would never give it.
+func (r *runner) checkStep() {
+	h := r.host
+	h.mu.Lock()
+	idle := h.runners[r.id] == r && r.queued.Load() == 0 && r.copy.Index <= h.applied
+	owed, seq := h.silentFor(r.id, restartAfter), h.book.Shards[r.id].Seq+1
+	h.mu.Unlock()
+	if idle && owed && r.copy.Unsound == nil {
+		if r.copy.Expect(seq); r.copy.Unsound != nil {
+			r.disown(r.copy.Unsound)
+		}
 	}
 }
 
@@ -216,6 +233,9 @@ func (r *runner) publish() {
 func (r *runner) disown(cause error) {
 	r.publish()
 	r.kept.Store(nil)
+	if errors.Is(cause, tier.ErrAstray) {
+		return
+	}
 	if r.host.complain(cause); errors.Is(cause, tier.ErrDiffers) {
 		r.alarm()
 	}
@@ -228,9 +248,10 @@ func (r *runner) alarm() {
 
 // heal replaces an unsound copy with its twin. With no twin, nothing can follow on from the outputs in the log.
 func (r *runner) heal() {
+	astray := errors.Is(r.copy.Unsound, tier.ErrAstray)
 	if twin := r.copyTwin(r.copy.Index); twin != nil {
 		// To crash where the twin has not is to differ too.
-		if !errors.Is(r.copy.Unsound, tier.ErrDiffers) {
+		if !astray && !errors.Is(r.copy.Unsound, tier.ErrDiffers) {
 			r.alarm()
 		}
 		r.copy = twin
@@ -239,10 +260,19 @@ func (r *runner) heal() {
 	}
 	h := r.host
 	h.mu.Lock()
-	silent, next := h.silent(restartAfter).Has(r.id), h.book.Generation+1
+	patience := restartAfter
+	if astray {
+		patience = handoverAfter
+	}
+	silent, next := h.silentFor(r.id, patience), h.book.Generation+1
 	h.mu.Unlock()
+	switch {
 	// A birth may be in the queue, but not in an empty one.
-	if silent && (next == r.copy.Generation+1 || r.queued.Load() == 0) {
+	case !silent || next != r.copy.Generation+1 && r.queued.Load() > 0:
+	case astray:
+		h.Log.Warn("no copy of a shard can follow on from the log, so all go on from what they have counted", "shard", r.id)
+		h.propose(tier.Command{Handover: next}.Entry(0))
+	default:
 		h.Log.Error("a shard has no sound copy left, so inference starts afresh", "shard", r.id, "cause", r.copy.Unsound)
 		h.propose(tier.Command{Restart: next}.Entry(0))
 	}

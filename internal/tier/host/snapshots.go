@@ -8,9 +8,10 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
@@ -186,36 +187,38 @@ func (p *progress) Read(into []byte) (int, error) {
 	return n, err
 }
 
-// Save writes a checkpoint of the entry at index, with every shard, wherever it runs. It returns the bytes of the shards.
+// Save writes a checkpoint that starts from the entry at index, with every shard, wherever it runs. It returns the bytes of the shards.
 func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size int64, err error) {
 	<-h.started
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var fetches [tier.Count]func() (*snapshot, error)
-	ids := tier.All()
-	start := func() {
-		if len(ids) > 0 {
-			id := ids[0]
-			ids, fetches[id] = ids[1:], sync.OnceValues(func() (*snapshot, error) { return h.anySnapshot(ctx, id, index) })
-			go fetches[id]() //nolint:errcheck // It gives the same again.
-		}
-	}
-	err = h.ledger.SaveCheckpoint(index, func(w io.Writer) error {
-		for range fetchAhead - 1 {
-			start()
-		}
-		return c.Write(w, func(id tier.ID) ([]byte, error) {
-			start()
-			s, err := fetches[id]()
-			if fetches[id] = nil; err != nil {
-				return nil, err
+	var packed [tier.Count][]byte
+	var indexes [tier.Count]uint64
+	fetches, fetching := errgroup.WithContext(ctx)
+	fetches.SetLimit(fetchAhead)
+	for _, id := range tier.All() {
+		fetches.Go(func() error {
+			if err := fetching.Err(); err != nil {
+				return err
 			}
-			size += int64(len(s.packed))
-			// A checkpoint must hold nothing that its node's log lacks.
-			return s.packed, errors.Join(ctx.Err(), h.awaitApplied(ctx, s.index))
+			s, err := h.anySnapshot(fetching, id, index)
+			if err == nil {
+				packed[id], indexes[id] = s.packed, s.index
+			}
+			return err
 		})
+	}
+	if err := fetches.Wait(); err != nil {
+		return 0, err
+	}
+	last := slices.Max(indexes[:])
+	if err := h.awaitApplied(ctx, last); err != nil {
+		return 0, err
+	}
+	for _, snapshot := range packed {
+		size += int64(len(snapshot))
+	}
+	return size, h.ledger.SaveCheckpoint(last, func(w io.Writer) error {
+		return c.Write(w, &packed, func(visit func(uint64, []byte) error) error { return h.ReadLog(ctx, index+1, last, visit) })
 	})
-	return size, err
 }
 
 func (h *Host) anySnapshot(ctx context.Context, id tier.ID, index uint64) (*snapshot, error) {

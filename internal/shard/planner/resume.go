@@ -1,0 +1,36 @@
+package planner
+
+import "slices"
+
+// Resume starts the planner again for a centre that may have missed some of its returns.
+// Its next return lists all of its agents, so that they keep their targets.
+func (p *Planner) Resume() {
+	s := State{Clock: p.Clock, Begun: true, Departed: p.Departed}
+	for _, a := range p.Agents {
+		s.Agents = append(s.Agents, &agent{Name: a.Name, Incarnation: a.Incarnation, Hello: a.Hello, Heard: a.Heard, Newest: a.Newest, Reissue: true})
+	}
+	p.Restore(s, p.forbidden)
+	for _, a := range p.Agents {
+		p.enrol(a)
+	}
+}
+
+// Resume comes before the Step that takes the first returns of planners that have resumed.
+func (c *Centre) Resume(returns []*Return) {
+	for shard, r := range returns {
+		listed := map[string]bool{}
+		for i := range r.Members {
+			listed[r.Members[i].Name] = true
+		}
+		for _, a := range slices.Clone(c.Members) {
+			if a.Shard == shard && !listed[a.Name] {
+				c.leave(a)
+			}
+		}
+		c.Gauges.forget(shard)
+	}
+	for addr := range c.dealt {
+		c.Reshare = append(c.Reshare, addr)
+	}
+	clear(c.Undealt)
+}
