@@ -18,6 +18,9 @@ import (
 const (
 	resolveEvery   = time.Second
 	stepsPerSecond = 150_000
+	// Files may span any time with few traces, and no agent waits for their routers. So past smallMap
+	// steps, they are resolved again once the map has changed by a tenth, or after a second for each restingSteps.
+	smallMap, restingSteps = 1500, 100
 )
 
 type aliasState struct {
@@ -25,6 +28,8 @@ type aliasState struct {
 	Seen  [shard.Count]alias.Packed
 	Due   bool
 	Began clock.Time
+	// Steps is the size of the map then.
+	Steps int
 	// Job is being worked on, if it is set.
 	Job *aliasJob
 }
@@ -85,7 +90,12 @@ func (h *Hub) reviewRouters(reports []*shard.Report, d *shard.Directive) error {
 		steps += a.Seen[i].Steps
 	}
 	takes := time.Second * time.Duration(steps) / stepsPerSecond
-	if a.Job == nil && a.Due && h.Now.Sub(a.Began) >= max(resolveEvery, 3*takes) {
+	rest := max(resolveEvery, 3*takes)
+	if len(h.centre.Members) == 0 && steps > smallMap && 10*max(steps-a.Steps, a.Steps-steps) < steps && a.Steps > 0 {
+		rest = time.Second * time.Duration(steps) / restingSteps
+	}
+	if a.Job == nil && a.Due && h.Now.Sub(a.Began) >= rest {
+		a.Steps = steps
 		a.Job = &aliasJob{a.Seen, h.lists.Aliases, h.Now.Add(takes.Truncate(time.Second / 4))}
 		if a.Due, a.Began = false, h.Now; h.solver != nil && len(h.centre.Members) == 0 {
 			a.Job.Ends++ // No agent waits for it, so even on a small map it runs beside this cut.

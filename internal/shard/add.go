@@ -9,10 +9,11 @@ import (
 	"hopscope/internal/shard/topo"
 )
 
-// Results for a ref that is not defined yet wait this long, and this many at most.
+// Results for a ref that is not defined yet wait this long, and this many at most, with so many replies in all.
 const (
-	orphanWait = time.Minute
-	maxOrphans = 1 << 15
+	orphanWait       = time.Minute
+	maxOrphans       = 1 << 15
+	maxOrphanReplies = 1 << 20
 	// restateAfter is the wait after which the agent is asked for its definitions again.
 	restateAfter = 3 * time.Second
 )
@@ -98,10 +99,12 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration) {
 	for i := range b.Probes {
 		s.ids = append(s.ids, refs.Get(b.Probes[i].Flow))
 	}
+	room := -1
 	for i, id := range s.ids {
 		if p := &b.Probes[i]; id != 0 {
 			s.tally.AddProbes(agent, id, p, p.Time.Add(offset))
-		} else if len(s.Waiting) < maxOrphans {
+		} else if room = s.orphanRoom(room); len(s.Waiting) < maxOrphans && len(p.RTTs) <= room {
+			room -= len(p.RTTs)
 			o := Orphan{Agent: agent, Incarnation: b.ID.Incarnation, Probes: *p}
 			o.Probes.Time, o.Probes.RTTs = p.Time.Add(offset), slices.Clone(p.RTTs)
 			s.Waiting = append(s.Waiting, o)
@@ -112,6 +115,18 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration) {
 			s.topo.Retire(id)
 		}
 	}
+}
+
+// orphanRoom returns how many more replies may wait, unless that is known and not negative.
+func (s *Shard) orphanRoom(known int) int {
+	if known >= 0 {
+		return known
+	}
+	room := maxOrphanReplies
+	for i := range s.Waiting {
+		room -= len(s.Waiting[i].Probes.RTTs)
+	}
+	return max(0, room)
 }
 
 // SiteOf returns the site that a live batch states, if it states one.

@@ -22,7 +22,7 @@ func (s *Shard) sendMirrors(b *evidence.Batch, refs *topo.Refs, offset time.Dura
 		if f := &s.topo.Flows[id]; id != 0 && port != 0 && f.Tuple.SrcPort == port && !f.Loose {
 			s.topo.Reflect(id, false)
 			trace.Time, trace.Hops = trace.Time.Add(offset), slices.Clone(trace.Hops)
-			s.Mirrors = append(s.Mirrors, Mirror{b.ID.Agent, s.topo.Sites[f.Site].Name, b.ID.Incarnation, f.Tuple.Flow(), trace, retired})
+			s.queueMirror(&Mirror{b.ID.Agent, s.topo.Sites[f.Site].Name, b.ID.Incarnation, f.Tuple.Flow(), trace, retired})
 		}
 	}
 	for _, trace := range b.Traces {
@@ -30,6 +30,44 @@ func (s *Shard) sendMirrors(b *evidence.Batch, refs *topo.Refs, offset time.Dura
 	}
 	for _, ref := range b.Retired {
 		send(evidence.Trace{Flow: ref}, true)
+	}
+}
+
+// mirrorsPerCut bounds the traces of one way back in a report. Past it, the last gives way to a newer one.
+const mirrorsPerCut = 8
+
+type mirrorKey struct {
+	agent       string
+	incarnation uint64
+	flow        evidence.Flow
+	ref         evidence.Ref
+	retired     bool
+}
+
+// mirrorRun counts the Mirrors with one key, and gives the place of the last.
+type mirrorRun struct{ count, last int }
+
+func (m *Mirror) key() mirrorKey {
+	return mirrorKey{m.Agent, m.Incarnation, m.Flow, m.Trace.Flow, m.Retired}
+}
+
+func (s *Shard) queueMirror(m *Mirror) {
+	note := func(at int) {
+		key := s.Mirrors[at].key()
+		s.mirrored[key] = mirrorRun{s.mirrored[key].count + 1, at}
+	}
+	if s.mirrored == nil {
+		s.mirrored = map[mirrorKey]mirrorRun{}
+		for at := range s.Mirrors {
+			note(at)
+		}
+	}
+	switch run := s.mirrored[m.key()]; {
+	case run.count == 0, run.count < mirrorsPerCut && !m.Retired:
+		s.Mirrors = append(s.Mirrors, *m)
+		note(len(s.Mirrors) - 1)
+	case m.Trace.Time >= s.Mirrors[run.last].Trace.Time:
+		s.Mirrors[run.last] = *m
 	}
 }
 

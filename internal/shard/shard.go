@@ -30,6 +30,9 @@ import (
 // pruneEvery times topo.KeepIdle is how long the map keeps what no flow uses.
 const pruneEvery = clock.Time(time.Minute)
 
+// keepSite is how long a site that has left the map is still reported, so that it can be listed as behind.
+const keepSite = 24 * time.Hour
+
 // viewedPerSecond bounds the flows that a shard sums up for the resolver of aliases.
 const viewedPerSecond = 8000
 
@@ -52,6 +55,8 @@ type Shard struct {
 
 	// crash waits for the next report.
 	crash string
+	// mirrored is built from Mirrors when it is needed.
+	mirrored map[mirrorKey]mirrorRun
 	// These are scratch space.
 	batch evidence.Batch
 	ids   []topo.FlowID
@@ -99,10 +104,10 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)
 
 	r := &Report{Now: s.tally.Now, Results: s.Results, Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}
-	r.Report, s.Mirrors = s.desk.Report(), nil
+	r.Report, s.Mirrors, s.mirrored = s.desk.Report(), nil, nil
 	r.Flows, r.Policed, r.Errands, s.desk.Errands = s.desk.Rates.Flows, s.desk.Counted, s.desk.Errands, nil
 	for _, site := range s.topo.Sites[1:] {
-		if s.owns(site.Name) {
+		if site.Name != "" && s.owns(site.Name) {
 			r.Sites = append(r.Sites, site)
 		}
 	}
@@ -180,6 +185,7 @@ func (s *Shard) view() *alias.Packed {
 func (s *Shard) forget(prune bool) {
 	if s.Traced = s.Traced || len(s.tally.News.Expired) > 0; prune {
 		gone := s.topo.Prune()
+		s.topo.PruneSites(s.tally.Now.Add(-keepSite))
 		topo.Clear(s.tally.Links, gone.Links)
 		s.chart.Forget(gone)
 		s.Traced = s.chart.Tests.Review(s.tally.Now) || s.Traced

@@ -38,8 +38,12 @@ func (s *Solver) Resume(reports []seam.Report) {
 func (s *Solver) Repeat(orders *seam.Orders) {
 	for i := range orders.Trials {
 		o := &orders.Trials[i]
+		t := first(s.Trials, func(t *trial) bool { return t.ID == o.Trial })
+		if t == nil {
+			continue
+		}
 		o.Probes = nil
-		for _, m := range first(s.Trials, func(t *trial) bool { return t.ID == o.Trial }).Members {
+		for _, m := range t.Members {
 			// Even with no probes of its own, the trial follows the flow.
 			o.Probes = append(o.Probes, seam.Probe{Flow: m.Flow.ID})
 			for _, a := range m.Arms {

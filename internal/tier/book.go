@@ -65,7 +65,9 @@ type Book struct {
 	// Generation goes up at each birth, and Cuts counts the cuts since.
 	Generation int
 	Cuts       uint64
-	Shards     [Count]Line
+	// Restarted is when a restart last named the shards that were lost.
+	Restarted clock.Time
+	Shards    [Count]Line
 	// Busy sums what one copy of each shard has ever worked.
 	Busy   time.Duration
 	Router shard.Router
@@ -117,6 +119,8 @@ type Presence struct {
 	Ready    Set    `json:"ready"`
 	Version  uint64 `json:"version"`
 	Draining bool   `json:"draining,omitempty"`
+	// Beat changes every second while its disk is short, to show that it can still write to the log.
+	Beat int64 `json:"beat,omitempty"`
 }
 
 // Ready reports whether a host has said that its copy runs.
@@ -164,12 +168,12 @@ func (it *Item) Size() int {
 	return overhead + len(it.Batch)
 }
 
-// Birth starts every shard afresh, unless it is a Handover.
+// Birth starts every shard afresh, except those that it Keeps. For them it is a handover.
 type Birth struct {
 	state.Heritage
 	// BlindUntil is when the solver may start to answer.
 	BlindUntil clock.Time
-	Handover   bool
+	Keeps      Set
 }
 
 // Apply takes the outcome of the entry that s has just applied, and completes it if the entry was the tier's.
@@ -179,9 +183,9 @@ func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
 		return it
 	}
 	if w.Heritage != nil {
-		birth := &Birth{Heritage: *w.Heritage, Handover: w.Upgraded}
-		if birth.Handover {
-			birth.Generation = b.Generation + 1
+		birth := &Birth{Heritage: *w.Heritage}
+		if w.Upgraded {
+			birth.Generation, birth.Keeps = b.Generation+1, everyShard
 		}
 		b.begin(&it, birth)
 	}

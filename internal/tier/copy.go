@@ -107,7 +107,7 @@ func (c *Copy) Take(it *Item) (err error) {
 	if it.Index <= c.Index && !born {
 		return nil
 	}
-	if c.Index = it.Index; c.Unsound != nil && !errors.Is(c.Unsound, ErrAstray) && (!born || it.Birth.Handover) {
+	if c.Index = it.Index; c.Unsound != nil && !errors.Is(c.Unsound, ErrAstray) && (!born || it.Birth.Keeps.Has(c.ID)) {
 		return nil
 	}
 	// Every copy meets the same entry, and meets it again after a restart, so
@@ -152,7 +152,7 @@ func (c *Copy) begin(birth *Birth) {
 	lineage := c.Lineage
 	c.position, c.Unsound = position{Index: c.Index, Generation: birth.Generation, Settings: birth.Settings}, nil
 	lists := must(c.shop.Lists(c.Settings))
-	if !birth.Handover {
+	if !birth.Keeps.Has(c.ID) {
 		c.core.Store(new(c.newCore(birth, lists)))
 		return
 	}

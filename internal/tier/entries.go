@@ -31,6 +31,10 @@ const (
 	pinFor = 10 * time.Minute
 	// blindFor is how long new shards get to find every fault again. They know nothing, which must not read as health.
 	blindFor = 2 * state.StaleAfter
+	// relearnFor is the same for a new solver whose site shards have kept the map.
+	relearnFor = 20 * time.Second
+	// A second restart within retryWithin of the last keeps nothing.
+	retryWithin = 5 * time.Minute
 )
 
 // AuthorOf is the short name by which outputs know a node.
@@ -150,6 +154,8 @@ type Command struct {
 	Differed *ID `json:"differed,omitempty"`
 	// Restart is the generation to start, since some shard has no sound copy left.
 	Restart int `json:"restart,omitempty"`
+	// Lost goes with Restart, and has those shards. If it is empty, all are taken to be.
+	Lost Set `json:"lost,omitempty"`
 	// Handover is the generation to start, since all that is left of some shard is astray.
 	Handover int `json:"handover,omitempty"`
 }
@@ -189,14 +195,29 @@ func (b *Book) obey(c *Command, s *state.State, it *Item) (bool, error) {
 	case c.Differed != nil && *c.Differed < Count:
 		b.Shards[*c.Differed].Differed++
 	case c.Restart == b.Generation+1:
-		heritage := s.Heritage(c.Restart)
-		b.begin(it, &Birth{Heritage: *heritage, BlindUntil: s.Time().Add(blindFor)})
+		b.begin(it, b.restart(c, s))
 	case c.Handover == b.Generation+1:
-		b.begin(it, &Birth{Heritage: *s.Heritage(c.Handover), Handover: true})
+		b.begin(it, &Birth{Heritage: *s.Heritage(c.Handover), Keeps: everyShard})
 	default:
 		return false, nil
 	}
 	return true, nil
+}
+
+// restart gives up only the shards that are lost, and the solver, which knows their flows by names that would be used again.
+// If that was tried lately, the cause may lie in what was kept.
+func (b *Book) restart(c *Command, s *state.State) *Birth {
+	birth := &Birth{Heritage: *s.Heritage(c.Restart), BlindUntil: s.Time().Add(blindFor)}
+	if c.Lost == 0 {
+		return birth
+	}
+	if s.Time().Sub(b.Restarted) > retryWithin {
+		if birth.Keeps = everyShard &^ c.Lost &^ (1 << Solver); c.Lost == 1<<Solver {
+			birth.BlindUntil = s.Time().Add(relearnFor)
+		}
+	}
+	b.Restarted = s.Time()
+	return birth
 }
 
 func (b *Book) place(changed map[ID][]Host) {

@@ -25,7 +25,7 @@ const (
 type Node struct {
 	Addr  string
 	Voter bool
-	// Shunned nodes have failed to keep up with a copy.
+	// Shunned nodes have failed to keep up with a copy, or cannot write to the log.
 	Shunned bool
 }
 

@@ -274,13 +274,16 @@ func (s *sim) named() bool {
 }
 
 // fleet has agents obey their plans on a small network, in which links start to lose. It returns a function that runs it for one cut.
-func (s *sim) fleet(faults gen.Schedule) func() {
+func (s *sim) fleet(faults gen.Schedule, onsets ...float64) func() {
 	network := must(gen.Classic.New("internet", "tiny", 1))
 	if err := faults.Stage(network, gen.Options{WarmS: 12}); err != nil {
 		s.Fatal(err)
 	}
 	for i := range network.Events {
 		network.Events[i].Loss = 0.2
+	}
+	for i, at := range onsets {
+		network.Events[i].AtS = at
 	}
 	var targets []byte
 	for _, t := range network.Targets() {

@@ -2,15 +2,19 @@ package tier
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"io"
+	"slices"
 
 	"hopscope/internal/engine"
+	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
+	"hopscope/internal/shard/topo"
 )
 
 // siteCore counts some sites' batches, reports at each cut, and obeys the solver where its ruling lands in the log.
@@ -37,6 +41,11 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 		s.watch = r.Watch
 	case it.Cut != nil:
 		r, o := &report{Report: *s.shard.Cut(it.Cut.Time)}, &Output{Cut: it.Cut.Time}
+		// The cut knows which sites are expected. Any other would only be logged at every cut.
+		r.Report.Sites = slices.DeleteFunc(r.Report.Sites, func(site topo.Site) bool {
+			_, lags := slices.BinarySearchFunc(it.Cut.Lagging, site.Name, func(s state.SiteTime, name string) int { return cmp.Compare(s.Site, name) })
+			return !lags
+		})
 		for _, link := range s.watch {
 			f := s.shard.Answer(&shard.Question{Topic: shard.AboutProbed, Query: api.Query{Near: link.Near, Far: link.Far}})
 			r.Probed = append(r.Probed, probed{link, f.Probed, f.Found})

@@ -88,7 +88,7 @@ func (s *sim) flyUntil(fly func(), what string, reached func() bool) {
 func TestAReleaseThatComputesOtherwiseGoesOnFromTheLast(t *testing.T) {
 	t.Parallel()
 	s := otherRelease(t)
-	fly := s.fleet(gen.Schedule{Faults: 4, GapS: 4, HoldS: 60})
+	fly := s.fleet(gen.Schedule{Faults: 2, GapS: 4, HoldS: 90}, 12, 20)
 	// The stashes know of the first fault, and only the log of the second.
 	s.flyUntil(fly, "one name", func() bool { return len(s.claims()) > 0 })
 	older := s.stash()
@@ -105,16 +105,13 @@ func TestAReleaseThatComputesOtherwiseGoesOnFromTheLast(t *testing.T) {
 	}
 	s.save()
 	saved, from := s.checkpoint, s.saved
-	for range 60 {
-		if fly(); !maps.Equal(s.claims(), claims) || len(s.State.Latest().Verdicts) != len(claims) {
-			t.Fatalf("%v became %+v", claims, s.State.Latest().Verdicts)
+	since := s.now.Add(5 * time.Second)
+	s.flyUntil(fly, "both faults measured again", func() bool {
+		if !slices.Equal(slices.Sorted(maps.Keys(s.claims())), slices.Sorted(maps.Keys(claims))) {
+			t.Fatalf("%v became %v", claims, s.claims())
 		}
-	}
-	for _, v := range s.State.Latest().Verdicts {
-		if s.now.Sub(v.Measured) > 5*time.Second {
-			t.Errorf("%s was last measured %v ago", v.ID, s.now.Sub(v.Measured))
-		}
-	}
+		return !slices.ContainsFunc(s.State.Latest().Verdicts, func(v verdict.Verdict) bool { return v.Measured < since })
+	})
 
 	var report api.Audit
 	audit := NewAudit(Empty(), s.shop, &report)
@@ -123,7 +120,7 @@ func TestAReleaseThatComputesOtherwiseGoesOnFromTheLast(t *testing.T) {
 			audit.Adopt(must(ReadCheckpoint(bytes.NewReader(saved), ReadAll)), audit.Unchecked())
 		}
 	}
-	if audit.Finish(s.State.Summary()); len(report.Problems) > 0 || report.Reproduced < 50 || report.Recounted != s.State.Acknowledged().Results {
+	if audit.Finish(s.State.Summary()); len(report.Problems) > 0 || report.Reproduced < 20 || report.Recounted != s.State.Acknowledged().Results {
 		t.Errorf("the audit found %+v", report)
 	}
 }

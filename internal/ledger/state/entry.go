@@ -29,6 +29,7 @@ const (
 	kindChange
 	kindTier
 	kindCommand
+	kindImportCharge
 )
 
 // ErrNewerEntry means that a later version of the program wrote an entry. A

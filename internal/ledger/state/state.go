@@ -33,6 +33,8 @@ type data struct {
 	Agents      map[string]*agentRecord
 	Sites       map[string]*siteRecord
 	Imports     recordSet
+	// ImportsWhole is when imports have all of their allowance again.
+	ImportsWhole clock.Time
 	// TargetsProbed is the time of the newest probe of a target. It is 0 until targets are first listed.
 	TargetsProbed clock.Time
 
@@ -154,6 +156,8 @@ func (s *State) applyBody(entry []byte) (out Outcome) {
 		out = s.applyChange(body)
 	case kindTier:
 		out.Work.Tier = body
+	case kindImportCharge:
+		out = s.applyImportCharge(body)
 	case kindCommand:
 		out = s.applyCommand(body)
 	default:

@@ -57,19 +57,17 @@ const concentrated = 0.6
 // If it were that of the link out, a site would meet each address that it knows after any hop.
 func (r *resolver) choosesByWayIn(x *group) bool {
 	var missing float64
+	var ways []way
 	r.nears = r.before(r.nears, x.members...)
 	for _, near := range r.nears {
 		var into way
 		met := 0
-		for i := range near.out {
-			if r.of[near.out[i].far] == x {
-				into.add(&near.out[i])
-			}
+		ways = r.waysInto(ways, near, x)
+		for i := range ways {
+			into.add(&ways[i])
 		}
-		for _, w := range near.out {
-			if r.of[w.far] == x {
-				met += r.seenBy[w.far].and(into.sites).count()
-			}
+		for _, w := range ways {
+			met += r.seenBy[w.far].and(into.sites).count()
 		}
 		known := 0
 		for _, n := range x.members {

@@ -18,7 +18,7 @@ const (
 
 // apart reports whether two groups are shown to be different routers.
 func (gs *groups) apart(x, y *group) bool {
-	return x != y && (gs.plainlyApart(x, y) || otherWays(x, y, otherShare))
+	return x != y && gs.ask(gs.parted, x, y, true, func(x, y *group) bool { return gs.plainlyApart(x, y) || otherWays(x, y, otherShare) })
 }
 
 func (gs *groups) plainlyApart(x, y *group) bool {

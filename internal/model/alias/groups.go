@@ -31,11 +31,29 @@ type groups struct {
 	*graph
 	of     []*group
 	visits int
+	// parted remembers apart. It depends on nothing but its two groups.
+	parted answers
+	// credit is what comparisons of wide groups may yet cost.
+	credit int
+}
+
+// waysInto returns the ways from one group to another.
+func (gs *groups) waysInto(ways []way, x, y *group) []way {
+	if len(x.out) <= len(y.members) {
+		return slices.DeleteFunc(append(ways[:0], x.out...), func(w way) bool { return gs.of[w.far] != y })
+	}
+	ways = ways[:0]
+	for _, n := range y.members {
+		if i, found := slices.BinarySearchFunc(x.out, n, func(w way, n node) int { return cmp.Compare(w.far, n) }); found {
+			ways = append(ways, x.out[i])
+		}
+	}
+	return ways
 }
 
 // newGroups has each address stand alone.
 func newGroups(g *graph) *groups {
-	gs, all := &groups{graph: g, of: make([]*group, len(g.addrs))}, make([]group, len(g.addrs))
+	gs, all := &groups{graph: g, of: make([]*group, len(g.addrs)), parted: answers{}, credit: leastCredit + creditPerSight*len(g.addrs)}, make([]group, len(g.addrs))
 	for n := range all {
 		all[n] = group{members: []node{node(n)}, sight: g.sights[n]}
 		gs.of[n] = &all[n]

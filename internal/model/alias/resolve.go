@@ -98,6 +98,7 @@ func (r *resolver) settle() {
 
 // joinWitnessed joins the groups that one witness puts together, where enough says so and nothing says otherwise.
 func (r *resolver) joinWitnessed(enough func(x, y *group) bool) (joined bool) {
+	said := answers{}
 	for far, mate := range r.mates {
 		if r.shared[far] || len(r.in[far]) == 0 {
 			continue
@@ -107,7 +108,7 @@ func (r *resolver) joinWitnessed(enough func(x, y *group) bool) (joined bool) {
 		}
 		x := r.nears[0]
 		for _, y := range r.nears[1:] {
-			if enough(x, y) && !r.apart(x, y) {
+			if r.ask(said, x, y, false, enough) && !r.apart(x, y) {
 				x, joined = r.join(x, y), true
 			}
 		}

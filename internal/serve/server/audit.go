@@ -28,14 +28,16 @@ func (n *Node) audit(w http.ResponseWriter, r *http.Request, caller auth.Princip
 	defer n.ledger.Hold()()
 	setContentType(w, contentLines)
 	report := api.Audit{Node: n.Addr()}
-	writeLine(w, report)
-	shown := time.Now()
+	var shown time.Time
 	progress := func() {
 		if time.Since(shown) >= auditProgressEvery {
 			shown = time.Now()
 			writeLine(w, report)
+			// The work until the next line may take any time, and a deadline that passed would end the request.
+			extend(w, time.Time{})
 		}
 	}
+	progress()
 	n.auditFiles(r.Context(), &report, progress)
 	if !r.URL.Query().Has(api.ChecksumsOnly) {
 		n.auditLog(r.Context(), &report, progress)

@@ -21,16 +21,41 @@ var seenSeed = maphash.MakeSeed()
 // taken. Only the rest count against an agent's allowances, so that a repeat is free.
 type seen struct {
 	mu    sync.RWMutex
-	keys  map[uint64]struct{}
+	keys  map[uint64]uint64
 	since clock.Time
+	// imports holds when their allowance is whole again, since the log trails this node's own charges.
+	imports struct {
+		sync.Mutex
+		whole clock.Time
+	}
 }
 
-// news returns the keys of what is new in a batch.
-func (s *seen) news(b *evidence.Batch) ([]uint64, state.Growth) {
-	var flows, links []uint64
+// news returns what is new in a batch, as keys that are each followed by what they now stand for.
+// A ref that is given to another flow is new each time, as it is to the map.
+func (s *seen) news(b *evidence.Batch) (news []uint64, growth state.Growth) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var fresh map[uint64]uint64
+	note := func(key, value uint64, count *int) {
+		old, known := fresh[key]
+		if !known {
+			old, known = s.keys[key]
+		}
+		if known && old == value {
+			return
+		} else if fresh == nil {
+			fresh = map[uint64]uint64{}
+		}
+		fresh[key], news, *count = value, append(news, key, value), *count+1
+	}
 	agent := maphash.String(seenSeed, b.ID.Agent)
-	for i := range b.Flows {
-		flows = append(flows, maphash.Comparable(seenSeed, [...]uint64{agent, b.ID.Incarnation, uint64(b.Flows[i].Ref)}))
+	for _, def := range b.Flows {
+		if b.Recorded {
+			def.Ref = 0
+			note(maphash.Comparable(seenSeed, def), 0, &growth.Flows)
+		} else {
+			note(maphash.Comparable(seenSeed, [...]uint64{agent, b.ID.Incarnation, uint64(def.Ref)}), maphash.Comparable(seenSeed, def.Flow), &growth.Flows)
+		}
 	}
 	type step struct {
 		near, far [16]byte
@@ -44,40 +69,47 @@ func (s *seen) news(b *evidence.Batch) ([]uint64, state.Growth) {
 		var last evidence.Hop
 		for _, hop := range hops {
 			if hop.Addr.IsValid() {
-				links = append(links, maphash.Comparable(seenSeed, step{last.Addr.As16(), hop.Addr.As16(), hop.TTL - last.TTL}))
+				note(maphash.Comparable(seenSeed, step{last.Addr.As16(), hop.Addr.As16(), hop.TTL - last.TTL}), 0, &growth.Links)
 				last = hop
 			}
 		}
 	}
 	for i := range b.Asks {
-		links = append(links, maphash.Comparable(seenSeed, step{far: b.Asks[i].Addr.As16()}))
+		note(maphash.Comparable(seenSeed, step{far: b.Asks[i].Addr.As16()}), 0, &growth.Links)
 	}
-	flows, links = s.unseen(flows), s.unseen(links)
-	return append(flows, links...), state.Growth{Flows: len(flows), Links: len(links)}
-}
-
-func (s *seen) unseen(keys []uint64) []uint64 {
-	s.mu.RLock()
-	keys = slices.DeleteFunc(keys, func(key uint64) bool {
-		_, known := s.keys[key]
-		return known
-	})
-	s.mu.RUnlock()
-	slices.Sort(keys)
-	return slices.Compact(keys)
+	return news, growth
 }
 
 // add takes the news of a batch that was counted.
-func (s *seen) add(keys []uint64, now clock.Time) {
-	if len(keys) == 0 {
+func (s *seen) add(news []uint64, now clock.Time) {
+	if len(news) == 0 {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now.Sub(s.since) > seenFor {
-		s.keys, s.since = map[uint64]struct{}{}, now
+		s.keys, s.since = map[uint64]uint64{}, now
 	}
-	for _, key := range keys {
-		s.keys[key] = struct{}{}
+	for pair := range slices.Chunk(news, 2) {
+		s.keys[pair[0]] = pair[1]
 	}
+}
+
+// chargeImport holds what is new in a chunk against the allowance of imports.
+func (n *Node) chargeImport(b *evidence.Batch, now clock.Time) (err error) {
+	i := &n.seen.imports
+	i.Lock()
+	defer i.Unlock()
+	news, growth := n.seen.news(b)
+	if len(news) == 0 {
+		return nil
+	}
+	n.inspect(func(s *state.State) { i.whole, err = s.ChargeImport(i.whole, now, growth) })
+	if err != nil {
+		n.metrics.pastLimit.Inc()
+		return err
+	}
+	n.seen.add(news, clock.Now())
+	_ = n.ledger.Propose(state.ImportChargeEntry(i.whole)) // This node remembers it, and the next covers it.
+	return nil
 }

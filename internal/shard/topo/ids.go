@@ -12,7 +12,7 @@ import (
 	"hopscope/internal/model/evidence"
 )
 
-// The indexes into the tables of State. All but a SiteID are used again once their entry has expired.
+// The indexes into the tables of State. They are used again once their entry has expired.
 type (
 	// FlowID indexes State.Flows.
 	FlowID uint32
@@ -44,6 +44,7 @@ func (ip IP) Addr() netip.Addr {
 
 // Site is a group of agents that share their way into the network.
 type Site struct {
+	// Name is empty if the entry is free.
 	Name string
 	// Newest is the time of the site's latest evidence.
 	Newest clock.Time

@@ -139,9 +139,11 @@ func (m *Map) indexPaths() {
 }
 
 func (m *Map) indexSite(id SiteID) {
-	m.siteLists = append(m.siteLists, nil)
-	if id != 0 {
-		m.sites[m.Sites[id].Name] = id
+	m.siteLists = Grown(m.siteLists, len(m.Sites))
+	if name := m.Sites[id].Name; name != "" {
+		m.sites[name] = id
+	} else if id != 0 {
+		m.free.Sites = append(m.free.Sites, id)
 	}
 }
 
@@ -212,8 +214,7 @@ func (m *Map) AddAgent(name, site string) AgentID {
 
 func (m *Map) addSite(name string) SiteID {
 	if m.sites[name] == 0 {
-		m.Sites = append(m.Sites, Site{Name: name})
-		m.indexSite(SiteID(len(m.Sites) - 1))
+		m.indexSite(claim(&m.Sites, &m.free.Sites, Site{Name: name}, Grown))
 	}
 	return m.sites[name]
 }

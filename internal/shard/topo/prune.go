@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hopscope/internal/base/flat"
+	"hopscope/internal/model/clock"
 )
 
 // Idle counts the calls of Prune in a row that found an entry without flows.
@@ -38,6 +39,7 @@ type IDs struct {
 	Addrs  []AddrID
 	Dests  []DestID
 	Agents []AgentID
+	Sites  []SiteID
 }
 
 // Prune frees the links, addresses, destinations and agents that have long had
@@ -71,6 +73,25 @@ func (m *Map) Prune() (gone IDs) {
 	m.free.Links, m.free.Addrs = merged(m.free.Links, gone.Links), merged(m.free.Addrs, gone.Addrs)
 	m.free.Dests, m.free.Agents = merged(m.free.Dests, gone.Dests), merged(m.free.Agents, gone.Agents)
 	return gone
+}
+
+// PruneSites frees the sites that nothing on the map belongs to, and that have measured nothing since a time.
+func (m *Map) PruneSites(since clock.Time) {
+	used := make([]bool, len(m.Sites))
+	for i := range m.Agents {
+		used[m.Agents[i].Site] = true
+	}
+	for i := range m.Addrs {
+		used[m.Addrs[i].Site] = true
+	}
+	var gone []SiteID
+	for id := SiteID(1); int(id) < len(m.Sites); id++ {
+		if site := &m.Sites[id]; site.Name != "" && !used[id] && len(m.siteLists[id]) == 0 && site.Newest < since {
+			delete(m.sites, site.Name)
+			*site, gone = Site{}, append(gone, id)
+		}
+	}
+	m.free.Sites = merged(m.free.Sites, gone)
 }
 
 // spentLinks leaves a way into every address that a link starts at.

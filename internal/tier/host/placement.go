@@ -28,6 +28,9 @@ const (
 	// does, since under overload each that went would make it worse for the rest.
 	readyWithin = time.Minute
 	shunFor     = 5 * time.Minute
+	// A node with a full disk follows the log, but can put no output in it. It gets no shards from
+	// muteAfter its last beat until readyWithin after its next, or until it has room.
+	muteAfter = 2500 * time.Millisecond
 	// balanceEvery spaces the moves that only even out the load.
 	balanceEvery = time.Second
 )
@@ -42,7 +45,7 @@ func (h *Host) keepPlacement(ctx context.Context) {
 		status := h.ledger.Status()
 		h.noteSilence(status.Leader, time.Since(reviewed)-reviewEvery)
 		reviewed = time.Now()
-		if own, known := h.presence(); !known && (own != last || time.Since(told) > repeatAfter) {
+		if own, known := h.presence(status.Disk.Short); !known && (own != last || time.Since(told) > repeatAfter) {
 			last, told = own, time.Now()
 			h.propose(tier.Command{Presence: &own}.Entry(0))
 		}
@@ -122,12 +125,15 @@ func (h *Host) isStuck(id tier.ID) bool {
 }
 
 // presence also reloads the copies that have fallen too far behind. Known means that the book says the same.
-func (h *Host) presence() (own tier.Presence, known bool) {
+func (h *Host) presence(short bool) (own tier.Presence, known bool) {
 	var lost []*runner
 	h.mu.Lock()
 	h.weigh()
 	own = tier.Presence{Addr: h.self, Version: h.book.Version, Draining: h.draining.Load()}
-	known = h.book.Nodes[h.self].Draining == own.Draining
+	if short {
+		own.Beat = time.Now().Unix()
+	}
+	known = h.book.Nodes[h.self].Draining == own.Draining && h.book.Nodes[h.self].Beat == own.Beat
 	for _, r := range h.runners {
 		if r == nil {
 			continue
@@ -162,10 +168,13 @@ type watch struct {
 	down, unready map[string]time.Time
 	shunned       string
 	shunnedAt     time.Time
+	// A node's beat has stood at beats since still, and muted is when it had last stood too long.
+	beats        map[string]int64
+	still, muted map[string]time.Time
 }
 
 func newWatch() *watch {
-	return &watch{down: map[string]time.Time{}, unready: map[string]time.Time{}}
+	return &watch{down: map[string]time.Time{}, unready: map[string]time.Time{}, beats: map[string]int64{}, still: map[string]time.Time{}, muted: map[string]time.Time{}}
 }
 
 // lasted returns how long a condition has held, going by the calls so far.
@@ -178,6 +187,15 @@ func lasted(since map[string]time.Time, addr string, holds bool) time.Duration {
 		since[addr] = time.Now()
 	}
 	return time.Since(since[addr])
+}
+
+func (w *watch) mute(b *tier.Book, m *ledger.Member) bool {
+	beat := b.Nodes[m.Addr].Beat
+	if lasted(w.still, m.Addr, m.ShortOfDisk && w.beats[m.Addr] == beat) > muteAfter {
+		w.muted[m.Addr] = time.Now()
+	}
+	w.beats[m.Addr] = beat
+	return m.ShortOfDisk && time.Since(w.muted[m.Addr]) < readyWithin
 }
 
 func (w *watch) up(b *tier.Book, status *ledger.Status, quiet tier.Set) (up []tier.Node) {
@@ -199,7 +217,7 @@ func (w *watch) up(b *tier.Book, status *ledger.Status, quiet tier.Set) (up []ti
 		behind := func(by int) bool { return len(w.commits) > by && m.Last < w.commits[len(w.commits)-1-by] }
 		down := !m.Reachable || behind(reviews) || quiet != 0 && behind(reviews/2)
 		if gone := lasted(w.down, m.Addr, down); !down || hosts && (gone < b.Inertia() || !missed && gone < graceFor) {
-			up = append(up, tier.Node{Addr: m.Addr, Voter: m.Voter, Shunned: m.Addr == w.shunned && time.Since(w.shunnedAt) < shunFor})
+			up = append(up, tier.Node{Addr: m.Addr, Voter: m.Voter, Shunned: w.mute(b, &m) || m.Addr == w.shunned && time.Since(w.shunnedAt) < shunFor})
 		}
 	}
 	return up

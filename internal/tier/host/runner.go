@@ -26,7 +26,7 @@ const (
 	currentWithin = time.Second
 	// wakeBytes of batches are worth waking a copy for between cuts.
 	wakeBytes = 32 << 10
-	// restartAfter is how long a shard may be silent, with a copy that is unsound, before all shards start afresh.
+	// restartAfter is how long a shard may be silent, with a copy that is unsound, before it starts afresh.
 	// That leaves a sound twin time to restart.
 	restartAfter = 10 * time.Second
 	// handoverAfter is the same for a copy that is astray. It comes first, since it loses nothing.
@@ -273,8 +273,8 @@ func (r *runner) heal() {
 		h.Log.Warn("no copy of a shard can follow on from the log, so all go on from what they have counted", "shard", r.id)
 		h.propose(tier.Command{Handover: next}.Entry(0))
 	default:
-		h.Log.Error("a shard has no sound copy left, so inference starts afresh", "shard", r.id, "cause", r.copy.Unsound)
-		h.propose(tier.Command{Restart: next}.Entry(0))
+		h.Log.Error("a shard has no sound copy left, so it starts afresh", "shard", r.id, "cause", r.copy.Unsound)
+		h.propose(tier.Command{Restart: next, Lost: 1 << r.id}.Entry(0))
 	}
 }
 

@@ -1,0 +1,77 @@
+package tier
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab/gen"
+	"hopscope/internal/ledger/state"
+	"hopscope/internal/model/evidence"
+)
+
+func simWithLinks(t *testing.T) *sim {
+	s := newSim(t, 1, 1)
+	s.flyUntil(s.fleet(gen.Schedule{Faults: 1, HoldS: 60}), "links", func() bool { return s.now.Sub(epoch) > 2*time.Second })
+	s.runFor(time.Second)
+	return s
+}
+
+// crash has a shard lose its only copy, and returns whether the watermark moves within half a minute of that.
+func (s *sim) crash(id ID) bool {
+	c, before := s.anyCopy(id), s.State.Latest().Time
+	c.core.Store(nil)
+	if c.Take(&Item{Index: c.Index + 1}) == nil {
+		s.Fatal("it did not crash")
+	}
+	s.flying = nil
+	s.commit(Command{Restart: s.Book.Generation + 1, Lost: 1 << id}.Entry(0))
+	s.runFor(25 * time.Second)
+	return s.State.Latest().Time > before.Add(time.Second)
+}
+
+func TestACrashOfTheSolverKeepsTheMapUnlessItRecurs(t *testing.T) {
+	t.Parallel()
+	s := simWithLinks(t)
+	totals := s.linkTotals()
+	if !s.crash(Solver) || !maps.Equal(totals, s.linkTotals()) || len(totals) == 0 {
+		t.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
+	}
+	if s.crash(Solver) || len(s.linkTotals()) > 0 {
+		t.Error("the second crash kept what may have caused it")
+	}
+}
+
+func TestACrashOfASiteShardLosesNoTotalsAndLittleTime(t *testing.T) {
+	t.Parallel()
+	s := simWithLinks(t)
+	totals := s.linkTotals()
+	var lost ID
+	for agent := range s.Book.Router.Agents {
+		id, _ := s.Book.PlanOf(agent, 1)
+		lost = max(lost, id)
+	}
+	var wrong error
+	if moved := s.crash(lost); len(s.linkTotals()) == 0 {
+		t.Fatal("the other shards lost their maps too")
+	} else if !moved || !maps.Equal(totals, s.linkTotals()) {
+		wrong = fmt.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
+	}
+	knownbug.Shows(t, wrong)
+}
+
+func TestOfTwoCopiesThatDifferTheSoundOneIsKept(t *testing.T) {
+	s := newSim(t, 1, 1)
+	s.runFor(time.Second)
+	sound, spoilt := s.load(0), s.load(0)
+	sound.Outbox, spoilt.Outbox = nil, nil
+	b := evidence.Batch{ID: evidence.BatchID{Agent: "a", Incarnation: 1, Seq: 1}, Probes: []evidence.Probes{{Time: s.now, Sent: 1}}}
+	index := sound.Index
+	must(0, sound.Take(&Item{Index: index + 1, Batch: evidence.Append(nil, &b), Route: 1}))
+	for _, c := range []*Copy{sound, spoilt} {
+		must(0, c.Take(&Item{Index: index + 2, Cut: &state.Cut{Time: s.now.Add(time.Second)}}))
+	}
+	knownbug.Shows(t, sound.Take(&Item{Index: index + 3, Output: spoilt.Outbox[0].Output}))
+}
