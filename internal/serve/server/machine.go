@@ -68,7 +68,7 @@ func (m machine) Restore(index uint64, checkpoint io.Reader) error {
 	m.mu.Unlock()
 	m.checkpoints.saved.Store(int64(saved.Book.Busy))
 	m.checkpoints.generation.Store(int64(saved.Book.Generation))
-	m.host.Restore(index, saved.Book)
+	m.host.Restore(index, saved)
 	m.cutResults.Store(fast.Totals.Results)
 	m.clocks.sawCut(fast.Time())
 	m.answered.Fire()

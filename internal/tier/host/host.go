@@ -56,9 +56,10 @@ type Host struct {
 	started chan struct{}
 	jobs    sync.WaitGroup
 
-	mu      sync.Mutex
-	book    *tier.Book
-	applied uint64
+	mu       sync.Mutex
+	book     *tier.Book
+	applied  uint64
+	imprints []imprint
 	// version is that of the book when runners last matched it.
 	version  uint64
 	runners  [tier.Count]*runner
@@ -131,7 +132,7 @@ func (h *Host) Apply(index uint64, s *state.State, out *state.Outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	it := h.book.Apply(index, s, out)
-	h.applied = index
+	h.noteApplied(index, s)
 	if it.For != 0 {
 		h.backlog.note(&it)
 		h.deliver(it)
@@ -160,10 +161,11 @@ func (h *Host) deliver(it tier.Item) {
 }
 
 // Restore replaces the book with a checkpoint's. The copies have missed entries, and so load again, unless they were stashed later.
-func (h *Host) Restore(index uint64, book *tier.Book) {
+func (h *Host) Restore(index uint64, saved *tier.Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.book, h.applied, h.backlog = book, index, backlog{}
+	h.book, h.backlog = saved.Book, backlog{}
+	h.noteApplied(index, saved.State)
 	for _, r := range h.runners {
 		if r != nil && (!r.stashed || r.from < index) {
 			h.drop(r.id)

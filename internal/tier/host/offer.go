@@ -34,6 +34,17 @@ type offering struct {
 
 func (o *offering) forget() { o.offered, o.bytes = 0, 0 }
 
+func (o *offering) follow(reached reach, now time.Time) {
+	if o.reached.generation != reached.generation {
+		*o = offering{reached: reached}
+	} else if o.reached != reached {
+		o.reached, o.waiting, o.sent = reached, time.Time{}, now
+	}
+	if now.Sub(o.sent) > offerAgainAfter {
+		o.forget()
+	}
+}
+
 func (h *Host) offerOutputs(ctx context.Context) {
 	ticker := time.NewTicker(standInAfter / 4)
 	defer ticker.Stop()
@@ -89,14 +100,7 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 		return nil, nil
 	}
 	line, author, now := &h.book.Shards[id], tier.AuthorOf(h.self), time.Now()
-	if reached := h.reach(id); o.reached.generation != reached.generation {
-		*o = offering{reached: reached}
-	} else if o.reached != reached {
-		o.reached, o.waiting, o.sent = reached, time.Time{}, now
-	}
-	if now.Sub(o.sent) > offerAgainAfter {
-		o.forget()
-	}
+	o.follow(h.reach(id), now)
 	twinLeads := line.Author != author && slices.ContainsFunc(line.Hosts, func(host tier.Host) bool { return tier.AuthorOf(host.Addr) == line.Author })
 	room := offerBytes
 	for _, offer := range *outbox {
@@ -120,7 +124,7 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 		if o.begun != out.Seq {
 			o.begun, o.bytes = out.Seq, 0
 		}
-		if o.offered <= line.Seq && out.Seq == line.Seq+1 && o.bytes <= held {
+		if out.Seq == line.Seq+1 && o.bytes <= held {
 			o.sent = now
 		}
 		pieces, end := h.book.Entries(out, author, max(o.bytes, held), upTo)

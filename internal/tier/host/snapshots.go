@@ -26,8 +26,9 @@ const (
 	// A node gets applyWait to reach an entry that another has applied.
 	applyWait = 5 * time.Second
 	// fetchAhead snapshots are made and fetched at once for a checkpoint.
-	fetchAhead  = 3
-	headerIndex = "Hopscope-Index"
+	fetchAhead    = 3
+	headerIndex   = "Hopscope-Index"
+	headerHistory = "Hopscope-History"
 )
 
 // snapshot is a packed copy that covers the log up to index.
@@ -105,6 +106,11 @@ func (h *Host) serveSnapshot(w http.ResponseWriter, r *http.Request, id tier.ID)
 	if err != nil {
 		return err
 	}
+	history, err := h.historyAt(r.Context(), s.index)
+	if err != nil {
+		return err
+	}
+	w.Header().Set(headerHistory, history)
 	w.Header().Set(headerIndex, fmt.Sprint(s.index))
 	writeBytes(w, s.packed)
 	return nil
@@ -169,6 +175,9 @@ func (h *Host) fetchSnapshotFrom(ctx context.Context, via http.RoundTripper, add
 	s := new(snapshot)
 	return s, h.callVia(ctx, via, addr, fmt.Sprintf("%v/snapshot?index=%d", id, index), nil, func(r *http.Response) (err error) {
 		if s.index, err = strconv.ParseUint(r.Header.Get(headerIndex), 10, 64); err == nil {
+			err = h.checkHistory(ctx, s.index, r.Header.Get(headerHistory))
+		}
+		if err == nil {
 			body.Reader, s.packed = r.Body, make([]byte, max(0, r.ContentLength))
 			_, err = io.ReadFull(&body, s.packed)
 		}

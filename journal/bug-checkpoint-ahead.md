@@ -1,0 +1,15 @@
+# A checkpoint's shards were newer than its state
+
+**Found by** a model's check of the core. After damage and `--force-alone`, a ready node acknowledged batches and never counted them.
+
+**Cause.** Shards are fetched after the state is copied, and the log was needed to bring the state up to them. With that log lost, the shards
+skipped new entries under the same indexes, and owed reports that they would never make.
+
+**Fix.** A checkpoint now holds those entries, and is filed under the last. One of 14f837d is put right by the upgrade's handover.
+For any other cause, a copy that is idle and lacks what it owes says so, and all shards hand over.
+
+**Tests.** `TestANodeWhoseLogIsLostCountsOnFromItsCheckpoint`, `TestACheckpointNeedsNoLog`, `TestACopyThatLacksWhatItOwesHasAllGoOnFromTheirCounts`.
+
+**Cost.** A node holds all of a checkpoint's shards in memory before it writes them (840 MB at Kestrel's size), and the file grows by what was logged during the fetch. Neither was measured at that size.
+
+**Rejected.** A handover alone would have been free, but leaves results in the link totals that the state has lost, and doubles them if they are salvaged.

@@ -1,0 +1,13 @@
+# A crash in both copies of one shard dropped every shard
+
+**Found in** the project's own records. The watermark stood for two minutes, and all link totals were lost.
+
+**Cause.** Shards and solver tell each other only what has changed, so none could start afresh alone.
+
+**Fix, in part.** The others now hand over, as in an upgrade. A lost solver costs 30 s and no totals. A lost site shard costs its own totals.
+A second restart within 5 minutes keeps nothing, since the cause may lie in what was kept.
+
+**Test.** `TestACrashOfTheSolverKeepsTheMapUnlessItRecurs`.
+
+**Still open.** A lost site shard stops the watermark for two minutes, since its sites would read as healthy (`TestACrashOfASiteShardLosesNoTotalsAndLittleTime`).
+Of two copies that differ, the first to speak wins (`TestOfTwoCopiesThatDifferTheSoundOneIsKept`). To tell which is sound takes a third, before the report is used; that was not tried.
