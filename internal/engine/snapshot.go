@@ -73,6 +73,9 @@ func RestoreHub(r io.Reader, config Config, getLists func() *shard.Lists) (*Hub,
 		centring.Go(func() {
 			// The clone moves the tables out of the space.
 			h.hubState, h.lists = s.State, getLists()
+			if version != hubVersion {
+				s.Centre.Fit(h.lists.Targets, h.lists.Forbidden)
+			}
 			h.centre = planner.NewCentre(s.Centre.Clone(), h.lists.Targets, h.lists.Forbidden)
 		})
 		err = h.solver.Restore(r)

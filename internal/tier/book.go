@@ -178,7 +178,7 @@ type Birth struct {
 
 // Apply takes the outcome of the entry that s has just applied, and completes it if the entry was the tier's.
 func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
-	w, it := &out.Work, Item{Index: index, Earlier: out.Work.Earlier}
+	w, it := &out.Work, Item{Index: index, Earlier: out.Earlier}
 	if w.Bygone {
 		return it
 	}

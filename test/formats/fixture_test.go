@@ -1,6 +1,7 @@
 package formats_test
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/gob"
 	"flag"
@@ -11,13 +12,16 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"hopscope/internal/engine"
 	"hopscope/internal/ledger/replica"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/ledger/store"
 	"hopscope/internal/model/api"
+	"hopscope/internal/shard"
 	"hopscope/internal/tier"
 )
 
@@ -96,14 +100,29 @@ func writeFixture(t *testing.T) {
 	check(t, os.WriteFile(fixturePath, packer.EncodeAll(plain.Bytes(), nil), 0o600))
 }
 
+func readFixture(t *testing.T) (f fixture) {
+	plain := must(must(zstd.NewReader(nil)).DecodeAll(must(os.ReadFile(fixturePath)), nil))
+	check(t, gob.NewDecoder(bytes.NewReader(plain)).Decode(&f))
+	return f
+}
+
 func TestTheNewestFormatsOpen(t *testing.T) {
 	if *from != "" {
 		writeFixture(t)
 	}
-	var f fixture
-	plain := must(must(zstd.NewReader(nil)).DecodeAll(must(os.ReadFile(fixturePath)), nil))
-	check(t, gob.NewDecoder(bytes.NewReader(plain)).Decode(&f))
+	f := readFixture(t)
 	if got := f.open(t); !reflect.DeepEqual(got, f.Then) || len(got.Claims) == 0 || got.Lists == 0 {
 		t.Errorf("%+v became %+v", f.Then, got)
 	}
+}
+
+// A later release may take a stored list to forbid more, or to hold fewer targets.
+func TestAReleasedSolverOpensWithListsThatAreReadOtherwise(t *testing.T) {
+	saved := must(tier.ReadCheckpoint(bytes.NewReader(readFixture(t).Checkpoint), tier.ReadAll))
+	r := bufio.NewReader(s2.NewReader(bytes.NewReader(saved.Snapshots[tier.Solver])))
+	for range 2 { // The copy's position and the solver's queues come first.
+		check(t, gob.NewDecoder(r).Decode(nil))
+	}
+	_, err := engine.RestoreHub(r, engine.Config{}, func() *shard.Lists { return new(shard.Lists) })
+	check(t, err)
 }

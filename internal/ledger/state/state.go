@@ -87,6 +87,8 @@ type Outcome struct {
 	Known []int
 	// Restate, unless it is 0, is the value with which to ask the batch's agent for its flows again.
 	Restate clock.Time
+	// Earlier is set if an earlier release wrote the entry.
+	Earlier bool
 	Work    Work
 }
 
@@ -96,8 +98,8 @@ type Work struct {
 	Heritage *Heritage
 	// Bygone work is from before an upgrade, and no shard sees it.
 	Bygone bool
-	// Earlier is set if an earlier release wrote the entry, and Upgraded on the first of a release whose shards go on from the last one's.
-	Earlier, Upgraded bool
+	// Upgraded goes with Heritage at the first entry of a release whose shards go on from the last one's.
+	Upgraded bool
 	// Batch is encoded evidence. Its times plus Offset are cluster times.
 	Batch  []byte
 	Offset time.Duration
@@ -130,7 +132,7 @@ func (s *State) Apply(entry []byte) Outcome {
 	upgraded := s.Version > version1 && entry[0] > s.Version
 	s.Version = entry[0]
 	out := s.applyBody(entry)
-	out.Work.Earlier, out.Work.Upgraded = s.earlier(), upgraded
+	out.Earlier, out.Work.Upgraded = s.earlier(), upgraded
 	out.Work.Heritage, out.Work.Bygone = heritage, s.upgrading() && out.Err == nil
 	out.Ticket = ticketOf(entry)
 	return out

@@ -1,6 +1,11 @@
 package planner
 
-import "slices"
+import (
+	"net/netip"
+	"slices"
+
+	"hopscope/internal/model/plan"
+)
 
 // Resume starts the planner again for a centre that may have missed some of its returns.
 // Its next return lists all of its agents, so that they keep their targets.
@@ -33,4 +38,13 @@ func (c *Centre) Resume(returns []*Return) {
 		c.Reshare = append(c.Reshare, addr)
 	}
 	clear(c.Undealt)
+}
+
+// Fit drops the targets that the lists no longer give, as when another release has read them.
+func (s *CentreState) Fit(targets []plan.Target, forbidden []netip.Prefix) {
+	size := int32(len(NewCentre(CentreState{}, targets, forbidden).pool.targets))
+	for _, a := range s.Members {
+		end, _ := slices.BinarySearch(a.Targets, size)
+		a.Targets = a.Targets[:end]
+	}
 }
