@@ -108,7 +108,7 @@ func (s *State) noteAgent(agent *agentRecord, r *Receipt, newest clock.Time, dat
 
 // awaitSite lists a site as behind, unless its agents have made it active already.
 func (s *State) awaitSite(site string, newest, now clock.Time) {
-	if known := s.Sites[site]; site != "" && (known == nil || !known.Live) {
+	if known := s.Sites[site]; site != "" && (known == nil || !known.Live && !s.earlier()) {
 		s.noteSite(site, min(newest, now.Add(-StaleAfter)), true)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 )
 
 // Command wraps an entry by which an operator overwrites something. An entry can be held up for any time,
@@ -26,6 +27,9 @@ func ListSubject(name api.Setting) string { return "the " + string(name) + " lis
 type overwrite struct {
 	Number uint64
 	Ticket Ticket
+	Author string
+	// Time is that of the cut before it.
+	Time clock.Time
 }
 
 // Entry returns inner as part of this command.
@@ -71,7 +75,7 @@ func (s *State) applyCommand(body []byte) Outcome {
 	// One that changed nothing counts too: an earlier one must not undo it.
 	if out.Err == nil && !c.Partial {
 		s.Commands++
-		s.Overwrites[c.Subject] = overwrite{s.Commands, ticketOf(inner)}
+		s.Overwrites[c.Subject] = overwrite{s.Commands, ticketOf(inner), c.Author, s.LastCut}
 	}
 	return out
 }

@@ -68,13 +68,13 @@ func (s *State) noteTargets(probed clock.Time) {
 
 func (s *State) noteSite(name string, newest clock.Time, live bool) {
 	site := s.Sites[name]
-	if site == nil || live && !site.Live {
+	if site == nil || live && !site.Live && !s.earlier() {
 		site = &siteRecord{Live: live}
 		s.Sites[name] = site
 	}
 	// A file does not show that a site's agents are alive.
-	if site.Live == live {
-		site.Newest = max(site.Newest, newest)
+	if site.Live == live || s.earlier() {
+		site.Newest, site.Live = max(site.Newest, newest), site.Live || live
 	}
 }
 

@@ -86,7 +86,7 @@ func (s *State) applyChunk(body []byte) Outcome {
 		s.Imports.add(id)
 	}
 	s.count(results, c.Batch)
-	fleet := s.hasFleet()
+	fleet := s.hasFleet() && !s.earlier()
 	for _, site := range sites {
 		if s.noteSite(site.Site, site.Newest, false); !fleet {
 			s.noteTargets(site.Newest)

@@ -222,10 +222,11 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 			return err
 		}
 		n.inspect(func(s *state.State) { out.Known = s.Known(&chunk) })
-		if out.Known == nil {
-			entry = state.ChunkEntry(ticket, &chunk, b, now)
+		if out.Known != nil {
+			return nil
 		}
-		return nil
+		entry = state.ChunkEntry(ticket, &chunk, b, now)
+		return n.chargeImport(b, now)
 	})
 	if err == nil && entry != nil {
 		out, err = n.saveEvidence(r.Context(), caller, importer, true, ticket, entry)

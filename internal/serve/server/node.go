@@ -46,7 +46,7 @@ const MostShards = 8
 
 // Config describes a node.
 type Config struct {
-	// Ledger places the node in its cluster. Open sets its Transport, TLS, Admit and Logger.
+	// Ledger places the node in its cluster. Open sets its Transport, TLS, Logger and functions.
 	Ledger ledger.Config
 	// Credential is the secret or a node's credential. It may be nil only if every
 	// address is loopback.
@@ -147,7 +147,7 @@ func Open(config Config) (*Node, error) {
 	n.web = n.newWebServer()
 	n.serving.Go(func() { n.fail(rounds.Serve(n.web, listener)) })
 	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers, serverTLS != nil, n.log
-	ledgerConfig.Admit = n.host.Admit
+	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.revoked, state.Revokes
 	n.applying.Lock() // The host must miss no entry.
 	defer n.applying.Unlock()
 	if n.ledger, err = ledger.Open(ledgerConfig, machine{n}); err != nil {
@@ -187,10 +187,7 @@ func (n *Node) secure() (serverTLS *tls.Config, err error) {
 	if n.config.Credential == nil {
 		return nil, nil
 	}
-	n.guard, err = auth.NewGuard(n.config.Credential, func(id string) (revoked bool) {
-		n.inspect(func(s *state.State) { revoked = s.IsRevoked(id) })
-		return revoked
-	})
+	n.guard, err = auth.NewGuard(n.config.Credential, n.revoked)
 	if err != nil {
 		return nil, err
 	}
