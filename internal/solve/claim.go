@@ -338,18 +338,15 @@ func (v *view) addLink(c *claim, b bounds) {
 	link := b.link()
 	c.list(v.atlas, link)
 	var between []netip.Addr
-	ways := append(v.waysBetween(link), v.finer(b)...)
-	if len(ways) == 0 {
-		ways = slices.DeleteFunc(v.glimpses(link), func(way []verdict.Link) bool { return v.harmAt(b.path[b.to].Kin, way[1].Near) <= -v.Sure })
-		ways = ways[:min(len(ways), 1)]
-	}
-	for _, way := range ways {
-		if next := v.router(way[0].Far).Kin; v.harmAt(b.path[b.from].Kin, way[0].Far) > -v.Sure {
-			if !slices.Contains(between, next) {
-				between, c.beside = append(between, next), append(c.beside, place{Kind: span, Near: b.path[b.from].ID, Far: way[0].Far})
+	for _, way := range v.waysThrough(b) {
+		for i, l := range way {
+			// Most flows across one link of a way may leave it there, so they clear no other.
+			if v.harmAt(v.router(l.Near).Kin, l.Far) <= -v.Sure {
+				continue
 			}
-			for _, l := range way {
-				c.list(v.atlas, l)
+			c.list(v.atlas, l)
+			if hidden := v.router(way[max(1, i)].Near).Kin; !slices.Contains(between, hidden) {
+				between, c.beside = append(between, hidden), append(c.beside, place{Kind: span, Near: v.router(l.Near).ID, Far: l.Far})
 			}
 		}
 	}

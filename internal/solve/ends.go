@@ -11,20 +11,12 @@ import (
 
 // blameEnd places the harm outside the network, if nothing inside is open or the suspect is one target.
 func (v *view) blameEnd(all, open []*rival) {
-	is := func(k kind) *rival {
-		if i := slices.IndexFunc(open, func(r *rival) bool { return r.Kind == k }); i >= 0 {
-			return open[i]
-		}
-		return nil
-	}
-	var end *rival
-	for _, k := range []kind{target, agent, stub, site} {
-		if end == nil {
-			end = is(k)
-		}
-	}
-	inside := slices.ContainsFunc(open, func(r *rival) bool { return !r.isEnd() && (r.Kind != router || is(stub) == nil) })
+	end, inside := narrowestEnd(open)
 	alone := !slices.ContainsFunc(open, func(r *rival) bool { return r != end })
+	news := v.isNews(end)
+	if end.Kind == target && news {
+		alone = v.neighboursWell(end) && alone
+	}
 	v.atLast = lastReason(end, inside)
 	switch {
 	case v.Finding.Kind == inNetwork, !alone && !v.waited(v.Patience):
@@ -54,7 +46,6 @@ func (v *view) blameEnd(all, open []*rival) {
 		}
 	}
 	slices.SortFunc(f.Prefixes, netip.Prefix.Compare)
-	news := v.isNews(end)
 	f.Quiet = !news || !v.dosed()
 	f.Undosed = news && f.Quiet
 	f.Final = !news && !inside || alone && v.Dosed
@@ -68,6 +59,27 @@ func (v *view) blameEnd(all, open []*rival) {
 	if first {
 		v.census()
 	}
+}
+
+// narrowestEnd returns the narrowest of the open ends, and whether a place inside the network is open too.
+func narrowestEnd(open []*rival) (end *rival, inside bool) {
+	is := func(k kind) *rival { return first(open, func(r *rival) bool { return r.Kind == k }) }
+	inside = slices.ContainsFunc(open, func(r *rival) bool { return !r.isEnd() && (r.Kind != router || is(stub) == nil) })
+	return cmp.Or(is(target), is(agent), is(stub), is(site)), inside
+}
+
+// neighboursWell calls for the flows to other targets behind a target's last router, and reports whether they come back to the sites that suffer.
+// That no rival is left proves nothing: a router with several addresses, or a way back, is on no list of them.
+func (v *view) neighboursWell(end *rival) bool {
+	var from [][2]place
+	for _, c := range end.on {
+		// Targets behind silence may hang off different routers.
+		if ends := c.ends(); ends[1].Kind == stub && c.gain[v.cell] > 0 {
+			from, v.Open = including(from, ends), including(v.Open, ends[1])
+		}
+	}
+	beside := total(keep(v.others, func(w *witness) bool { return !w.oneWay && slices.Contains(from, w.ends()) }))
+	return beside[v.cell%len(rates)] <= -v.Witness && unevenBy(end.on) <= 0
 }
 
 // lastReason says more than mayBeEnds does of harm to all the targets of one router, if it can.

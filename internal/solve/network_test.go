@@ -18,17 +18,17 @@ type fields map[string]any
 // network gathers a scenario from a script's lines.
 type network struct {
 	routers, links, sites, prefixes, events []fields
-	agents                                  int
+	agents, targets                         int
 }
 
 var siteRouter, targetRouter = regexp.MustCompile(`^s(\d+)$`), regexp.MustCompile(`^d(\d+)$`)
-
-const targetsEach = 6
 
 func (n *network) read(t *testing.T, words []string) {
 	switch words[0] {
 	case "agents":
 		n.agents = int(number(t, words[1]))
+	case "targets":
+		n.targets = int(number(t, words[1]))
 	case "path":
 		for i := 2; i < len(words); i++ {
 			for a := range strings.SplitSeq(words[i-1], ",") {
@@ -80,7 +80,7 @@ func (n *network) addRouter(id string) {
 		}
 		n.sites = append(n.sites, fields{"id": id, "router": id, "gateway": "198.18." + site[1] + ".254", "agents": agents})
 	}
-	for i := 0; area != nil && i < targetsEach; i++ {
+	for i := 0; area != nil && i < cmp.Or(n.targets, 6); i++ {
 		n.prefixes = append(n.prefixes, fields{"prefix": fmt.Sprintf("10.%s.%d.0/24", area[1], i), "router": id})
 	}
 }

@@ -37,14 +37,14 @@ func (v *view) borrowWaysBack(ws []*witness) {
 	}
 }
 
-// wayBack returns how many hops the replies from a TTL travel and their round trip, if those are known.
-func (w *witness) wayBack(ttl int) (hops int, rtt time.Duration, ok bool) {
+// wayBack returns how many hops the replies from a TTL travel, if that is known.
+func (w *witness) wayBack(ttl int) (hops int, ok bool) {
 	if ttl > len(w.Flow.Hops) {
-		return int(w.Flow.Back), w.Flow.Usual, w.Flow.Reached && w.Flow.Back > 0 && w.Flow.Usual > 0
+		return int(w.Flow.Back), w.Flow.Reached && w.Flow.Back > 0 && w.Flow.Usual > 0
 	}
 	hop := &w.route[ttl-1]
 	// A gateway is next door, whether or not it was asked.
-	return max(1, int(hop.Back)), hop.RTT, ttl == 1 || hop.Back > 0 && hop.RTT > 0
+	return max(1, int(hop.Back)), ttl == 1 || hop.Back > 0 && hop.RTT > 0
 }
 
 // reach returns the last TTL on the flow's path that the replies of the hop at ttl seem to go on to before they turn back, and the last that they may.
@@ -113,7 +113,7 @@ func (w *witness) retraces(ttl int) (retraces, known bool) {
 	if from == 0 {
 		return true, true
 	}
-	before, _, ok := w.wayBack(from)
-	own, _, known := w.wayBack(ttl)
+	before, ok := w.wayBack(from)
+	own, known := w.wayBack(ttl)
 	return ok && known && own-before == ttl-from, ok && known
 }

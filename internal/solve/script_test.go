@@ -1,6 +1,8 @@
 package solve_test
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/even"
@@ -25,9 +28,8 @@ import (
 )
 
 var (
-	seeds       = flag.Uint64("seeds", 1, "run each script with so many seeds")
-	tryUnsolved = flag.Bool("unsolved", false, "run the scripts that are marked unsolved too")
-	looks       = flag.Bool("looks", false, "log each look at a trial, on the model of flows")
+	seeds = flag.Uint64("seeds", 1, "run each script with so many seeds")
+	looks = flag.Bool("looks", false, "log each look at a trial, on the model of flows")
 )
 
 // TestScripts runs the scripts in testdata, whose README.md describes them.
@@ -63,6 +65,8 @@ type script struct {
 	seconds float64
 	// worries allows undetermined verdicts that no want is about, and names named ones. With allNamed no fault may be missed.
 	worries, names, allNamed bool
+	// unsolved is the kind of known bug that it shows, if any.
+	unsolved string
 }
 
 // A want is a state that a verdict must have reached by a time, or must be in at that time.
@@ -85,9 +89,7 @@ func parse(t *testing.T, body string) *script {
 		case "aliases":
 			s.options.Aliases = flows.Aliases(words[1])
 		case "unsolved":
-			if !*tryUnsolved {
-				t.Skip("the solver does not get this right yet")
-			}
+			s.unsolved = cmp.Or(strings.Join(words[1:], " "), "miss")
 		case "allow":
 			s.worries, s.names = true, words[1] == "right"
 		case "all":
@@ -178,29 +180,49 @@ func changes(judge *score.Judge, history []verdict.Line) (all []change) {
 
 func (s *script) check(t *testing.T, sc *scenario.Scenario) {
 	history, judge := s.play(t, sc), score.NewJudge(sc)
-	var problems []string
-	report := judge.Score(history)
+	all, report := changes(judge, history), judge.Score(history)
+	var blames []string
+	misses := s.unmet(all)
 	for _, f := range report.Faults {
 		if s.allNamed && !f.Found {
-			problems = append(problems, "missed: "+f.What)
+			misses = append(misses, "missed: "+f.What)
 		}
 	}
 	for _, c := range report.Claims {
 		if c.Outcome != score.Right {
-			problems = append(problems, fmt.Sprintf("%s: %s %s", c.Outcome, c.Verdict.ID, c.Names))
+			blames = append(blames, fmt.Sprintf("%s: %s %s", c.Outcome, c.Verdict.ID, c.Names))
 		}
 	}
-	all := changes(judge, history)
-	if problems = append(problems, s.unmet(all)...); len(problems) == 0 && !testing.Verbose() {
+	if len(blames)+len(misses) > 0 || testing.Verbose() {
+		var told strings.Builder
+		for _, c := range all {
+			fmt.Fprintf(&told, "\n%6.1f %s %s", c.seconds, c.id, c.state)
+		}
+		t.Logf("seed %d:%s", sc.Seed, told.String())
+	}
+	expect := knownbug.Shows
+	if sc.Seed > 1 || s.unsolved == "sometimes" {
+		expect = knownbug.MayShow
+	}
+	switch s.unsolved {
+	case "":
+		blames = append(blames, misses...)
+	case "blame":
+		expect(t, joined(blames))
 		return
+	default:
+		expect(t, joined(misses))
 	}
-	var told strings.Builder
-	for _, c := range all {
-		fmt.Fprintf(&told, "\n%6.1f %s %s", c.seconds, c.id, c.state)
+	if err := joined(blames); err != nil {
+		t.Error(err)
 	}
-	if t.Logf("seed %d:%s", sc.Seed, told.String()); len(problems) > 0 {
-		t.Error(strings.Join(problems, "\n"))
+}
+
+func joined(problems []string) error {
+	if len(problems) == 0 {
+		return nil
 	}
+	return errors.New(strings.Join(problems, "\n"))
 }
 
 // unmet returns the wants that were not met in their order, and the verdicts that were not wanted.

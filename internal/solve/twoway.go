@@ -5,23 +5,15 @@ import (
 	"math"
 	"net/netip"
 	"slices"
-	"time"
 
-	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
 // A fault on a way back can pass for one on the way out, in the siblings too where routers hash a flow and its reply alike.
 // But it seldom hurts every flow across a link, and the replies of every router past it, and spares those of the router before.
 
-const (
-	// beyondReach is how many routers past a claim are asked to bear it out.
-	beyondReach = 3
-	// manySites is how many must see replies retrace a claim, for that to rule out other ways back.
-	manySites = 3
-	// With fleetSites, the map would show another way into an area if there were one.
-	fleetSites = 16
-)
+// beyondReach is how many routers past a claim are asked to bear it out.
+const beyondReach = 3
 
 // luck is the part of a bearing that may be owed to how the trial was picked.
 func (v *view) luck(b bearing) float64 {
@@ -59,15 +51,12 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	if unforked && unblocked && out >= v.Outward && even >= v.Margin && everywhere > -v.Bracket/2 && retracesAll(c.ends) {
 		return true, true
 	}
-	if v.Live && even >= 2*v.Margin && v.soleWay(best, c, b) {
-		return true, true
-	}
 	if even >= v.Margin && (everywhere >= v.Bracket && v.fansOut(best, c, b) || unblocked && v.unasked(b)) {
 		return true, true
 	}
 	// Controls take time to be probed, but a recording has theirs already.
 	settled := v.waited(v.Patience/2) || !v.Live && v.age() >= v.Patience
-	return true, settled && b.outward() > -v.Bracket && b.controls < v.Witness && even > 0 && v.gain >= 2*v.Hurt && v.bothWays(best, c.ends, everywhere)
+	return true, settled && b.outward() > -v.Bracket && b.controls < v.Witness && even > 0 && v.gain >= 2*v.Hurt && everywhere >= 0 && v.onlyWayBack(best, c.ends)
 }
 
 // retracesAll reports whether each router of a claim, and the next, is seen to answer by way of the one before it.
@@ -181,93 +170,21 @@ func (v *view) everywhere(ends []bounds) (evidence float64) {
 	return evidence
 }
 
-// bothWays reports whether the fault must be on the claim in one direction or the other, where nothing shows the way out.
-func (v *view) bothWays(best *rival, ends []bounds, everywhere float64) bool {
-	sites, areas := v.around(best)
-	retraced, known := retracing(ends)
-	echo := func() bool {
-		w := v.worryOf()
-		w.Reason, w.Outward = noDirection, false
-		return v.echoes(w)
-	}
-	if known == 0 && !v.Live {
-		return !echo() && v.bearing.controls <= 0 && sites <= -v.Witness && areas <= -v.Margin && best.hops >= v.Bracket && v.far-v.near >= v.Witness
-	}
-	// Through silence there are many ways back of one length.
-	hidden := slices.ContainsFunc(retraced, func(b bounds) bool { return b.to-b.from-b.steps() > 1 })
-	near := v.repliesOf(crossings(ends), func(c crossing, ttl int) bool { return ttl == c.within.from })
-	if 5*len(retraced) < 4*max(1, known) || hidden || max(near, v.near) > -v.Witness || v.far < v.Witness || everywhere < 0 || areas > 1 {
-		return false
-	}
-	var from []string
-	for _, b := range retraced {
-		from = including(from, b.Flow.Site)
-	}
-	switch b := retraced[0]; {
-	case b.to == 2:
-		return sites <= 0 // Two hops back are the gateway and its neighbour.
-	case echo():
-		return v.oneWayIn(b) && sites <= 0
-	case len(from) >= manySites:
-		return sites < v.Hurt // The sites' other flows may come back over the claim too.
-	default:
-		// Seen from one site, any way back of the same length looks like retracing.
-		return sites <= 0 && (b.from <= 2 && b.steps() == b.to-b.from || v.oneWayIn(b))
-	}
-}
-
-// soleWay reports whether a claim is the only way into an area for many sites, and its replies travel as far as they would back over it.
-// Round trips from so many sites differ too much to show that, and a few of their flows have wrong traces and pass for siblings.
-func (v *view) soleWay(best *rival, c *claim, b bearing) bool {
-	ends, near, far := c.ends, v.near, v.far
-	var starts []netip.Addr
-	if best.Kind == funnel {
-		ends = funnelled(best, c)
-		near, far = v.bracket(ends)
-		for _, e := range ends {
-			starts = including(starts, e.path[e.from].Kin)
+// onlyWayBack reports whether the fault must be on the claim in one direction or the other, where nothing shows the way out.
+// That takes replies which have no other way: those that travel two hops go from the gateway's neighbour to the gateway.
+// Further out, hop counts and round trips cannot tell the claim from another way back of its length.
+func (v *view) onlyWayBack(best *rival, ends []bounds) bool {
+	known, direct := 0, 0
+	for _, b := range ends {
+		if b.stretch != (stretch{1, 2}) {
+			return false
 		}
-	}
-	if v.everywhere(ends) < v.Witness {
-		return false
-	}
-	var from []string
-	known, agree := 0, 0
-	for _, e := range ends {
-		nearHops, _, nearOK := e.wayBack(max(1, e.from))
-		farHops, _, farOK := e.wayBack(e.to)
-		if e.from > 0 && nearOK && farOK {
-			if known++; farHops-nearHops == e.to-e.from {
-				agree, from = agree+1, including(from, e.Flow.Site)
-			}
+		if hops, ok := b.wayBack(b.to); ok {
+			known, direct = known+1, direct+int(oneIf(hops == b.to))
 		}
-	}
-	if len(from) < fleetSites || 2*agree < known || c.along.to-c.along.from-c.along.steps() > 1 || !v.oneWayIn(c.along, starts...) {
-		return false
 	}
 	sites, areas := v.around(best)
-	return sites <= -v.Margin && max(b.controls, areas) < v.gain/20 && near <= -v.Sure && far >= v.Witness
-}
-
-// funnelled lays a claim on all the flows of a funnel. Its own ends come by just one address of the router before.
-func funnelled(best *rival, c *claim) (ends []bounds) {
-	at := best.on[slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == c.along.witness })].ttl
-	for _, x := range best.sufferers() {
-		ends = append(ends, x.shifted(c.along.stretch, at))
-	}
-	return ends
-}
-
-// oneWayIn reports whether the map has no other way of the same length to a claim's last router, by which replies could go back.
-// A step over holes from one of the claim's own starts is no other way.
-func (v *view) oneWayIn(b bounds, starts ...netip.Addr) bool {
-	var ways []netip.Addr
-	for _, l := range v.gauges.across(seam.Draw{Through: []seam.Match{{Far: v.kinOf(b.path[b.to].addr)}}}) {
-		if gap := int(l.Step.Gap); gap <= b.to-b.from-1 && (gap == 0 || !slices.Contains(starts, v.router(l.Step.Near).Kin)) {
-			ways = including(ways, v.router(l.Step.Near).Kin)
-		}
-	}
-	return len(ways) == 1
+	return 5*direct >= 4*max(1, known) && v.near <= -v.Witness && v.far >= v.Witness && sites <= 0 && areas <= 1
 }
 
 // around calls for, and weighs, the flows that share a site or a last router with the panel and avoid the suspect.
@@ -300,45 +217,4 @@ func crossings(ends []bounds) []crossing {
 		on[i] = crossing{witness: b.witness, within: b.stretch}
 	}
 	return on
-}
-
-// retracing returns the witnesses whose replies from the claim's far end seem to come back over the claim:
-// they travel as many hops more than its first router's as the probes do, and take one same time more.
-// It also returns how many witnesses could tell.
-func retracing(ends []bounds) (found []bounds, known int) {
-	type timing struct {
-		bounds
-		step time.Duration
-	}
-	var timed []timing
-	for _, b := range ends {
-		if b.from == 0 {
-			continue
-		}
-		nearHops, nearRTT, nearOK := b.wayBack(b.from)
-		farHops, farRTT, farOK := b.wayBack(b.to)
-		if !nearOK || !farOK {
-			continue
-		}
-		if known++; farHops-nearHops == b.to-b.from {
-			timed = append(timed, timing{b, farRTT - nearRTT})
-		}
-	}
-	slices.SortStableFunc(timed, func(a, b timing) int { return int(a.step - b.step) })
-	var most []timing
-	for i, j := 0, 0; i < len(timed); i++ {
-		for j < len(timed) && timed[j].step-timed[i].step <= time.Millisecond+2*timed[i].Flow.Jitter {
-			j++
-		}
-		if j-i > len(most) {
-			most = timed[i:j]
-		}
-	}
-	if 2*len(most) < len(timed) || 5*len(timed) < 4*known {
-		return nil, known
-	}
-	for _, t := range most {
-		found = append(found, t.bounds)
-	}
-	return found, known
 }

@@ -21,6 +21,15 @@ func (c *court) oftenShown(addr netip.Addr) bool {
 	return shown > all/10
 }
 
+// waysThrough returns the chains of links that a step's holes may hide, as far as any trace tells.
+func (v *view) waysThrough(b bounds) [][]verdict.Link {
+	if ways := append(v.waysBetween(b.link()), v.finer(b)...); len(ways) > 0 {
+		return ways
+	}
+	ways := slices.DeleteFunc(v.glimpses(b.link()), func(way []verdict.Link) bool { return v.harmAt(b.path[b.to].Kin, way[1].Near) <= -v.Sure })
+	return ways[:min(len(ways), 1)]
+}
+
 // glimpses returns the ways over routers that are short of replies, and that a few traces show right before a link's far end.
 // Its last hole may be one of them, though no trace shows that router and the near end too.
 func (c *court) glimpses(l verdict.Link) (ways [][]verdict.Link) {

@@ -1,0 +1,50 @@
+package solve
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+// hopAddr is the address of a router that a letter stands for. A star is a hole.
+func hopAddr(letter rune) netip.Addr {
+	if letter == '*' {
+		return netip.Addr{}
+	}
+	return netip.AddrFrom4([4]byte{192, 0, 2, byte(letter)})
+}
+
+// viewOf maps some flows, each given by its hops and by the evidence that it suffers.
+func viewOf(flows map[string]float64) (*view, map[string]*witness) {
+	params, byHops := Defaults(), map[string]*witness{}
+	v := &view{court: &court{Params: &params, atlas: newAtlas(&seam.Globals{}), gauges: &gauges{}}, trial: &trial{}}
+	for hops, gain := range flows {
+		f := &seam.Flow{Reached: true}
+		for _, letter := range hops {
+			f.Hops = append(f.Hops, seam.Hop{Addr: hopAddr(letter)})
+		}
+		for _, step := range f.Steps() {
+			v.gauges.Lanes = append(v.gauges.Lanes, &lane{Step: step, Rates: []laneRate{{Rate: 1e6}}})
+		}
+		w := &witness{member: &member{Flow: f, path: v.path(f)}, flowOdds: &flowOdds{gain: gains{gain}}}
+		v.others, byHops[hops] = append(v.others, w), w
+	}
+	v.gauges.link()
+	return v, byHops
+}
+
+func TestAHoleIsListedWithEachLinkThatItsOwnFlowsDoNotClear(t *testing.T) {
+	for clean, want := range map[string]string{"abx": "bc", "ybc": "ab"} {
+		// The router b is short of replies, and most flows across one of its links go another way.
+		v, flows := viewOf(map[string]float64{"a*c": 20, "abc": 5, clean: -40})
+		var c claim
+		v.addLink(&c, bounds{flows["a*c"], stretch{1, 3}})
+		links := []verdict.Link{{Near: hopAddr('a'), Far: hopAddr('c'), HiddenHops: 1}, {Near: hopAddr(rune(want[0])), Far: hopAddr(rune(want[1]))}}
+		if !slices.Equal(c.Links, links) {
+			t.Errorf("with %s clean it lists %v, want %v", clean, c.Links, links)
+		}
+	}
+}
