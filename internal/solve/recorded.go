@@ -22,20 +22,20 @@ func (t *trial) room() float64 {
 	return 1.0 / recordedPatience
 }
 
-// grewAtOnset reports whether heavy loss set in while flows were still joining, as it would at a limit.
+// grewAtOnset reports whether loss set in while flows were still joining, as it would at a limit.
 func (v *view) grewAtOnset() bool {
 	young := len(keep(v.panel, func(w *witness) bool { return !w.Flow.Moved && w.Flow.Since > v.Onset.Add(-2*v.Patience) }))
 	early := slices.ContainsFunc(v.panel, func(w *witness) bool { return w.Flow.Since < v.Onset.Add(-v.Patience) })
-	return early && v.p > 0.08 && 5*young > len(v.panel)
+	return early && 5*young > len(v.panel)
 }
 
-// alwaysFull reports whether a link's heavy loss has no calm before it. A recording has no other way to tell it from a policer.
+// alwaysFull reports whether a link's loss has no calm before it. A recording has no other way to tell it from a policer.
 func (v *view) alwaysFull() bool {
 	var before count
 	for _, w := range v.hurt(v.panel) {
 		before.add(w.Before, 1)
 	}
-	return !v.Suspect.isEnd() && v.p > 0.75*heavy && before.versus(v.base, v.over(v.p/3)) < v.Margin
+	return !v.Suspect.isEnd() && before.versus(v.base, v.over(v.p/2)) < v.Margin
 }
 
 // replyBurst is how many replies a limited target may give beyond its rate.

@@ -49,7 +49,7 @@ func TestScripts(t *testing.T) {
 				t.Parallel()
 				s := parse(t, body)
 				for seed := range *seeds {
-					s.check(t, s.network.scenario(t, seed+1, s.seconds))
+					s.check(t, s.network.scenario(t, s.seed+seed, s.seconds))
 				}
 			})
 		}
@@ -63,6 +63,8 @@ type script struct {
 	options flows.Options
 	wants   []want
 	seconds float64
+	// seed is the first to run.
+	seed uint64
 	// worries allows undetermined verdicts that no want is about, and names named ones. With allNamed no fault may be missed.
 	worries, names, allNamed bool
 	// unsolved is the kind of known bug that it shows, if any.
@@ -77,7 +79,7 @@ type want struct {
 }
 
 func parse(t *testing.T, body string) *script {
-	s := &script{probes: "model", options: flows.Options{Cores: 1}}
+	s := &script{probes: "model", seed: 1, options: flows.Options{Cores: 1}}
 	for line := range strings.Lines(body) {
 		words := strings.Fields(line)
 		if len(words) == 0 || words[0] == "#" {
@@ -86,6 +88,8 @@ func parse(t *testing.T, body string) *script {
 		switch words[0] {
 		case "probes":
 			s.probes = words[1]
+		case "seed":
+			s.seed = uint64(number(t, words[1]))
 		case "aliases":
 			s.options.Aliases = flows.Aliases(words[1])
 		case "unsolved":
@@ -201,7 +205,7 @@ func (s *script) check(t *testing.T, sc *scenario.Scenario) {
 		t.Logf("seed %d:%s", sc.Seed, told.String())
 	}
 	expect := knownbug.Shows
-	if sc.Seed > 1 || s.unsolved == "sometimes" {
+	if sc.Seed > s.seed || s.unsolved == "sometimes" {
 		expect = knownbug.MayShow
 	}
 	switch s.unsolved {

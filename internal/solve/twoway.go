@@ -34,8 +34,9 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	// One-way counts may come from another fault on a few flows, if siblings suffer as much as the flows across the claim.
 	out, unblocked := b.outward(), b.without >= min(v.Outward-v.Bracket, b.outward()-0.5) && (b.controls < v.Witness || b.siblings >= v.Bracket)
 	out -= v.luck(b)
-	if unblocked && out >= v.Outward && (b.second() >= v.Witness-1 || !v.Live) {
-		return false, true
+	// A recording may never hold the second witness, without which the fault may be on the same link's way back.
+	if second := b.second() >= v.Witness-1; unblocked && out >= v.Outward && (second || !v.Live) {
+		return !second, true
 	}
 	v.Last = max(v.Last, beyondReach)
 	even, everywhere := evenness(c.ends), v.everywhere(c.ends)
