@@ -37,7 +37,7 @@ type bounds struct {
 const (
 	// mostPaths bounds the flows on which a claim is tried.
 	mostPaths = 32
-	// surelyRouter is how likely a router must be to be named. Until then one of its links names it well enough.
+	// surelyRouter is how likely a router must be to be named, while the link into it is open too.
 	surelyRouter = 0.95
 )
 
@@ -212,7 +212,9 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 		v.addLink(c, bounds{w, w.legs[ttl].within})
 	}
 	v.addParallels(c)
-	if c.Scope = scopeOf(c.Links); best.Kind == router && best.chance >= surelyRouter {
+	at, spans := best.on[slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w })].ttl, 0
+	// No one link out of a router explains the harm on its others.
+	if c.Scope = scopeOf(c.Links); best.Kind == router && (best.chance >= surelyRouter || c.along.from == at-1) {
 		v.addRouter(c, best)
 	}
 	for _, r := range rivals {
@@ -220,7 +222,6 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 			c.holds = including(c.holds, r.drawable())
 		}
 	}
-	at, spans := best.on[slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w })].ttl, 0
 	for _, x := range best.sufferers() {
 		// Such a rival's other flows may cross the claim the other way, or not at all.
 		if best.Kind >= fan && c.Scope != verdict.ScopeRouter && (x.path[x.ttl-1].Kin != w.path[at-1].Kin || x.path[x.ttl].Kin != w.path[at].Kin) {

@@ -106,7 +106,7 @@ func (r *rival) prior() float64 {
 // That is a second fault. Left in, two faults on a link's branches would pass for one on the link.
 func (v *view) peel(all []*rival) bool {
 	var hottest *rival
-	most, restGain, everything := v.Hurt*2/3, 0.0, counted(v.panel)
+	most, restGain := v.Hurt*2/3, 0.0
 	for _, r := range all {
 		var inside gains
 		for i := range r.parts {
@@ -118,14 +118,8 @@ func (v *view) peel(all []*rival) bool {
 		}
 		_, a := inside.best()
 		_, b := rest.best()
-		if apart := a + max(b, 0) - v.gain; apart > most {
-			var c count
-			for _, x := range r.on {
-				c.add(x.count, 1)
-			}
-			if c.rate() > everything.rate() {
-				hottest, most, restGain = r, apart, b
-			}
+		if apart := a + max(b, 0) - v.gain; apart > most && v.hotter(r) {
+			hottest, most, restGain = r, apart, b
 		}
 	}
 	if hottest == nil || restGain < v.Hurt*2/3 {
@@ -138,6 +132,20 @@ func (v *view) peel(all []*rival) bool {
 	v.peeled, v.heard = true, nil
 	v.fit()
 	return true
+}
+
+// hotter reports whether a rival's flows lose more than the rest of the panel, even if their replies meet the same fault again, as at a router.
+func (v *view) hotter(r *rival) bool {
+	var own, rest count
+	for _, c := range r.on {
+		own.add(c.count, 1)
+	}
+	for _, w := range v.panel {
+		if !slices.ContainsFunc(r.on, func(c crossing) bool { return c.witness == w }) {
+			rest.add(count{w.N, w.K * (1 + oneIf(w.oneWay))}, 1)
+		}
+	}
+	return own.rate() > 1.25*rest.rate()
 }
 
 // explains sets how well a fault at the rival explains the panel, and finds its top section.

@@ -477,7 +477,9 @@ func (v *view) giveUp(open []*rival) {
 		w.Reason, w.WayBack, w.Sites, w.Prefixes = mayBeLimit, false, nil, nil
 	}
 	if !w.WayBack {
-		w.Candidates = v.candidates(open)
+		if w.Candidates = v.candidates(open); len(open) > 0 && open[0].Kind == router && open[0].several {
+			w.Candidates = slices.Insert(w.Candidates, 0, v.shown(open[0]))
+		}
 	}
 	sufferers := v.hurt(v.panel)
 	v.worry, w.Evidence = w, v.proof(sufferers, keep(v.others, func(x *witness) bool { return x.gain[v.cell] < 0 }), v.p, nil)

@@ -5,8 +5,6 @@ import (
 	"math"
 	"net/netip"
 	"slices"
-
-	"hopscope/internal/model/verdict"
 )
 
 // A fault on a way back can pass for one on the way out, in the siblings too where routers hash a flow and its reply alike.
@@ -52,7 +50,7 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	if unforked && unblocked && out >= v.Outward && even >= v.Margin && everywhere > -v.Bracket/2 && retracesAll(c.ends) {
 		return true, true
 	}
-	if even >= v.Margin && (everywhere >= v.Bracket && v.fansOut(best, c, b) || unblocked && v.unasked(b)) {
+	if even >= v.Margin && unblocked && v.unasked(b) {
 		return true, true
 	}
 	// Controls take time to be probed, but a recording has theirs already.
@@ -113,21 +111,6 @@ func (v *view) comeOneWay(on []crossing) bool {
 // unasked reports whether siblings alone must do, since the agents send no hop probes. Senders other than ours need not obey orders.
 func (v *view) unasked(b bearing) bool {
 	return len(v.heard) == 0 && v.waited(v.Patience) && b.siblings >= 2*v.Outward && b.controls <= -v.Margin
-}
-
-// fansOut reports whether a router's flows go on in so many directions that no one way back holds them all,
-// while its own replies, and the other flows of its sites, come back.
-func (v *view) fansOut(best *rival, c *claim, b bearing) bool {
-	if c.Scope != verdict.ScopeRouter || b.outward() <= -v.Bracket {
-		return false
-	}
-	var from []string
-	var to []place
-	for _, e := range c.ends {
-		from, to = including(from, e.Flow.Site), including(to, e.area())
-	}
-	sites, _ := v.around(best)
-	return len(c.Links) >= 3 && len(from) >= 2 && len(to) >= 8 && best.spared >= v.Margin && sites <= -v.Margin
 }
 
 // evenness is the evidence that all flows across a claim suffer, against some of them.

@@ -89,9 +89,12 @@ func TestThePageGoesToThoseWhoRunTheRouters(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// With a second link beside it, the direction of the access network's can be told.
+			// The only link into a network cannot be told from an unseen link out of it, so each gets a second.
 			sc := threeTransits(120, c.fault)
 			sc.Links = append(sc.Links, scenario.NewLink("twin", "cab-br", "cab-g1", netip.MustParseAddr("100.71.0.6"), netip.MustParseAddr("100.71.0.7")))
+			border := scenario.NewLink("border", "a-nyc", "mob-br", netip.MustParseAddr("100.65.0.200"), netip.MustParseAddr("100.65.0.201"))
+			border.CostAB, border.CostBA = 110, 110
+			sc.Links = append(sc.Links, border)
 			if d := watch(t, sc); len(d.pages) != 1 || report.Contact(d.pages[0].Verdict) != c.call {
 				t.Errorf("want one page, for %s", c.call)
 			}
