@@ -273,6 +273,15 @@ func (w *witness) ends() [2]place {
 	return [2]place{{Kind: site, Site: w.Flow.Site}, area}
 }
 
+// mayBeOnWayOut reports whether a place on the way out still explains the harm. That some of its flows are spared does not clear it,
+// and siblings that suffer alike do not if they may cross it too, or if the replies of its own routers point to it.
+func (v *view) mayBeOnWayOut(open []*rival) bool {
+	unrefuted := v.bearing.controls < v.Witness && v.far > -v.Bracket
+	return slices.ContainsFunc(open, func(r *rival) bool {
+		return !r.isEnd() && (unrefuted || isEven(r.cell) && max(r.beside, r.hops) >= v.Witness)
+	})
+}
+
 // inside returns flows that suffer though their own agent and target are well, so that the fault lies between.
 func (v *view) inside() []*witness {
 	sufferers := spread(keep(v.panel, func(w *witness) bool { return w.gain[v.cell] > 2 }), len(v.panel))

@@ -450,7 +450,7 @@ func (v *view) giveUp(open []*rival) {
 	w := v.worryOf()
 	echo := v.echoes(w)
 	// Where only some of a flow's replies are late, a per-packet balancer spreads them over ways of unequal length.
-	if w.WayBack && !echo && (v.Symptom == loss || v.steadilyLate() >= v.Sure) {
+	if w.WayBack && !echo && !v.mayBeOnWayOut(open) && (v.Symptom == loss || v.steadilyLate() >= v.Sure) {
 		w.note(v.inside())
 	}
 	hopeless := w.WayBack && (v.why == onWayBack || v.why == noDirection && !isEven(v.cell))

@@ -1,0 +1,132 @@
+//go:build long
+
+package accuracy
+
+import (
+	"compress/gzip"
+	"errors"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab"
+	"hopscope/internal/lab/bench"
+	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/scenario"
+	"hopscope/internal/lab/score"
+	"hopscope/internal/lab/sweep"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/solve"
+)
+
+// A replay runs one case in virtual time, and returns a line for each of its problems.
+type replay func(*testing.T) []string
+
+// TestMendedClaims replays the runs that first showed a cause of wrong claims.
+func TestMendedClaims(t *testing.T) {
+	for cause, run := range map[string]replay{
+		"equal hop counts":                swept("scatter", 9074, "link:l126:r60"),
+		"a way back by another provider":  played("way-back-by-another-provider"),
+		"a destination with no neighbour": swept("mesh", 9006, "router:r68"),
+		"a policer in a recording":        benched("analyze", "plain-one", "clos", 9522),
+		"direction in a recording":        benched("analyze", "plain-one", "clos", 9507),
+		"siblings on the same link":       swept("mesh", 9021, "link:l144:r5"),
+		"a way out that spares flows":     swept("scatter", 9014, "link:l16:r0"),
+		"a reroute named as a way back":   played("reroute-named-as-way-back"),
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			if err := wrongClaims(run(t)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// TestKnownClaims replays the causes that are still open. Any change to the solver alters its probes, and may hide one by luck.
+func TestKnownClaims(t *testing.T) {
+	for cause, run := range map[string]replay{
+		"lost replies pull a claim early":      swept("chain", 9018, "link:l19:r11"),
+		"a router with unjoined addresses":     swept("chain", 9038, "router:r24"),
+		"a way back that one target takes":     swept("chain", 9008, "link:l69:r42"),
+		"a way out named as a way back":        swept("mesh", 9031, "link:l109:r38"),
+		"one address stands for several links": benched("loop", "plain", "internet", 5010),
+		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
+		"a hole hides a limited router":        benched("loop", "plain", "mesh", 5006),
+		"a link that no trace shows":           benched("loop", "plain", "scatter", 5004),
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			knownbug.MayShow(t, wrongClaims(run(t)))
+		})
+	}
+}
+
+var wrongClaim = regexp.MustCompile(`FALSE BLAME|CONTRADICTED|CRASH|VAGUE.* s named return_path`)
+
+func wrongClaims(problems []string) error {
+	if problems = slices.DeleteFunc(problems, func(p string) bool { return !wrongClaim.MatchString(p) }); len(problems) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(problems, "\n"))
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// swept is one case of lab sweep --noiseless.
+func swept(family string, seed uint64, only string) replay {
+	return func(t *testing.T) (problems []string) {
+		net, err := gen.Realistic.New(family, "tiny", seed)
+		check(t, err)
+		cases := 0
+		check(t, sweep.Run(t.Context(), sweep.Config{
+			Network: func(int) (*scenario.Scenario, error) { return net.Scenario, nil }, Networks: 1,
+			Where: []string{"links", "routers"}, Kind: "loss", Only: only, WarmS: 30, AfterS: 20, Noiseless: true, Jobs: 1,
+			Solver: func() seam.Solver { return solve.New(solve.Defaults()) },
+		}, func(r *sweep.Result) { problems, cases = r.Problems(), cases+1 }))
+		if cases != 1 {
+			t.Fatalf("%d cases are called %s", cases, only)
+		}
+		return problems
+	}
+}
+
+// benched is one run of lab bench, with --loop or --analyze.
+func benched(mode, name, family string, seed uint64) replay {
+	return func(t *testing.T) []string {
+		class, err := gen.ClassNamed(name)
+		check(t, err)
+		return runAll(t, bench.Config{
+			Classes: []gen.Class{class}, Families: []string{family}, Runs: 1, Size: "small", Quirks: gen.Realistic, Seed: seed,
+			Loop: mode == "loop", Analyze: mode == "analyze", LinkRate: 60, Jobs: 1,
+		})[0].Problems()
+	}
+}
+
+// played is a scenario in testdata, with packets.
+func played(name string) replay {
+	return func(t *testing.T) []string {
+		file, err := os.Open("testdata/" + name + ".json.gz")
+		check(t, err)
+		defer file.Close()
+		unzipped, err := gzip.NewReader(file)
+		check(t, err)
+		text, err := io.ReadAll(unzipped)
+		check(t, err)
+		sc, err := scenario.Parse(name+".json", text)
+		check(t, err)
+		run, err := lab.Virtual{Scenario: sc, Cores: 1}.Run(t.Context())
+		check(t, err)
+		report := score.NewJudge(sc).Score(run.History.Lines)
+		return report.Problems()
+	}
+}
