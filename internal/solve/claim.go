@@ -425,7 +425,7 @@ func (v *view) narrow(all []*rival) {
 		c.along, c.doubt = best.on[i].enclose(chances, inside, v.allowed())
 		v.spell(&c, all, best)
 		near, far := v.bracket(c.ends)
-		if near >= v.Bracket && c.along.from > f.From || c.unfilled || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends) {
+		if v.mayNotNarrow(&c, near) {
 			return
 		}
 		if f.TwoWay {
@@ -440,6 +440,13 @@ func (v *view) narrow(all []*rival) {
 		}
 		return
 	}
+}
+
+// mayNotNarrow reports whether anything stands against cutting the finding down to a claim, whose first router's replies give the evidence near.
+func (v *view) mayNotNarrow(c *claim, near float64) bool {
+	f := &v.Finding
+	return near >= v.Bracket && c.along.from > f.From || c.along.to < f.To && v.runsOn(c) ||
+		c.unfilled || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 
 // narrowing reports whether a finding may yet be cut down. That costs few probes, and limited routers take long.

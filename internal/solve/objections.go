@@ -16,6 +16,10 @@ func (v *view) objection(c *claim, all []*rival, best *rival) string {
 	if c.doubt > v.allowed() || best.outdone > v.Margin*2/3 {
 		return tooWide
 	}
+	for v.runsOn(c) {
+		c.along.to = c.along.legs[c.along.to+1].within.to
+		v.spell(c, all, best)
+	}
 	// Replies that suffer before the claim outweigh all but a thorough clearing of the link before it.
 	for v.near, v.far = v.bracket(c.ends); v.near >= v.Bracket && c.along.from > 1 && !v.clearedAt(all, c.along.witness, c.along.from); {
 		c.along.from = c.along.legs[c.along.from].within.from
@@ -49,6 +53,29 @@ func (v *view) objection(c *claim, all []*rival, best *rival) string {
 		return pathsUnsure
 	}
 	return ""
+}
+
+// runsOn reports whether the fault may lie just past a claim: the replies of its routers go on along the path, as in a tunnel,
+// so that their loss says nothing of where, and no flows remove the next link.
+func (v *view) runsOn(c *claim) bool {
+	v.listen()
+	var replies count
+	for _, b := range c.ends {
+		for _, h := range b.hops {
+			if h.ttl > b.from && h.ttl <= b.to {
+				replies.add(count{h.K, h.K * oneIf(h.reach > b.to)}, 1)
+			}
+		}
+	}
+	if replies.rate() <= 0.75 || c.along.to >= len(c.along.Flow.Hops) {
+		return false
+	}
+	// Only flows that take the very same step count. A tunnel's branches look like one router to whatever joins addresses.
+	next := c.along.legs[c.along.to+1].section
+	same := keep(v.others, func(w *witness) bool {
+		return slices.ContainsFunc(w.legs[1:], func(l leg) bool { return l.section == next })
+	})
+	return total(same)[v.cell] > -v.Sure
 }
 
 // wholeEnd reports whether a rival is an end that explains the panel, and whose other flows suffer too.

@@ -31,7 +31,7 @@ func (v *view) borrowWaysBack(ws []*witness) {
 		for i := range w.route {
 			if hop := &w.route[i]; hop.Back == 0 {
 				lent := known[asking{w.Flow.Site, hop.Addr}]
-				hop.Back, hop.RTT = lent.Back, max(hop.RTT, lent.RTT)
+				hop.Back, hop.RTT, hop.Tunnel = lent.Back, max(hop.RTT, lent.RTT), hop.Tunnel || lent.Tunnel
 			}
 		}
 	}

@@ -32,6 +32,7 @@ func TestMendedClaims(t *testing.T) {
 		"equal hop counts":                swept("scatter", 9074, "link:l126:r60"),
 		"a way back by another provider":  played("way-back-by-another-provider"),
 		"a destination with no neighbour": swept("mesh", 9006, "router:r68"),
+		"lost replies pull a claim early": swept("chain", 9018, "link:l19:r11"),
 		"a policer in a recording":        benched("analyze", "plain-one", "clos", 9522),
 		"direction in a recording":        benched("analyze", "plain-one", "clos", 9507),
 		"siblings on the same link":       swept("mesh", 9021, "link:l144:r5"),
@@ -50,7 +51,6 @@ func TestMendedClaims(t *testing.T) {
 // TestKnownClaims replays the causes that are still open. Any change to the solver alters its probes, and may hide one by luck.
 func TestKnownClaims(t *testing.T) {
 	for cause, run := range map[string]replay{
-		"lost replies pull a claim early":      swept("chain", 9018, "link:l19:r11"),
 		"a router with unjoined addresses":     swept("chain", 9038, "router:r24"),
 		"a way back that one target takes":     swept("chain", 9008, "link:l69:r42"),
 		"a way out named as a way back":        swept("mesh", 9031, "link:l109:r38"),
