@@ -5,7 +5,6 @@ import (
 	"net/url"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
 )
 
@@ -16,12 +15,12 @@ type explainCommand struct {
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {
-	var found verdict.Verdict
+	var found api.Found
 	if err := c.get(ctx, api.PathVerdicts+"/"+url.PathEscape(c.ID), &found); err != nil {
 		return readFailure(err, c.JSON)
 	}
 	if c.JSON {
 		return printJSON(found)
 	}
-	return printText(report.Explain(&found))
+	return printText(report.Ticket(&found))
 }

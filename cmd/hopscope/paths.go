@@ -84,7 +84,7 @@ func (c *pathsCommand) query(ctx context.Context) (api.Query, error) {
 
 func (c *pathsCommand) showLinks(ctx context.Context, q api.Query) (found bool, err error) {
 	var links api.LinkPage
-	if err := c.get(ctx, api.PathLinks+"?"+q.Encode(), &links); err != nil || links.Total == 0 {
+	if err := c.get(ctx, api.PathLinks+"?"+q.Encode(), &links); err != nil || links.Total+len(links.Incidents) == 0 {
 		return false, err
 	}
 	var answer verdict.Answer

@@ -36,6 +36,18 @@ type Atlas struct {
 // Router returns one address for all those that may be one router's.
 func (a *Atlas) Router(addr netip.Addr) netip.Addr { return cmp.Or(a.globals.Routers[addr].Kin, addr) }
 
+// Concerns reports whether a verdict names or suspects a router that may be the network's, or hurts one of its prefixes.
+func (a *Atlas) Concerns(v *verdict.Verdict, asn uint32) bool {
+	runs := func(addr netip.Addr) bool {
+		hop := a.hop(addr)
+		return hop.ASN == asn || hop.OrASN == asn
+	}
+	return slices.Contains(v.ASNs, asn) || slices.ContainsFunc(v.Concerned(), func(p verdict.Place) bool {
+		return slices.ContainsFunc(p.Routers, runs) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return runs(l.Near) || runs(l.Far) }) ||
+			slices.ContainsFunc(p.Prefixes, func(prefix netip.Prefix) bool { return runs(prefix.Addr()) })
+	})
+}
+
 func (a *Atlas) hop(addr netip.Addr) api.Hop {
 	owner := a.globals.Owners.Of(addr, a.lists.Network)
 	return api.Hop{

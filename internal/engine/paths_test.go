@@ -101,3 +101,20 @@ func TestUplinksGoByTheFirstOtherNetwork(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAVerdictConcernsTheNetworksOfItsSuspectsAndItsPrefixes(t *testing.T) {
+	atlas, own := diamond().Lookup.Atlas, []netip.Prefix{netip.MustParsePrefix("100.64.1.128/25")}
+	for i, c := range []struct {
+		v    verdict.Verdict
+		want bool
+	}{
+		{verdict.Verdict{Candidates: []verdict.Place{{Links: []verdict.Link{{Near: hop(0, 1), Far: hop(1, 1)}}}}}, true},
+		{verdict.Verdict{Place: verdict.Place{Prefixes: own}}, true},
+		{verdict.Verdict{Place: verdict.Place{Routers: []netip.Addr{hop(2, 1)}}, Evidence: &verdict.Evidence{Prefixes: own}}, true},
+		{verdict.Verdict{Place: verdict.Place{Routers: []netip.Addr{hop(2, 1)}}}, false},
+	} {
+		if atlas.Concerns(&c.v, 7) != c.want {
+			t.Errorf("verdict %d concerns AS 7: %v", i, !c.want)
+		}
+	}
+}

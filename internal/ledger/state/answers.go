@@ -64,7 +64,8 @@ type Record struct {
 	Solved
 	// Changes holds the latest changes to verdicts, oldest first, without evidence.
 	Changes []verdict.Verdict
-	past    []verdict.Verdict
+	// Past holds the last versions of those that have left the answer.
+	Past []verdict.Verdict
 }
 
 // Record returns the committed answer with its history.
@@ -72,14 +73,24 @@ func (s *State) Record() Record { return Record{s.Committed, s.Changes, s.Past} 
 
 // Verdict finds a verdict, current or past, with its evidence.
 func (r Record) Verdict(id string) (verdict.Verdict, bool) {
-	for _, list := range [][]verdict.Verdict{r.Verdicts, r.past, r.Changes} {
-		for i := len(list) - 1; i >= 0; i-- {
-			if list[i].ID == id {
-				return list[i], true
+	for source, list := range [][]verdict.Verdict{r.Verdicts, r.Past, r.Changes} {
+		for _, found := range slices.Backward(list) {
+			if found.ID != id {
+				continue
 			}
+			// Its last change is older than the version that was served before it was forgotten.
+			if source == 2 {
+				found.Measured, found.Watermark = cmp.Or(found.Measured, found.Watermark), r.Time
+			}
+			return found, true
 		}
 	}
 	return verdict.Verdict{}, false
+}
+
+// Dropped reports whether a verdict has left the answer without clearing.
+func (r Record) Dropped(v *verdict.Verdict) bool {
+	return v.State != verdict.Cleared && !slices.ContainsFunc(r.Verdicts, func(other verdict.Verdict) bool { return other.ID == v.ID })
 }
 
 // AnswerEntry offers an answer to follow the committed one.

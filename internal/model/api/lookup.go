@@ -97,6 +97,8 @@ type Paths struct {
 	Incidents []verdict.Verdict `json:"incidents"`
 	Sent      uint64            `json:"sent"`
 	Lost      uint64            `json:"lost"`
+	// SilentSince is set if all of Sites have sent nothing for some seconds.
+	SilentSince clock.Time `json:"silent_since,omitzero"`
 }
 
 // Surroundings is what the map adds to an open verdict's own evidence.
@@ -117,6 +119,8 @@ type LinkPage struct {
 	Stamp
 	Page
 	Links []MapLink `json:"links"`
+	// Incidents is set for an AS. They are at its routers, or hurt its prefixes.
+	Incidents []verdict.Verdict `json:"incidents,omitempty"`
 }
 
 // LimitPage is a page of the routers and targets that limit their replies.

@@ -64,6 +64,13 @@ type History struct {
 	Changes []verdict.Verdict `json:"changes"`
 }
 
+// Found is one verdict with its evidence.
+type Found struct {
+	verdict.Verdict
+	// Dropped means that it has left the answer without clearing. It is given as it last stood.
+	Dropped bool `json:"dropped,omitempty"`
+}
+
 // HeaderAfter gives the Status.Commands that a command's sender last saw.
 // The command is refused if what it overwrites has been changed since.
 const HeaderAfter = "Hopscope-After"

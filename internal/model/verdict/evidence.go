@@ -82,3 +82,11 @@ type Sample struct {
 	// Seconds is set for a sample that sums up several.
 	Seconds int `json:"seconds,omitempty"`
 }
+
+// Concerned returns the verdict's whereabouts, and the sites and prefixes that it affects.
+func (v *Verdict) Concerned() []Place {
+	if v.Evidence == nil {
+		return v.Whereabouts()
+	}
+	return append(v.Whereabouts(), Place{Sites: v.Evidence.Sites, Prefixes: v.Evidence.Prefixes})
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/verdict"
 )
 
@@ -31,6 +32,15 @@ func (s *sheet) aligned() string {
 		trimmed.WriteString(strings.TrimRight(line, " \n") + "\n")
 	}
 	return trimmed.String()
+}
+
+// Ticket is Explain, after a warning if the verdict no longer stands.
+func Ticket(found *api.Found) string {
+	if !found.Dropped {
+		return Explain(&found.Verdict)
+	}
+	return "No longer followed, and not proven to be repaired. It was merged into another incident, or lost from sight.\n" +
+		"This is how it last stood.\n\n" + Explain(&found.Verdict)
 }
 
 // Explain sets out a verdict's evidence for a reader who has never heard of Hopscope.
@@ -80,9 +90,24 @@ func (s *sheet) summary(v *verdict.Verdict) {
 	s.times(v)
 	if e := v.Evidence; e != nil {
 		s.line("Range:\t%s", Bounds(v))
-		s.line("Seen from:\t%d of our sites: %s", len(e.Sites), List(e.Sites))
-		s.line("Toward:\t%s, in %s", Plural(e.PrefixCount, "destination", "destinations"), List(e.Prefixes))
+		// Evidence is renewed less often than the impact, so only one of them gives counts.
+		impact := cmp.Or(v.Impact, &verdict.Impact{Sites: len(e.Sites), Prefixes: e.PrefixCount})
+		s.line("Seen from:\t%d of our sites%s", impact.Sites, sample(e.Sites, impact.Sites))
+		s.line("Toward:\t%s%s", Plural(impact.Prefixes, "prefix", "prefixes"), sample(e.Prefixes, impact.Prefixes))
 	}
+}
+
+// sample lists some or all of count things.
+func sample[T any](known []T, count int) string {
+	switch {
+	case len(known) == 0 || count == 0:
+		return ""
+	case len(known) == count:
+		return ": " + List(known)
+	case len(known) > count:
+		return "; earlier it was " + List(known)
+	}
+	return ", among them " + List(known)
 }
 
 func (s *sheet) times(v *verdict.Verdict) {

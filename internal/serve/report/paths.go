@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
 
@@ -50,17 +51,25 @@ func openIncidents(p *api.Paths) (n int) {
 	return n
 }
 
+// heard is how far the evidence on the paths goes.
+func heard(p *api.Paths) clock.Time {
+	if p.SilentSince != 0 {
+		return min(p.SilentSince, p.EvidenceThrough)
+	}
+	return p.EvidenceThrough
+}
+
 // Healthy reports whether the flows have been measured, lose little, and run into no open incident. One lost probe in a few proves nothing.
 func Healthy(p *api.Paths) bool {
-	return openIncidents(p) == 0 && p.Sent > p.Lost && float64(p.Lost) <= max(healthyLoss*float64(p.Sent), 1)
+	return !silentSince(heard(p), p.Watermark) && openIncidents(p) == 0 && p.Sent > p.Lost && float64(p.Lost) <= max(healthyLoss*float64(p.Sent), 1)
 }
 
 // Health sums up all the flows that matched.
 func Health(p *api.Paths) string {
 	loss := "Lost in the last two minutes: " + Share(p.Lost, p.Sent) + "."
 	switch open := openIncidents(p); {
-	case silentSince(p.EvidenceThrough, p.Watermark):
-		return "Unknown: there has been no evidence since " + Time(p.EvidenceThrough) + ". " + loss
+	case silentSince(heard(p), p.Watermark):
+		return "Unknown: there has been no evidence since " + Time(heard(p)) + ". " + loss
 	case open > 0:
 		return Plural(open, "open incident lies", "open incidents lie") + " on these paths. " + loss
 	case p.Sent == 0:
@@ -132,7 +141,7 @@ func Links(q api.Query, page *api.LinkPage, verdicts []verdict.Verdict) string {
 	var s sheet
 	s.line("Watermark %s. %d of %d links in %s.", Time(page.Watermark), len(page.Links), page.Total, Asked(q))
 	for i := range verdicts {
-		if Mentions(&verdicts[i], q) {
+		if Touches(page, &verdicts[i], q) {
 			s.line("  %s", Verdict(&verdicts[i]))
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // IncidentID finds a verdict's id in text.
 var IncidentID = regexp.MustCompile(`\bv-\d+\b`)
 
-// Mentions reports whether a verdict itself names what was asked for. Text that is no address or number may be any of its words.
+// Mentions reports whether a verdict itself names or affects what was asked for. Text that is no address or number may be any of its words.
 func Mentions(v *verdict.Verdict, q api.Query) bool {
 	switch {
 	case q.ASN != 0:
@@ -23,7 +23,7 @@ func Mentions(v *verdict.Verdict, q api.Query) bool {
 		return v.ID == q.Site
 	case q.Site != "":
 		words := []string{Verdict(v), v.Site, Time(v.Began())}
-		for _, place := range v.Whereabouts() {
+		for _, place := range v.Concerned() {
 			words = append(words, place.Sites...)
 		}
 		return strings.Contains(strings.ToLower(strings.Join(words, "\n")), q.Site)
@@ -32,10 +32,15 @@ func Mentions(v *verdict.Verdict, q api.Query) bool {
 	if addr := cmp.Or(q.Far, q.Addr); addr.IsValid() {
 		wanted = netip.PrefixFrom(addr, addr.BitLen())
 	}
-	return slices.ContainsFunc(v.Whereabouts(), func(p verdict.Place) bool {
+	return slices.ContainsFunc(v.Concerned(), func(p verdict.Place) bool {
 		return slices.ContainsFunc(p.Routers, wanted.Contains) || slices.ContainsFunc(p.Prefixes, wanted.Overlaps) ||
 			slices.ContainsFunc(p.Links, func(l verdict.Link) bool {
 				return wanted.Contains(l.Far) || wanted.Contains(verdict.Mates(l.Far)[0]) || !q.Far.IsValid() && wanted.Contains(l.Near)
 			})
 	})
+}
+
+// Touches reports whether a verdict belongs beside a page of links.
+func Touches(page *api.LinkPage, v *verdict.Verdict, q api.Query) bool {
+	return Mentions(v, q) || slices.ContainsFunc(page.Incidents, func(other verdict.Verdict) bool { return other.ID == v.ID })
 }

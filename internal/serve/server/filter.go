@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"hopscope/internal/engine"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/verdict"
 )
@@ -67,9 +66,9 @@ func (v *View) freshOn(ctx context.Context, f linkFilter, verdicts []verdict.Ver
 	router := routerOf(itself)
 	hurt := func() bool { return slices.ContainsFunc(f.keep(v.Verdicts, router), isOpen) }
 	if len(f.keep(verdicts, itself)) < len(verdicts) {
-		switch known, _, err := glance(ctx, v, routersKey, func(e engine.Lookup) routerOf { return e.Atlas.Router }); {
+		switch atlas, err := v.Atlas(ctx); {
 		case err == nil:
-			router = known
+			router = atlas.Router
 		case !hurt():
 			return nil, err
 		}

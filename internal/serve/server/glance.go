@@ -22,8 +22,8 @@ const (
 	restFactor  = 9
 	maxRest     = time.Second
 	lookTimeout = 3 * time.Second
-	// routersKey is that of the one glance that asks no shard, and so needs no turn.
-	routersKey = "routers"
+	// atlasKey is that of the one glance that asks no shard, and so needs no turn.
+	atlasKey = "atlas"
 )
 
 // glances keeps readers from holding up inference. Those with the same question
@@ -71,7 +71,7 @@ func glance[T any](ctx context.Context, v *View, key string, look func(engine.Lo
 
 func (g *glances) take(v *View, key string, look func(engine.Lookup) any) (seen glimpse, err error) {
 	var took time.Duration
-	if key != routersKey {
+	if key != atlasKey {
 		select {
 		case g.turn <- struct{}{}:
 		case <-time.After(quorumTimeout):

@@ -55,6 +55,7 @@ func (v *View) Paths(ctx context.Context, q api.Query) (api.Paths, error) {
 	if len(sites) > 0 && !slices.ContainsFunc(sites, func(site string) bool { return !slices.Contains(paths.SitesBehind, site) }) {
 		return api.Paths{}, api.Errorf(api.Stale, "only sites that are behind watch these paths: %q", sites)
 	}
+	paths.SilentSince = v.silentSince(sites)
 	probed, err := v.addIncidents(ctx, q, &paths)
 	if err != nil || paths.Total == 0 || slices.ContainsFunc(paths.Incidents, isOpen) {
 		return paths, err
@@ -70,6 +71,24 @@ func (v *View) Paths(ctx context.Context, q api.Query) (api.Paths, error) {
 		return api.Paths{}, err
 	}
 	return paths, nil
+}
+
+// silentSince returns the newest evidence from the sites, or 0 if one of them does not lag.
+func (v *View) silentSince(sites []string) (newest clock.Time) {
+	for _, site := range sites {
+		at := slices.IndexFunc(v.Lagging, func(lagging state.SiteTime) bool { return lagging.Site == site })
+		if at < 0 {
+			return 0
+		}
+		newest = max(newest, v.Lagging[at].Newest)
+	}
+	return newest
+}
+
+// Atlas returns what is known of addresses, which asks no shard.
+func (v *View) Atlas(ctx context.Context) (*engine.Atlas, error) {
+	atlas, _, err := glance(ctx, v, atlasKey, func(e engine.Lookup) *engine.Atlas { return e.Atlas })
+	return atlas, err
 }
 
 // addIncidents finds the verdicts on the way of any of the query's flows, whichever page is shown,
@@ -156,6 +175,16 @@ func (v *View) Links(ctx context.Context, q api.Query) (links api.LinkPage, err 
 	if err == nil {
 		links.Stamp = stamp
 		links.Links, links.Page = s.Find(q)
+	}
+	if err != nil || q.ASN == 0 {
+		return links, err
+	}
+	atlas, err := v.Atlas(ctx)
+	for _, found := range v.Verdicts {
+		if err == nil && atlas.Concerns(&found, q.ASN) {
+			found.Evidence = nil
+			links.Incidents = append(links.Incidents, found)
+		}
 	}
 	return links, err
 }

@@ -51,7 +51,8 @@ func (n *Node) getVerdicts(r *http.Request, v *View) (any, error) {
 }
 
 func (n *Node) getVerdict(r *http.Request, v *View) (any, error) {
-	return v.FreshVerdict(r.PathValue("id"))
+	found, err := v.FreshVerdict(r.PathValue("id"))
+	return api.Found{Verdict: found, Dropped: v.Dropped(&found)}, err
 }
 
 // FreshVerdict finds a verdict, current or past, unless the read must be refused.

@@ -12,6 +12,9 @@ type coverage struct {
 	Pager pager
 }
 
+// Blind counts all the blind spots, of which only the first are listed.
+func (c coverage) Blind() int { return c.Slow + c.Unwatched }
+
 func showCoverage(p *page, r *http.Request, v *server.View) error {
 	q, err := paging(r, 200)
 	if err != nil {

@@ -23,14 +23,30 @@ type pastIncident struct {
 // showHistory works on stale evidence: the past does not go stale, and the frame says that the present is unknown.
 func showHistory(p *page, r *http.Request, v *server.View) (err error) {
 	p.Template = "history"
-	p.Data, err = list(r, pastIncidents(v.Changes, v.Verdicts, p.Search), 100)
+	fits := mentioning(p.Search)
+	if q := api.GuessQuery(p.Search); q.ASN != 0 {
+		// While inference is out of reach, the networks that verdicts name must do.
+		if atlas, err := v.Atlas(r.Context()); err == nil {
+			fits = func(found *verdict.Verdict) bool { return atlas.Concerns(found, q.ASN) }
+		}
+	}
+	p.Data, err = list(r, pastIncidents(v.Changes, v.Past, v.Verdicts, fits), 100)
 	return err
 }
 
-// pastIncidents returns those of which any version fits the search, newest first.
-func pastIncidents(changes, listed []verdict.Verdict, search string) (all []*pastIncident) {
+func mentioning(search string) func(*verdict.Verdict) bool {
 	search = strings.ToLower(strings.TrimSpace(search))
-	q, byID := api.GuessQuery(search), map[string]*pastIncident{}
+	q := api.GuessQuery(search)
+	return func(v *verdict.Verdict) bool { return search == "" || report.Mentions(v, q) }
+}
+
+// pastIncidents returns those of which any version fits, newest first. Changes have no evidence,
+// so only the last version of one that is gone or listed shows what it affected.
+func pastIncidents(changes, gone, listed []verdict.Verdict, fits func(*verdict.Verdict) bool) (all []*pastIncident) {
+	byID, fitting := map[string]*pastIncident{}, map[string]bool{}
+	for i := range gone {
+		fitting[gone[i].ID] = fitting[gone[i].ID] || fits(&gone[i])
+	}
 	for open, versions := range [][]verdict.Verdict{changes, listed} {
 		for i := range versions {
 			v := &versions[i]
@@ -43,7 +59,7 @@ func pastIncidents(changes, listed []verdict.Verdict, search string) (all []*pas
 				in.Placed = v
 			}
 			in.Verdict, in.Open = v, open == 1 && v.State != verdict.Cleared
-			in.found = in.found || search == "" || report.Mentions(v, q)
+			in.found = in.found || fitting[v.ID] || fits(v)
 		}
 	}
 	all = slices.DeleteFunc(all, func(in *pastIncident) bool { return !in.found })

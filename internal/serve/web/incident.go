@@ -51,7 +51,7 @@ func showIncident(p *page, r *http.Request, v *server.View) error {
 		return err
 	}
 	listed := slices.ContainsFunc(v.Verdicts, func(other verdict.Verdict) bool { return other.ID == found.ID })
-	data := &incident{Verdict: &found, Dropped: !listed && found.State != verdict.Cleared}
+	data := &incident{Verdict: &found, Dropped: v.Dropped(&found)}
 	for i := range v.Changes {
 		if v.Changes[i].ID == found.ID {
 			data.Changes = append(data.Changes, &v.Changes[i])

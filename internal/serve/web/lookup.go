@@ -66,7 +66,7 @@ func showLookup(p *page, r *http.Request, v *server.View) error {
 // search returns the results of the first reading that has any.
 func search(ctx context.Context, v *server.View, q api.Query) (data results, err error) {
 	for _, r := range api.Readings(q) {
-		if data, err = find(ctx, v, r); err != nil || data.total.Total > 0 {
+		if data, err = find(ctx, v, r); err != nil || data.total.Total > 0 || r.ASN != 0 {
 			data.Asked = report.Asked(r.Query)
 			return data, err
 		}
@@ -84,7 +84,7 @@ func find(ctx context.Context, v *server.View, r api.Reading) (results, error) {
 		links, err := v.Links(ctx, r.Query)
 		return results{
 			Links: links.Links, total: links.Page,
-			Verdicts: newTable(v.Now, v.Verdicts, func(found *verdict.Verdict) bool { return report.Mentions(found, r.Query) }),
+			Verdicts: newTable(v.Now, v.Verdicts, func(found *verdict.Verdict) bool { return report.Touches(&links, found, r.Query) }),
 		}, err
 	}
 	paths, err := v.Paths(ctx, r.Query)

@@ -136,7 +136,7 @@ func Mount(node *server.Node) {
 		}
 		found, err := findVerdict(view, r.PathValue("id"))
 		if err == nil {
-			send(w, http.StatusOK, "text/plain", []byte(report.Explain(&found)))
+			send(w, http.StatusOK, "text/plain", []byte(report.Ticket(&api.Found{Verdict: found, Dropped: view.Dropped(&found)})))
 		}
 		return err
 	})

@@ -204,19 +204,22 @@ func TestHistoryHasEachIncidentOnceAndCanBeSearched(t *testing.T) {
 	over := fault(1, now)
 	over.State, over.Ended = verdict.Cleared, over.Since.Add(80*time.Second)
 	changes := []verdict.Verdict{fault(1, now), fault(12, now), fault(3, now), over}
+	gone := fault(12, now)
+	gone.Evidence = &verdict.Evidence{Sites: []string{"Oslo"}, Prefixes: []netip.Prefix{netip.MustParsePrefix("203.0.113.0/24")}}
 	for search, want := range map[string]string{
+		"oslo": "v-12 ", "203.0.113.9": "v-12 ",
 		"": "v-1 v-3 v-12 ", "V-1": "v-1 ", "AS64501": "v-1 ", "carrier 6": "v-12 ", "100.64.3.2": "v-3 ", "100.64.12.0/30": "v-12 ",
 		"100.64.1.1 -> 100.64.1.2": "v-1 ", "2027-01-05": "v-1 v-3 v-12 ", "AS9": "",
 	} {
 		got := ""
-		for _, in := range pastIncidents(changes, changes[2:3], search) {
+		for _, in := range pastIncidents(changes, []verdict.Verdict{gone}, changes[2:3], mentioning(search)) {
 			got += in.ID + " "
 		}
 		if got != want {
 			t.Errorf("%q found %q", search, got)
 		}
 	}
-	body := render(t, &page{Template: "history", Data: listing[*pastIncident]{Items: pastIncidents(changes, changes[2:3], "")}}).Body.String()
+	body := render(t, &page{Template: "history", Data: listing[*pastIncident]{Items: pastIncidents(changes, nil, changes[2:3], mentioning(""))}}).Body.String()
 	for _, text := range []string{">80 s", "still undetermined", "no longer followed"} {
 		if !strings.Contains(body, text) {
 			t.Errorf("the history lacks %q", text)
@@ -303,5 +306,12 @@ func TestPolicyAllowsExactlyTheStyleAndScriptThatAreSent(t *testing.T) {
 		if got := w.Header().Get("Content-Security-Policy"); !strings.Contains(got, base64.StdEncoding.EncodeToString(sum[:])) {
 			t.Errorf("%s would block the %s", got, tag)
 		}
+	}
+}
+
+func TestCoverageSaysThatItsListIsCut(t *testing.T) {
+	data := coverage{Coverage: api.Coverage{Slow: 70, Unwatched: 3, BlindSpots: make([]api.MapLink, 50)}}
+	if body := render(t, &page{Template: "coverage", Data: data}).Body.String(); !strings.Contains(body, "the first 50 of 73") {
+		t.Error(body)
 	}
 }

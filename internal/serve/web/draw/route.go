@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"hopscope/internal/serve/report"
 )
@@ -27,6 +28,8 @@ func (p *Picture) Route() []Stop {
 			stops = append(stops, Stop{Label: report.Hop(addr), Note: report.Network(p.Hops[addr].ASN, p.Hops[addr].Network)})
 			if !addr.IsValid() {
 				stops[len(stops)-1].Note = "silent"
+			} else if note := &stops[len(stops)-1].Note; p.Hops[addr].RepliesPerS > 0 {
+				*note = strings.TrimPrefix(*note+"; limits its replies", "; ")
 			}
 		}
 		stops = append(stops, Stop{Label: f.Dst.Addr().String(), Note: "destination"})
