@@ -103,7 +103,7 @@ func TestUplinksGoByTheFirstOtherNetwork(t *testing.T) {
 }
 
 func TestAVerdictConcernsTheNetworksOfItsSuspectsAndItsPrefixes(t *testing.T) {
-	atlas, own := diamond().Lookup.Atlas, []netip.Prefix{netip.MustParsePrefix("100.64.1.128/25")}
+	atlas, own := diamond().Atlas, []netip.Prefix{netip.MustParsePrefix("100.64.1.128/25")}
 	for i, c := range []struct {
 		v    verdict.Verdict
 		want bool
