@@ -54,6 +54,23 @@ func (l Lists) WithAliases(groups [][]netip.Addr) *Lists {
 	return &l
 }
 
+// Joined adds the lists that other has.
+func (l Lists) Joined(other *Lists) *Lists {
+	if other.prefixes != nil {
+		l.Targets, l.prefixes = other.Targets, other.prefixes
+	}
+	if other.networks != nil {
+		l.Networks, l.networks = other.Networks, other.networks
+	}
+	if other.Forbidden != nil {
+		l.Forbidden = other.Forbidden
+	}
+	if other.Aliases != nil {
+		l.Aliases = other.Aliases
+	}
+	return &l
+}
+
 // Prefix returns the watched prefix that holds a destination, or else its /24 or /48.
 func (l *Lists) Prefix(dest netip.Addr) netip.Prefix {
 	if l.prefixes != nil {

@@ -2,7 +2,7 @@ package tier
 
 import (
 	"bytes"
-	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,55 +21,49 @@ type Shop struct {
 	Engine engine.Config
 
 	mu sync.Mutex
-	// parsed holds the newest lists and those before, since the copies do not all reach a change at once.
-	parsed [2]parsedLists
+	// parsed holds the latest versions of each list that were asked for, since the copies do not all reach a change at once.
+	parsed map[api.Setting][]parsedList
 }
 
-type parsedLists struct {
-	settings Settings
-	lists    *shard.Lists
-}
+const keptVersions = 3
 
-func sameSetting(a, b state.Setting) bool { return bytes.Equal(a.Packed, b.Packed) }
+type parsedList struct {
+	packed []byte
+	get    func() (*shard.Lists, error)
+}
 
 // Lists parses settings, or finds them parsed.
 func (s *Shop) Lists(settings Settings) (*shard.Lists, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, p := range s.parsed {
-		if p.lists != nil && maps.EqualFunc(p.settings, settings, sameSetting) {
-			return p.lists, nil
-		}
-	}
-	base := s.parsed[0]
-	for name := range base.settings {
-		if _, kept := settings[name]; !kept {
-			base = parsedLists{}
-		}
-	}
-	lists := base.lists
-	if lists == nil {
-		lists = new(shard.Lists)
-	}
 	var parsing errgroup.Group
-	var installing sync.Mutex
+	var joining sync.Mutex
+	lists := new(shard.Lists)
 	for name, setting := range settings {
-		if sameSetting(setting, base.settings[name]) {
-			continue
-		}
+		get := s.parser(name, setting)
 		parsing.Go(func() error {
-			install, err := setting.Parse()
+			one, err := get()
 			if err == nil {
-				installing.Lock()
-				defer installing.Unlock()
-				lists = install(lists)
+				joining.Lock()
+				defer joining.Unlock()
+				lists = lists.Joined(one)
 			}
 			return err
 		})
 	}
-	if err := parsing.Wait(); err != nil {
-		return nil, err
+	err := parsing.Wait()
+	return lists, err
+}
+
+func (s *Shop) parser(name api.Setting, setting state.Setting) func() (*shard.Lists, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.parsed == nil {
+		s.parsed = map[api.Setting][]parsedList{}
 	}
-	s.parsed = [2]parsedLists{{settings, lists}, s.parsed[0]}
-	return lists, nil
+	kept, wanted := s.parsed[name], parsedList{setting.Packed, sync.OnceValues(setting.Parse)}
+	if at := slices.IndexFunc(kept, func(p parsedList) bool { return bytes.Equal(p.packed, setting.Packed) }); at >= 0 {
+		wanted = kept[at]
+		kept = slices.Delete(kept, at, at+1)
+	}
+	s.parsed[name] = append([]parsedList{wanted}, kept[:min(len(kept), keptVersions-1)]...)
+	return wanted.get
 }

@@ -10,8 +10,8 @@ import (
 	"hopscope/internal/shard"
 )
 
-// A listReader parses a setting, and returns its length and how to install it.
-type listReader func(source string, text []byte) (int, func(*shard.Lists) *shard.Lists, error)
+// A listReader parses a setting, and returns its length and how to index it.
+type listReader func(source string, text []byte) (int, func() *shard.Lists, error)
 
 // listReaders holds each list's reader for a new text, and the one for a text in the log. That refuses nothing,
 // since an earlier release may have taken what this one would not.
@@ -23,9 +23,9 @@ var listReaders = map[api.Setting]struct{ offered, stored listReader }{
 }
 
 func readList[T any](parse func(string, io.Reader) ([]T, error), with func(shard.Lists, []T) *shard.Lists) listReader {
-	return func(source string, text []byte) (int, func(*shard.Lists) *shard.Lists, error) {
+	return func(source string, text []byte) (int, func() *shard.Lists, error) {
 		list, err := parse(source, bytes.NewReader(text))
-		return len(list), func(l *shard.Lists) *shard.Lists { return with(*l, list) }, err
+		return len(list), func() *shard.Lists { return with(shard.Lists{}, list) }, err
 	}
 }
 
@@ -46,8 +46,8 @@ func CheckSetting(name api.Setting, source string, text []byte) (int, error) {
 	return entries, nil
 }
 
-// Parse returns a function that replaces this list among the others.
-func (s Setting) Parse() (func(*shard.Lists) *shard.Lists, error) {
+// Parse returns lists that hold only this one.
+func (s Setting) Parse() (*shard.Lists, error) {
 	read := listReaders[s.Name].stored
 	if read == nil {
 		return nil, ErrNewerEntry
@@ -56,8 +56,8 @@ func (s Setting) Parse() (func(*shard.Lists) *shard.Lists, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, install, err := read(string(s.Name), text)
-	return install, err
+	_, index, err := read(string(s.Name), text)
+	return index(), err
 }
 
 // Doubt says why a stored list would be refused today, and so may not mean what it meant. It is nil for a sound one.

@@ -6,13 +6,12 @@ import (
 	"testing"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/shard"
 )
 
 func TestAListThatWouldNowBeRefusedStillLoadsAndIsPointedOut(t *testing.T) {
 	s, text := New(), []byte("198.19/16\n203.0.113.0 255.255.255.128\n")
 	s.Apply(NewUpload(1, api.Forbidden, text).Entry(1, 0))
-	lists := must(s.Setting(api.Forbidden).Parse())(new(shard.Lists))
+	lists := must(s.Setting(api.Forbidden).Parse())
 	if got := fmt.Sprint(lists.Forbidden); !strings.Contains(got, "198.19.0.0/16") || !strings.Contains(got, "203.0.113.0/25") {
 		t.Errorf("it forbids %s", got)
 	}

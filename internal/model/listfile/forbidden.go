@@ -12,6 +12,11 @@ import (
 	"go4.org/netipx"
 )
 
+// Every agent is sent the whole list.
+const maxForbidden = 250_000
+
+var errManyForbidden = fmt.Errorf("a do-not-probe list holds at most %d entries; join neighbours into shorter prefixes", maxForbidden)
+
 // Forbidden reads the addresses and prefixes that are never to be probed, one or more on a line.
 // A note may follow them. A line that may mean more than is read of it refuses the list.
 func Forbidden(name string, r io.Reader) ([]netip.Prefix, error) {
@@ -30,7 +35,9 @@ func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error
 		for _, word := range wordsOf(r.cells) {
 			line.take(word)
 		}
-		prefixes = line.prefixes
+		if prefixes = line.prefixes; line.doubt == nil && len(prefixes) > maxForbidden {
+			return errManyForbidden
+		}
 		return line.doubt
 	}
 	if err := (&list{byPosition: add, stored: stored}).read(name, r); err != nil {

@@ -53,3 +53,13 @@ func TestALineThatMaySayMoreIsRefusedOrElseReadWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestAListTooLongForEveryAgentIsRefusedUnlessStored(t *testing.T) {
+	text := strings.Repeat("192.0.2.0/24,198.51.100.0/24\n", maxForbidden/2+1)
+	if got := forbidden(text); !strings.HasPrefix(got, "f:125001: a do-not-probe list holds at most 250000") {
+		t.Errorf("%.80s", got)
+	}
+	if stored, _ := StoredForbidden("f", strings.NewReader(text)); len(stored) != maxForbidden+2 {
+		t.Errorf("%d are kept", len(stored))
+	}
+}
