@@ -264,6 +264,7 @@ type closing struct {
 
 // settle tells the gauges that trials spoke for how they ended. If one found harm, they ring again only for more.
 func (s *Solver) settle(closings []*closing) {
+	s.forgetHealed()
 	s.findEchoes(closings)
 	fleet := s.Gauges.background()
 	for _, c := range closings {
@@ -287,6 +288,24 @@ func (s *Solver) settle(closings []*closing) {
 			if m := &g.Meters[c.Symptom]; m.strength() >= s.params.Alarm && m.rise(m.base(c.Symptom, fleet)) <= c.Rise {
 				rest(g)
 			}
+		}
+	}
+}
+
+// forgetHealed takes the harm of findings that have just ended out of the other trials. With nothing left to explain it, it would pass for a new fault.
+func (s *Solver) forgetHealed() {
+	if !slices.ContainsFunc(s.Trials, func(t *trial) bool { return t.end == hasHealed }) {
+		return
+	}
+	for _, t := range s.Trials {
+		for i := 0; t.testing() && i < len(t.Members); i++ {
+			m := t.Members[i]
+			s.found[t.Symptom].any(m.Flow, func(o *trial) bool {
+				if o.end == hasHealed {
+					m.forget(o.Finding.Ended.Add(slotLength))
+				}
+				return false
+			})
 		}
 	}
 }

@@ -80,10 +80,7 @@ func (v *view) testDose() {
 		// A flow that suffers far more than the rest has another cause, such as its target's limit.
 		return (isEven(v.cell) || w.suffers[v.cell] > 0.7) && (w.K < 4 || w.rate() < 4*v.over(v.p))
 	})
-	if !v.doubt() {
-		v.end, v.Swing = atLimit, swing{}
-		return
-	}
+	rested := v.doubt()
 	lanes := v.gauges.across(v.selector(v.Suspect))
 	load, carried := steady(lanes)
 	mapping := v.p > heavy && v.mapping(load, carried)
@@ -132,17 +129,35 @@ func (v *view) testDose() {
 	if fresh && !mapping && !v.Suspect.isEnd() {
 		fault += v.sinceOnset(v.beganUnloaded(lanes, all.rate(), passed), spells, len(settled))
 	}
-	// A limit lets through what it has carried before.
-	if most := 1 - max(least, carried)/(2*all.load+unseen); all.rate() > max(most, 0.5) {
-		fault += all.versus(all.rate(), max(most, 0.5)) * oneIf(all.rate() > 0.85)
+	// A limit lets through what it has carried before, so an outage is none, however it comes and goes.
+	outage := starved(slices.Concat(spells...), max(least, carried, passed*part), unseen)
+	if !rested && outage < v.Bracket {
+		v.end, v.Swing = atLimit, swing{}
+		return
+	}
+	if fault += outage; outage >= v.Hurt && v.Suspect.Kind != target {
+		limit, wavers, settled = 0, 0, nil
 	}
 	// A host that answers only a trickle does so at any dose that a swing can set.
 	trickle := v.Suspect.Kind == target && all.rate() > 0.7 && all.N-all.K >= 3 && passed < unseenAtHost
 	v.Dosed, v.Unloaded = fault-max(limit, wavers, followsLoad(settled)) >= needed && !trickle, limit < fault+v.Bracket
 	v.faultOdds, v.limitOdds = fault, limit
 	if v.isLimit(all, fresh) || trickle && len(v.Swing.Turns) > 1 {
-		v.end, v.Swing.Through, v.Swing.Shown = atLimit, passed, limit >= fault+v.Margin
+		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
 	}
+}
+
+// starved is the evidence that some doses got less through than a limit which passes so much a second would allow, beside an unseen load.
+func starved(doses []dose, passes, unseen float64) float64 {
+	const nearlyAll = 0.85
+	run, most := 0.0, 0.0
+	for _, d := range doses {
+		// The share that is due to pass, against a tenth of it.
+		due := min(1-nearlyAll, passes/(2*d.load+unseen))
+		run = max(0, run+d.K*math.Log((1-due/10)/(1-due))-(d.N-d.K)*math.Ln10)
+		most = max(most, run)
+	}
+	return most
 }
 
 // mapping reports whether flows have lately come to a place or left it. Agents then trace, at many times its steady load.
@@ -402,6 +417,8 @@ func withoutBursts(doses []dose) []dose {
 
 // swing pushes the load on the tested flows up, or holds all of the trial's down, while the dose test is open.
 func (v *view) swing(p prescription) {
+	// The planner may find a target's limit before the swing does. Its loss is then shown only if it proves to be a fault.
+	v.Chronic = v.Chronic || v.Suspect.Kind == target && v.waited(v.Patience) && v.shortOfReplies(v.Suspect.Far)
 	if v.testing() && !v.Dosed && v.gain >= v.Hurt && v.widely() && v.lasting() {
 		v.dosed() // A full limit makes holes, and may never be placed.
 	}

@@ -27,6 +27,8 @@ type limit struct {
 	Wanted float64
 	// It has withstood so many Tests, and Rests from more until then.
 	Tests int
+	// Shown counts the tests in which its loss followed the load. Until there are two it is a guess.
+	Shown int
 	Rests clock.Time
 	// One that is only a guess is raised at Rises, until loss comes back. Raised is what it was before.
 	Rises  clock.Time
@@ -53,12 +55,13 @@ func (s *Solver) learn(t *trial) bool {
 	}
 	for _, l := range s.Limits {
 		if l.Place == t.Suspect {
-			if l.PerSecond, l.Until, l.Rises, l.Raised = t.Swing.Through, s.Now.Add(limitFor), 0, 0; !t.Swing.Shown {
+			l.Shown += int(oneIf(t.Swing.Shown))
+			if l.PerSecond, l.Until, l.Rises, l.Raised = t.Swing.Through, s.Now.Add(limitFor), 0, 0; !t.Swing.Shown || l.Shown < 2 {
 				l.Rises = s.Now.Add(restFor)
 			}
 		}
 		if l.Place == t.Suspect || slices.Contains(t.Swing.Doubted, l.Place) {
-			l.Rests, l.Tests = s.Now.Add(restFor<<min(l.Tests, 5)), l.Tests+1
+			l.Rests, l.Tests = s.Now.Add(restFor<<min(l.Tests, l.Shown, 5)), l.Tests+1
 		}
 	}
 	return i < 0

@@ -11,11 +11,13 @@ import (
 // that was always lossy, one that is an agent, or one that is short of replies, as a router's own address is.
 func (v *view) isNews(end *rival) bool {
 	switch {
-	case end.Kind == agent, end.Kind != site && !slices.ContainsFunc(end.on, func(c crossing) bool { return !c.Flow.Peer }):
+	case end.Kind == agent:
+		return v.darkens(end)
+	case end.Kind != site && !slices.ContainsFunc(end.on, func(c crossing) bool { return !c.Flow.Peer }):
 		return false
 	case v.Symptom == delay:
 		return end.Kind != target
-	case end.Kind == target && (v.Limits[end.Far] > 0 || v.amongRouters(end.Far) || len(v.gauges.from[end.Far]) > 0):
+	case end.Kind == target && (v.shortOfReplies(end.Far) || v.amongRouters(end.Far) || len(v.gauges.from[end.Far]) > 0):
 		return false
 	}
 	var before count
@@ -26,6 +28,21 @@ func (v *view) isNews(end *rival) bool {
 		return false
 	}
 	return before.versus(v.base, v.over(v.p*0.7)) >= v.Margin || end.Kind != target && before.N == 0
+}
+
+// shortOfReplies reports whether a target has a limit that may explain its loss. None explains a long silence.
+func (v *view) shortOfReplies(target netip.Addr) bool {
+	limit := float64(v.Limits[target])
+	return limit > 0 && (!v.silenced() || limit*v.Heard.Sub(slotTime(v.began)).Seconds() < v.Hurt)
+}
+
+// darkens reports whether an agent loses most of its probes, and no other shows that its site is well. The site is then hurt or blind.
+func (v *view) darkens(end *rival) bool {
+	const most = 0.5
+	own := end.first().Flow
+	return v.Symptom == loss && v.p >= most && !slices.ContainsFunc(slices.Concat(v.panel, v.others), func(w *witness) bool {
+		return w.Flow.Site == own.Site && w.Flow.Agent != own.Agent && w.gain[v.cell] < 0
+	})
 }
 
 // amongRouters reports whether an address is likely a router's: it shares a link's /30 or /126 with one, or lies

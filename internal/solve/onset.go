@@ -33,6 +33,33 @@ type bygone struct {
 	Count count
 }
 
+// A cure is a place that had a fault until some time.
+type cure struct {
+	Across seam.Draw
+	Until  clock.Time
+}
+
+// cured lists the named faults that an alarm's flows cross, and that have ended.
+func (s *Solver) cured(a *alarm) (cures []cure) {
+	for _, in := range s.Incidents {
+		if in.Symptom != loss || in.open() || len(in.Links) == 0 {
+			continue
+		}
+		for _, p := range in.Holds {
+			d := s.atlas.selector(p)
+			if slices.ContainsFunc(a.witnesses, func(h seam.Harm) bool { _, ok := locate(&d, h.Flow); return ok }) {
+				cures = append(cures, cure{d, in.Verdict.Ended})
+			}
+		}
+	}
+	return cures
+}
+
+// wasFault reports whether a flow's loss at some time is put down to a fault that has ended.
+func (t *trial) wasFault(f *seam.Flow, at clock.Time) bool {
+	return slices.ContainsFunc(t.Cured, func(c cure) bool { _, ok := locate(&c.Across, f); return ok && at <= c.Until.Add(time.Second) })
+}
+
 // pastOf sums the flows' end-to-end probes by time, oldest first: those from before they were drawn, and the trial's own.
 func pastOf(ws []*witness) (past []bygone) {
 	sums := map[clock.Time]count{}
@@ -68,7 +95,22 @@ func (v *view) date(sufferers []*witness) period {
 		// Round trips of the past are not held. Every probe of a slow flow is slow, so gauges are prompt.
 		return period{v.Onset.Add(-v.stretched(2 * v.Patience)), v.Onset, v.Onset.Add(v.Patience)}
 	}
-	past := append(pastOf(sufferers), bygone{At: v.now})
+	past := pastOf(sufferers)
+	p := v.dateBy(past, v.now)
+	if p.At == v.now {
+		// The harm has paused, and the calm since outweighs it.
+		for i, b := range slices.Backward(past) {
+			if b.Count.versus(v.over(0.8*v.p), v.base) >= v.Witness {
+				return v.dateBy(past[:i+1], b.At.Add(time.Second))
+			}
+		}
+	}
+	return p
+}
+
+// dateBy dates the harm that went on until some time.
+func (v *view) dateBy(past []bygone, until clock.Time) period {
+	past = append(slices.Clip(past), bygone{At: until})
 	// since[i] is the evidence that they have suffered from past[i] on.
 	since := make([]float64, len(past))
 	best := len(past) - 1

@@ -25,8 +25,11 @@ type trial struct {
 	Base, Rise float64
 	// Alarmed is the rise that the alarm showed.
 	Alarmed float64
-	// Excess is how late slow replies are.
-	Excess time.Duration
+	// Excess is how late slow replies are, as of Figured.
+	Excess  time.Duration
+	Figured clock.Time
+	// Marks are the round trips from before the onset. They outlast the flows that measured them.
+	Marks []mark
 
 	Onset, Opened, Aimed, Drawn, Looked, Asked clock.Time
 	// Heard is the time of the newest count across the suspect.
@@ -44,9 +47,11 @@ type trial struct {
 	Remapped bool
 	// Dosed is set once the harm is known not to be a limit. Sudden is set if the alarm may have been one burst of several.
 	Dosed, Sudden bool
-	// Chronic is set if the suspect has never been seen well.
+	// Chronic is set if the suspect has never been seen well, or is known to be short of replies.
 	Chronic bool
 	Swing   swing
+	// Cured are the faults that its flows have lately had. Their loss is no part of what is normal there.
+	Cured []cure
 	Wants   []want
 
 	Finding finding
@@ -76,6 +81,7 @@ type trial struct {
 	Retry bool
 
 	members  map[seam.FlowID]*member
+	marks    map[uint64]time.Duration
 	lastOdds *odds
 	chart    *chart
 	// grown is set if flows have been drawn in this cut.
@@ -121,6 +127,9 @@ type arm struct {
 	Slots []slot
 	// Late is how much later than usual its last reply came, in a trial of delay.
 	Late time.Duration
+	// Timed is when that was, and Slow is set once any reply has been slow.
+	Timed clock.Time
+	Slow  bool
 }
 
 // A slot counts an arm's probes of one slotLength. OneWay counts those whose replies play no part.
@@ -178,6 +187,7 @@ func (s *Solver) newTrial(a alarm) *trial {
 	}
 	slices.Sort(excesses)
 	t.Excess = excesses[len(excesses)/2]
+	t.Cured = s.cured(&a)
 	t.Eager = !t.Live || a.urgency >= s.params.Hurt
 	t.aim(s.court(), a.place)
 	return t
@@ -195,21 +205,6 @@ func (t *trial) join(f *seam.Flow) *member {
 		t.members[f.ID], t.Members = m, append(t.Members, m)
 	}
 	return m
-}
-
-// usual returns the round trips that were measured before the onset. Later ones may hold the fault.
-func (t *trial) usual(f *seam.Flow) []time.Duration {
-	if t.Symptom != delay || f.Since >= t.Onset {
-		return nil
-	}
-	usual := []time.Duration{f.Usual}
-	for _, hop := range f.Hops {
-		if hop.RTT > f.Usual+t.Excess/2 {
-			hop.RTT = 0
-		}
-		usual = append(usual, hop.RTT)
-	}
-	return usual
 }
 
 func (m *member) arm(ttl uint8) *arm {
@@ -249,6 +244,7 @@ func (t *trial) absorb(p *seam.Panel) {
 	for i := range p.Counts {
 		if m := t.members[p.Counts[i].Flow]; m != nil {
 			t.count(m, &p.Counts[i])
+			t.refigure(p.Counts[i].At)
 		}
 	}
 	if r := p.Reach; r != nil {
@@ -287,7 +283,7 @@ func (t *trial) count(m *member, c *seam.Count) {
 	}
 	if c.Past {
 		if m.Past = append(m.Past, bygone{c.At, n}); c.At < t.Onset.Add(-10*time.Second) {
-			m.Before.add(n, 1)
+			m.Before.add(n, oneIf(n.K == 0 || !t.wasFault(m.Flow, c.At)))
 			return
 		}
 		if t.Live && !t.Suspect.isEnd() {
@@ -309,30 +305,19 @@ func (t *trial) count(m *member, c *seam.Count) {
 	}
 }
 
-// lateness turns replies into one sample, bad if even the first is late. A reply far later has another cause.
-func (t *trial) lateness(m *member, c *seam.Count) count {
-	if c.RTT == 0 || int(c.TTL) >= len(m.Usual) || m.Usual[c.TTL] == 0 {
-		return count{}
-	}
-	a := m.arm(c.TTL)
-	switch a.Late = c.RTT - m.Usual[c.TTL]; {
-	case a.Late > 3*t.Excess || a.Late < -t.Excess/2:
-		return count{}
-	case a.Late > t.Excess/3:
-		return count{1, 1}
-	}
-	return count{1, 0}
-}
-
 // forget drops the counts before a time.
 func (t *trial) forget(before clock.Time) {
 	for _, m := range t.Members {
-		for _, a := range m.Arms {
-			i := 0
-			for i < len(a.Slots) && a.Slots[i].At < slotOf(before) {
-				i++
-			}
-			a.Slots = a.Slots[i:]
+		m.forget(before)
+	}
+}
+
+func (m *member) forget(before clock.Time) {
+	for _, a := range m.Arms {
+		i := 0
+		for i < len(a.Slots) && a.Slots[i].At < slotOf(before) {
+			i++
 		}
+		a.Slots = a.Slots[i:]
 	}
 }

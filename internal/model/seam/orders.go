@@ -15,7 +15,12 @@ type Orders struct {
 	Trials []Order
 	// Policed lists every place that was found to forward only so many probes. Steady plans keep under it.
 	Policed []Policed
+	// Detour bounds the lasting delay that a flow may take for its usual round trip, where no trace shows a new route. 0 stands for SlightDetour.
+	Detour time.Duration
 }
+
+// SlightDetour is what routes that no trace shows may add as a matter of course.
+const SlightDetour = 20 * time.Millisecond
 
 // Order is what has changed for one trial. The rest of its earlier orders stand.
 type Order struct {

@@ -61,7 +61,7 @@ func (d *Desk) view(id topo.FlowID) *seam.Flow {
 		Since: f.Since, Traced: f.Traced, Moved: f.Rerouted,
 	}
 	if timing.Known() {
-		v.Usual, v.Jitter = duration(timing.Usual), duration(timing.Spread)
+		v.Usual, v.Jitter = duration(timing.Calm()), duration(timing.Spread)
 	}
 	d.views[id] = v
 	return v

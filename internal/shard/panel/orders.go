@@ -78,6 +78,7 @@ func (d *Desk) Obey(orders *seam.Orders) {
 		d.drop(t)
 	}
 	d.Trials, d.Policed, d.Obeyed = trials, orders.Policed, d.Tally.Now
+	d.Tally.Detour = orders.Detour
 }
 
 func (d *Desk) obey(t *Trial, o *seam.Order) {

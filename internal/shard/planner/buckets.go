@@ -102,6 +102,7 @@ type pulse struct {
 	// Unanswered counts the probes since the last reply, at Replied.
 	Unanswered     uint32
 	Swept, Replied time.Duration
+	Calm           Calm
 }
 
 // dead is slow to accept the silence of a target that used to answer: it may be a fault.
@@ -111,11 +112,12 @@ func (p *pulse) dead(now time.Duration) bool {
 
 func (p *pulse) strained() bool { return (&limiter{Asked: p.Asked, Answered: p.Answered}).strained(2) }
 
-// observe takes the counts since the last call.
-func (p *pulse) observe(now time.Duration, c counts) {
+// observe takes the counts since the last call, which were made under a rule.
+func (p *pulse) observe(now time.Duration, c counts, rule Rule) {
+	seconds := float32((now - p.Swept).Seconds())
 	if c.Answered > 0 {
 		p.Unanswered, p.Replied = 0, now
-		p.Peak = max(p.Peak, float32(c.Answered)/max(float32((now-p.Swept).Seconds()), 1))
+		p.Peak = max(p.Peak, float32(c.Answered)/max(seconds, 1))
 	} else {
 		p.Unanswered = min(p.Unanswered+c.Asked, deadAfter)
 	}
@@ -123,6 +125,13 @@ func (p *pulse) observe(now time.Duration, c counts) {
 	// No reply at all is silence or an outage, and no limit.
 	if p.Asked-p.Answered <= leastExcess*p.Asked || p.Answered == 0 && p.Unanswered == deadAfter {
 		p.Asked, p.Answered = 0, 0
+	}
+	switch {
+	case rule.Testing:
+	case rule.Allowed > 0:
+		p.Calm = Calm{}
+	case p.Peak > 0 && p.Unanswered < deadAfter && !p.strained():
+		p.Calm.add(float32(c.Answered), seconds)
 	}
 }
 
@@ -197,7 +206,7 @@ func (bs *buckets) sweep(r *Return, c Clock) {
 	r.Tallies = slices.Grow(r.Tallies, len(bs.Asked))
 	for _, id := range bs.Asked {
 		b := &bs.All[id]
-		r.Tallies, b.Asks = append(r.Tallies, Tally{b.addr(), b.Asks.Asked, b.Asks.Answered, true}), counts{}
+		r.Tallies, b.Asks = append(r.Tallies, Tally{Addr: b.addr(), Asked: b.Asks.Asked, Answered: b.Asks.Answered, Hop: true}), counts{}
 	}
 	bs.Asked = bs.Asked[:0]
 	for _, id := range bs.Limited {
@@ -217,9 +226,9 @@ func (bs *buckets) visit(r *Return, id bucketID, now time.Duration) {
 		b.Pressed = max(pressFade*b.Pressed-1, 0)
 	}
 	bs.Counts[id], b.Renewed = counts{}, false
-	b.Pulse.observe(now, c)
+	b.Pulse.observe(now, c, b.Rule)
 	if c.Asked > 0 && (b.Rule.Called || b.Pulse.strained()) {
-		r.Tallies = append(r.Tallies, Tally{Addr: b.addr(), Asked: c.Asked, Answered: c.Answered})
+		r.Tallies = append(r.Tallies, Tally{Addr: b.addr(), Asked: c.Asked, Answered: c.Answered, Calm: b.Pulse.Calm})
 		b.Pulse.Asked, b.Pulse.Answered = min(b.Pulse.Asked, float32(c.Asked)), min(b.Pulse.Answered, float32(c.Answered))
 	}
 	if undealt := uint16(min(max(b.Holders-b.Dealt, 0), math.MaxInt16)); undealt != b.ToldHolders {

@@ -43,6 +43,8 @@ type Tally struct {
 	Addr            netip.Addr
 	Asked, Answered uint32
 	Hop             bool
+	// Calm is the shard's part of a target's.
+	Calm Calm
 }
 
 // Claim is what a shard's leases hold of a limited router, and what its investigations want.

@@ -39,6 +39,7 @@ type gauge struct {
 	Limiter                     limiter
 	Testimony                   testimony
 	Use, Held, Pressed          [Shards]float32
+	Calms                       [Shards]Calm
 	// Told is what the shards last heard.
 	Told struct {
 		Router        [16]byte
@@ -93,7 +94,7 @@ func (gs *gauges) take(shard int, r *Return, now time.Duration) {
 		if g.Used = now; t.Hop {
 			g.Hop = true
 			g.Testimony.note(float32(t.Asked), float32(t.Asked-t.Answered), gs.All[g.Router].Limiter.obeyed(now))
-		} else if !g.Target {
+		} else if g.Calms[shard] = t.Calm; !g.Target {
 			g.Target, g.Stale, g.Router = true, true, id
 		}
 		router := &gs.All[g.Router]
@@ -144,7 +145,11 @@ func (gs *gauges) visit(id gaugeID, now time.Duration, router func(netip.Addr) n
 	if g.Hop && !g.Target {
 		l.climb(now, c)
 	}
-	l.observe(now, c)
+	l.Calm = Calm{}
+	for _, calm := range g.Calms {
+		l.Calm = Calm{l.Calm.Replies + calm.Replies, max(l.Calm.Seconds, calm.Seconds)}
+	}
+	l.observe(now, c, g.Target)
 	if g.Counts = (counts{}); c.Asked > 0 {
 		g.Used = now
 	}
@@ -153,7 +158,7 @@ func (gs *gauges) visit(id gaugeID, now time.Duration, router func(netip.Addr) n
 			g.Use[i] = 0
 		}
 	}
-	calm := l.Phase == watching && l.Limit == 0 && l.Loss == 0 && now-l.Since > calmAfter && !l.strained(2)
+	calm := l.Phase == watching && l.Limit == 0 && !l.Suspect && l.Loss == 0 && now-l.Since > calmAfter && !l.strained(2)
 	switch idle := now - g.Used; {
 	case idle > gaugeTimeout || calm && g.Target && !g.Hop && g.Grouped == 0:
 		delete(gs.index, g.Addr)
@@ -286,4 +291,18 @@ func (c *Centre) Limits() []api.ReplyLimit {
 	}
 	slices.SortFunc(limits, func(a, b api.ReplyLimit) int { return a.Addr.Compare(b.Addr) })
 	return limits
+}
+
+// Rations gives the replies a second of each address in Limits, and of each target that is suspected of a limit.
+func (c *Centre) Rations() map[netip.Addr]float32 {
+	rations := map[netip.Addr]float32{}
+	for i := range c.Gauges.All {
+		g := &c.Gauges.All[i]
+		if rate := c.Gauges.shownLimit(g); rate > 0 {
+			rations[addrOf(g.Addr)] = float32(rate)
+		} else if g.Limiter.Suspect {
+			rations[addrOf(g.Addr)] = g.Limiter.Trial
+		}
+	}
+	return rations
 }

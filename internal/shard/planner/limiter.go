@@ -7,7 +7,9 @@ import (
 
 // A limiter learns how many replies a second an address will give. Missing
 // replies only raise the question. It is settled by asking less: a limit then
-// answers everything, while loss takes the same fraction as before.
+// answers everything, while loss takes the same fraction as before. An outage
+// that ends meanwhile looks the same, so a target is then asked freely again,
+// and has a limit only if the loss comes back and is cured a second time.
 type limiter struct {
 	Phase phase
 	// Limit is the learnt rate, or 0. Trial takes its place during a test.
@@ -29,6 +31,32 @@ type limiter struct {
 	Swept, Since, Learnt time.Duration
 	// Until Growing, a limit rises with the replies, because addresses have joined.
 	Growing time.Duration
+	// Calm is what a target answered before the loss, and Clean what it has answered since the last was missed.
+	Calm  Calm
+	Clean float32
+	// Suspect is set while a target that has passed one test awaits the second.
+	Suspect bool
+	// Outlasted is set if the loss went on at the lower rate. Its end is then no cure.
+	Outlasted bool
+}
+
+// Calm counts the replies of a target's last minutes without loss or a limit.
+type Calm struct{ Replies, Seconds float32 }
+
+func (c *Calm) add(replies, seconds float32) {
+	const remembered = 300
+	keep := max(1-seconds/remembered, 0)
+	c.Replies, c.Seconds = keep*c.Replies+replies, keep*c.Seconds+seconds
+}
+
+// belies reports whether a limit that loses so much of such a rate would have shown before.
+// A rate that has doubled brings traces too, which take replies and are not counted.
+func (c Calm) belies(rate, lost float32) bool {
+	passed := rate * (1 - lost) * c.Seconds
+	if rate*c.Seconds < 1.3*c.Replies {
+		passed = c.Replies * (1 - lost) // It is the same load, which the calm has measured better.
+	}
+	return rate*c.Seconds < 2*c.Replies && c.Replies-passed > 1.5*usualBurst
 }
 
 type phase uint8
@@ -47,10 +75,16 @@ const (
 	leastMissing = 12
 	// settling is how long a lower rate takes to show in the results.
 	settling = 3 * time.Second
-	growing  = 5 * time.Second
+	// The second test measures so much longer than the first that outages of one length cannot end in step with both.
+	// Loss at a rate that used to be answered is far likelier a fault than a new limit, and must first last for lasting.
+	firstMeasure, secondMeasure, lasting = 2, 6, 60
+	// usualBurst is how many replies a limit gives at once.
+	usualBurst = 50
+	growing    = 5 * time.Second
 	// decisive is the Odds that end a test.
 	decisive    = 7
 	testTimeout = 90 * time.Second
+	slowTest    = 15 * time.Second
 	// Loss that was found not to be a limit is tested again after this long.
 	retestLoss = 5 * time.Minute
 	// A limit is trusted for firstTrust, and four times longer each time it is
@@ -65,6 +99,9 @@ const (
 func (l *limiter) allowed() float32 {
 	if l.Phase == trying {
 		return l.Trial
+	}
+	if l.Suspect {
+		return 0
 	}
 	return l.Limit
 }
@@ -89,8 +126,8 @@ func (l *limiter) absorb(now time.Duration, other *limiter) {
 	l.Loss, l.Odds, l.Growing = 0, max(l.Odds, 0), now+growing
 }
 
-// observe takes the counts since the last call.
-func (l *limiter) observe(now time.Duration, c counts) {
+// observe takes the counts of a target or a router since the last call.
+func (l *limiter) observe(now time.Duration, c counts, target bool) {
 	seconds := float32((now - l.Swept).Seconds())
 	l.Swept = now
 	l.Asked += float32(c.Asked)
@@ -103,6 +140,9 @@ func (l *limiter) observe(now time.Duration, c counts) {
 			l.Limit = max(l.Limit, l.Recent)
 		}
 	}
+	if target {
+		l.notePause(now, c, seconds)
+	}
 	switch l.Phase {
 	case watching:
 		l.ease(now, seconds)
@@ -110,14 +150,44 @@ func (l *limiter) observe(now time.Duration, c counts) {
 	case measuring:
 		l.measure(now, float32(c.Answered)/seconds)
 	case trying:
-		l.test(now)
+		l.test(now, target)
+	}
+}
+
+// notePause ends the tests once the loss has stopped under the load that had it. A limit's does not.
+func (l *limiter) notePause(now time.Duration, c counts, seconds float32) {
+	asked, missed := float32(c.Asked), float32(c.Asked-min(c.Answered, c.Asked))
+	lost, needed := l.Lost, float32(leastMissing)
+	switch {
+	case l.Phase == measuring:
+		lost = (l.Asked - l.Answered) / max(l.Asked-l.Clean, 1)
+	case l.Phase == trying && asked < 0.9*l.Strained*seconds, l.Phase == watching && !l.Suspect:
+		l.Clean = 0
+		return
+	case l.Phase == watching:
+		if l.Recent < 0.7*l.Strained {
+			asked = 0 // That load has not come back.
+		}
+		needed += 1.5*usualBurst + l.Trial // The test has let it save up.
+	}
+	if l.Clean += asked; missed > asked*lost/8 {
+		l.Clean = 0
+	}
+	switch {
+	case l.Clean*lost > needed:
+		if l.Suspect {
+			l.Limit, l.Confirmed, l.Suspect = 0, 0, false
+		}
+		l.enter(watching, now)
+	case l.Phase == watching && now-l.Since > firstTrust:
+		l.Suspect = false
 	}
 }
 
 // climb raises a router's limit to what it was seen to answer. Agents back off
 // when replies go missing, so the rate that is measured next is often far too low.
 func (l *limiter) climb(now time.Duration, c counts) {
-	const usualBurst, rise = 50, 1.25
+	const rise = 1.25
 	rate := float32(c.Answered) / max(float32((now-l.Swept).Seconds()), 1)
 	if l.Limit == 0 {
 		l.Proven = max(l.Proven, (rate+l.Last-usualBurst)/2)
@@ -128,7 +198,7 @@ func (l *limiter) climb(now time.Duration, c counts) {
 }
 
 func (l *limiter) enter(p phase, now time.Duration) {
-	l.Phase, l.Since = p, now
+	l.Phase, l.Since, l.Clean, l.Outlasted = p, now, 0, false
 	l.discard()
 }
 
@@ -167,10 +237,12 @@ func (l *limiter) measure(now time.Duration, latest float32) {
 	switch {
 	case latest > 2*l.Answered/l.Seconds+4:
 		l.discard() // The mean would put the limit too low.
-	case l.Seconds < 2:
+	case l.Seconds < firstMeasure:
 	case l.Answered == 0 || l.excess() <= leastExcess*l.Asked*(1-l.Loss) || now-l.Since > testTimeout:
 		// No reply at all is silence or an outage, and asking less would only hide it.
 		l.enter(watching, now)
+	case l.Suspect && l.Seconds < secondMeasure:
+	case !l.Suspect && l.Seconds < lasting && l.Calm.belies(l.Asked/l.Seconds, 1-l.Answered/l.Asked):
 	case l.strained(3) && l.excess() >= leastMissing && l.Answered >= 4:
 		l.Trial, l.Strained = l.Answered/l.Seconds, l.Asked/l.Seconds
 		l.Lost, l.Odds = min(1-l.Answered/l.Asked, 0.9999), 0
@@ -179,22 +251,43 @@ func (l *limiter) measure(now time.Duration, latest float32) {
 	}
 }
 
-func (l *limiter) test(now time.Duration) {
+func (l *limiter) test(now time.Duration, target bool) {
 	if now-l.Since > settling && l.Asked > 0 && l.Asked < 0.9*l.Strained*l.Seconds {
 		l.Odds += l.evidence()
+		l.Outlasted = l.Outlasted || target && l.Odds <= -decisive/2.0
 	}
 	l.discard()
+	cured := l.Odds > 0 && !l.Outlasted
+	again := l.Suspect || l.Limit > 0 && l.overdue(now) > 0
 	switch {
-	case l.Odds >= decisive:
-		l.Limit, l.Learnt = l.Trial, now
-		l.Confirmed = min(l.Confirmed+1, maxConfirmed)
-		l.enter(watching, now)
 	case l.Odds <= -decisive:
-		l.Loss = l.Lost
-		l.enter(watching, now)
-	case now-l.Since > testTimeout:
-		l.enter(watching, now)
+		l.Loss, l.Suspect = l.Lost, false
+	case l.Odds < decisive && now-l.Since <= testTimeout:
+		return
+	case l.Odds < decisive || !cured:
+		// It had too few probes to show a cure, but may lean to one.
+		l.Suspect = target && cured
+	case !target, again:
+		l.learn(now)
+	case l.Limit == 0 && now-l.Since > slowTest:
+		// To ask so slow a target freely would lose nearly all. Its second test comes as the limit is eased, which is soon.
+		l.Limit, l.Learnt, l.Confirmed = l.Trial, now, 0
+	default:
+		l.Suspect = true
 	}
+	l.enter(watching, now)
+}
+
+// learn takes the rate that was tried for the limit. Only one that is found again when it is due gains trust.
+func (l *limiter) learn(now time.Duration) {
+	if l.Limit == 0 || l.overdue(now) <= 0 {
+		l.Confirmed = 0
+	}
+	l.Limit, l.Learnt, l.Confirmed, l.Suspect = l.Trial, now, min(l.Confirmed+1, maxConfirmed), false
+}
+
+func (l *limiter) overdue(now time.Duration) time.Duration {
+	return now - l.Learnt - firstTrust/4<<(2*l.Confirmed)
 }
 
 // evidence weighs one second of a test. No single second can decide it.
@@ -214,8 +307,7 @@ func (l *limiter) ease(now time.Duration, seconds float32) {
 	if l.Limit == 0 {
 		return
 	}
-	overdue := now - l.Learnt - firstTrust<<(2*(l.Confirmed-1))
-	switch {
+	switch overdue := l.overdue(now); {
 	case overdue > forgetAfter:
 		l.Limit, l.Confirmed = 0, 0
 	case overdue > 0:

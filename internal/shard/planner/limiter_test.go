@@ -148,3 +148,48 @@ func (c *Centre) Limited(addr netip.Addr) float64 {
 	}
 	return c.Gauges.shownLimit(&c.Gauges.All[id])
 }
+
+// Some of each target's probes cross a link that keeps going down.
+func TestOutagesAreNoLimit(t *testing.T) {
+	const targets = 40
+	for _, c := range []struct{ down, up time.Duration }{{2, 8}, {7, 7}, {8, 15}, {10, 5}, {10, 30}, {20, 20}} {
+		for _, loss := range []float64{0.25, 0.9} {
+			w := newWorld(4, 4, targets)
+			run := func(seconds time.Duration, loss float64) {
+				for i := range targets {
+					w.host(target(i)).loss = loss
+				}
+				if w.run(seconds*time.Second, nil); w.Limits() != nil {
+					t.Fatalf("a loss of %v for %d s in %d taught %d limits", loss, c.down, c.down+c.up, len(w.Limits()))
+				}
+			}
+			run(30, 0)
+			for range 6 {
+				run(c.down, loss)
+				run(c.up, 0)
+			}
+		}
+	}
+}
+
+func TestOneOutageIsNoLimitWhereNoCalmIsKnown(t *testing.T) {
+	for seconds := range time.Duration(15) {
+		w := newWorld(4, 4, 1)
+		w.host(target(0)).loss = 0.25
+		w.run(seconds*time.Second, nil)
+		w.host(target(0)).loss = 0
+		if w.run(30*time.Second, nil); w.Limits() != nil {
+			t.Errorf("an outage of %d s taught %+v", seconds, w.Limits())
+		}
+	}
+}
+
+func TestALimitThatComesLaterIsLearnt(t *testing.T) {
+	w := newWorld(4, 4, 1)
+	w.run(time.Minute, nil)
+	h := w.host(target(0))
+	h.limit, h.tokens = 20, 50
+	if w.run(100*time.Second, nil); h.offered > 20 || w.Limited(target(0)) < 15 {
+		t.Errorf("the target gets %.0f/s, with limits %+v", h.offered, w.Limits())
+	}
+}

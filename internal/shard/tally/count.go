@@ -1,9 +1,12 @@
 package tally
 
 import (
+	"cmp"
 	"math"
 	"runtime"
 	"slices"
+
+	"hopscope/internal/model/seam"
 )
 
 const (
@@ -58,9 +61,12 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 	if r.OneWay {
 		c.Back, f.Peer, f.Echo = r.Arrived-r.Replies, true, f.Echo || r.Agent == 0
 	}
+	detour := milliseconds(cmp.Or(t.Detour, seam.SlightDetour))
+	if f.Followed {
+		detour = 0 // A trial that rests on the old round trip must not see it drift.
+	}
 	for _, rtt := range rtts {
-		// A trial that rests on the old round trip must not see it drift.
-		if f.Delay.observe(rtt, at, f.Followed) {
+		if f.Delay.observe(rtt, at, detour) {
 			c.Slow++
 		}
 	}

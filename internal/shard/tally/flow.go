@@ -29,7 +29,7 @@ type Cell struct {
 	Slow uint16
 }
 
-// Flow is the counts of one flow on its current path. It fills two lines of the cache, which are all that most results touch.
+// Flow is the counts of one flow on its current path. It is all that most results touch.
 type Flow struct {
 	// cells holds the usual counts, and spill numbers an entry of State.Spills with the rest, or is 0.
 	cells [slots]smallCell

@@ -4,7 +4,6 @@ import (
 	"math"
 	"reflect"
 	"slices"
-	"time"
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -86,7 +85,7 @@ func (t *Tally) AddProbes(agent topo.AgentID, id topo.FlowID, p *evidence.Probes
 	r.At, r.Flow, r.Agent, r.TTL, r.OneWay = at, id, agent, p.TTL, p.OneWay
 	r.Sent, r.Replies, r.Arrived = uint16(sent), uint16(replies), uint16(max(arrived, replies))
 	for _, rtt := range p.RTTs[:replies] {
-		q.RTTs = append(q.RTTs, float32(rtt)/float32(time.Millisecond))
+		q.RTTs = append(q.RTTs, milliseconds(rtt))
 	}
 	// The replies of a one-way result count as probes of the mirror flow.
 	if p.OneWay && p.TTL == 0 && r.Arrived > 0 && t.m.Flows[id].Mirror != 0 {

@@ -28,6 +28,8 @@ type State struct {
 	FreeSpills []uint32
 	Queue      Queue
 	Sweep      int
+	// Detour is as in the solver's last orders.
+	Detour time.Duration
 }
 
 // Clone returns a copy that shares nothing.

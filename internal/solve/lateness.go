@@ -1,0 +1,151 @@
+package solve
+
+import (
+	"hash/fnv"
+	"math"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+// A reply is late against a round trip from before the trouble. This file keeps those apart from the ones that hold the fault.
+
+// A mark is the usual round trip to the end of a way from a site.
+type mark struct {
+	Way uint64
+	RTT time.Duration
+}
+
+const mostMarks = 4096
+
+// waysOf names the way to each of a flow's hops.
+func waysOf(f *seam.Flow) []uint64 {
+	ways, h := make([]uint64, len(f.Hops)), fnv.New64a()
+	h.Write([]byte(f.Site))
+	for i, hop := range f.Hops {
+		addr := hop.Addr.As16()
+		h.Write(addr[:])
+		ways[i] = h.Sum64()
+	}
+	return ways
+}
+
+func (t *trial) marked() map[uint64]time.Duration {
+	if t.marks == nil {
+		t.marks = map[uint64]time.Duration{}
+		for _, m := range t.Marks {
+			t.marks[m.Way] = m.RTT
+		}
+	}
+	return t.marks
+}
+
+// usual returns the round trips that were measured before the onset, and marks them. Later ones may hold the fault.
+func (t *trial) usual(f *seam.Flow) []time.Duration {
+	if t.Symptom != delay || f.Since >= t.Onset {
+		return nil
+	}
+	usual, marks := []time.Duration{f.Usual}, t.marked()
+	for i, way := range waysOf(f) {
+		rtt := f.Hops[i].RTT
+		if rtt > f.Usual+t.Excess/2 {
+			rtt = 0
+		}
+		if usual = append(usual, rtt); rtt > 0 && marks[way] == 0 && len(t.Marks) < mostMarks {
+			marks[way], t.Marks = rtt, append(t.Marks, mark{way, rtt})
+		}
+	}
+	return usual
+}
+
+// inherited returns the usual round trips of a flow that is younger than the finding's fault, given one that it has now, or nil.
+// Its trace holds as much delay as it exceeds a mark past the finding by.
+func (t *trial) inherited(f *seam.Flow, rtt time.Duration) []time.Duration {
+	if t.Finding.Kind != inNetwork {
+		return nil
+	}
+	usual, marks := make([]time.Duration, len(f.Hops)+1), t.marked()
+	past, marked, last := len(f.Hops), 0, 0
+	for i, way := range waysOf(f) {
+		hop := &f.Hops[i]
+		if slices.ContainsFunc(t.Finding.Links, func(l verdict.Link) bool { return l.Far == hop.Addr }) {
+			past = i + 1
+		}
+		if usual[i+1] = marks[way]; hop.RTT > 0 && usual[i+1] > 0 {
+			marked, last = i+1, i+1
+		} else if hop.RTT > 0 && hop.RTT <= rtt {
+			last = i + 1
+		}
+	}
+	if marked == 0 || marked < past {
+		return nil
+	}
+	traced := f.Hops[last-1].RTT
+	usual[0] = max(rtt, traced) - (f.Hops[marked-1].RTT - usual[marked])
+	return usual
+}
+
+// lateness turns replies into one sample, bad if even the first is late. A reply far later than the others has another cause.
+func (t *trial) lateness(m *member, c *seam.Count) count {
+	if m.Usual == nil && c.RTT > 0 && c.TTL == 0 && c.At >= m.Flow.Since {
+		m.Usual = t.inherited(m.Flow, c.RTT)
+	}
+	if c.RTT == 0 || int(c.TTL) >= len(m.Usual) || m.Usual[c.TTL] == 0 {
+		return count{}
+	}
+	a := m.arm(c.TTL)
+	switch a.Late, a.Timed = c.RTT-m.Usual[c.TTL], c.At; {
+	case a.Late > 3*t.Excess || a.Late < -t.Excess/2:
+		return count{}
+	case a.Late > t.Excess/3:
+		a.Slow = true
+		return count{1, 1}
+	}
+	return count{1, 0}
+}
+
+// refigure has Excess follow the flows that have been slow, for as long as most of them are.
+func (t *trial) refigure(now clock.Time) {
+	const fewest, notable = 3, 0.15
+	if t.Symptom != delay || now.Sub(t.Figured) < slotLength {
+		return
+	}
+	t.Figured = now
+	var lates []time.Duration
+	for _, m := range t.Members {
+		if len(m.Arms) == 0 || m.Usual == nil {
+			continue
+		}
+		if a := m.Arms[0]; a.TTL == 0 && (a.Slow || m.Seed) && now.Sub(a.Timed) < t.stretched(4*slotLength) {
+			lates = append(lates, a.Late)
+		}
+	}
+	if slices.Sort(lates); len(lates) < fewest {
+		return
+	}
+	if late := lates[len(lates)/2]; late > min(t.Excess/3, leastWayBack) && (late-t.Excess).Abs() > time.Duration(notable*float64(t.Excess)) {
+		t.Excess = late
+	}
+}
+
+// detour returns the most lasting delay that flows may take for normal: any after routes were seen to change, but never an open verdict's.
+func (s *Solver) detour() time.Duration {
+	most, faults := seam.SlightDetour, time.Duration(math.MaxInt64)
+	for _, w := range s.Worries {
+		if w.Symptom == delay && w.Rerouted {
+			most = math.MaxInt64
+		}
+	}
+	if s.stirredBefore(s.Now.Add(-history)) {
+		most = math.MaxInt64
+	}
+	for _, in := range s.Incidents {
+		if in.Symptom == delay && in.open() && in.Verdict.Reason != verdict.Rerouted {
+			faults = min(faults, max(in.Excess/2, 1))
+		}
+	}
+	return min(most, faults)
+}
