@@ -109,15 +109,12 @@ func (v *view) testDose() {
 		// It was long well, and no burst of traces lasts this long. A trial can start too soon after an onset to learn from it.
 		needed = min(needed, 1.5*v.Witness)
 	}
-	fault, limit, passed, top := 0.0, 0.0, least, dose{}
-	for i, s := range spells {
+	fault, limit := v.contrastSpells(spells, unseen)
+	passed, top := least, dose{}
+	for _, s := range spells {
 		d := pooled(s)
 		if passed = max(passed, d.load*(d.N-d.K-math.Sqrt(d.K*(1-d.rate())))/max(1, d.N)/part); d.load > top.load {
 			top = d
-		}
-		if i > 0 {
-			e := v.contrastDoses(spells[i-1], s, unseen)
-			fault, limit = fault+max(0, e), limit-min(0, e)
 		}
 	}
 	// Losses on flows that seldom answer are reported late.
@@ -145,6 +142,15 @@ func (v *view) testDose() {
 	if v.isLimit(all, fresh) || trickle && len(v.Swing.Turns) > 1 {
 		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
 	}
+}
+
+// contrastSpells sums the evidence of each spell and the next, for a fault and for a limit.
+func (v *view) contrastSpells(spells [][]dose, unseen float64) (fault, limit float64) {
+	for i := 1; i < len(spells); i++ {
+		e := v.contrastDoses(spells[i-1], spells[i], unseen)
+		fault, limit = fault+max(0, e), limit-min(0, e)
+	}
+	return fault, limit
 }
 
 // starved is the evidence that some doses got less through than a limit which passes so much a second would allow, beside an unseen load.

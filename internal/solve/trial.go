@@ -52,7 +52,7 @@ type trial struct {
 	Swing   swing
 	// Cured are the faults that its flows have lately had. Their loss is no part of what is normal there.
 	Cured []cure
-	Wants   []want
+	Wants []want
 
 	Finding finding
 	Reach   seam.Reach

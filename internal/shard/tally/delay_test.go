@@ -33,10 +33,10 @@ func TestOnlyADetourBecomesNormal(t *testing.T) {
 		added  func(Second) float32
 		last   Second
 	}{
-		{"a slight step", slight, step(10), 201},
+		{"a slight step", slight, step(10), 200},
 		{"a slight step that a verdict rests on", held, step(10), lasts},
 		{"a large step", slight, step(60), lasts},
-		{"a large step after routes changed", rerouted, step(60), 201},
+		{"a large step after routes changed", rerouted, step(60), 200},
 		{"slight steps that add up", slight, func(at Second) float32 { return 9 * float32(min(at/300, 6)) }, lasts},
 		{"1 ms every 2 s", slight, creep(2), lasts},
 		{"1 ms every 30 s", slight, creep(30), lasts},
