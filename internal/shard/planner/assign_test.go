@@ -171,3 +171,29 @@ func TestRefsBelongToOneIncarnation(t *testing.T) {
 		t.Errorf("the old start's spool took the plan away: %+v", u)
 	}
 }
+
+func TestALongForbiddenListIsDigestedOnceForAllAgents(t *testing.T) {
+	w := newWorld(1, 200, 10)
+	w.run(2*time.Second, nil)
+	list := make([]netip.Prefix, 200_000)
+	for i := range list {
+		list[i] = netip.PrefixFrom(address(11, 2*i), 32)
+	}
+	p, before := w.plannerOf(w.agents[0].name), w.agents[0].plan.Assignment.Version
+	began := time.Now()
+	plan.Digest(plan.Update{Assignment: &plan.Assignment{Forbidden: list}})
+	once := time.Since(began)
+	p.SetForbidden(list)
+	began = time.Now()
+	for _, a := range p.Agents {
+		p.publish(a)
+	}
+	if took := time.Since(began); took > 25*once+50*time.Millisecond {
+		t.Errorf("200 plans took %v, and the list takes %v", took, once)
+	}
+	version := func() uint64 { return p.assignment(p.Agents[0]).Version }
+	first := version()
+	if p.SetForbidden(list[:len(list)-1]); first == before || first == version() {
+		t.Error("the version does not follow the list")
+	}
+}

@@ -71,11 +71,12 @@ type Planner struct {
 	// Steady, if set, is told each flow's rate and its share of all traffic, and returns the rate that it may have.
 	Steady func(flow topo.FlowID, rate, share float32) float32
 
-	shard     int
-	space     *flat.Space
-	forbidden []netip.Prefix
-	byName    map[string]*agent
-	published sync.Map // agent name to *publication
+	shard           int
+	space           *flat.Space
+	forbidden       []netip.Prefix
+	forbiddenDigest uint64
+	byName          map[string]*agent
+	published       sync.Map // agent name to *publication
 	// These are scratch space.
 	scratch coverScratch
 	grants  grants
@@ -115,7 +116,7 @@ func New(shard int, space *flat.Space) *Planner {
 
 // SetForbidden replaces the do-not-probe list, and keeps its argument. Agents get it at their next turns.
 func (p *Planner) SetForbidden(prefixes []netip.Prefix) {
-	p.forbidden = prefixes
+	p.keepForbidden(prefixes)
 	for _, a := range p.Agents {
 		a.Reissue = true
 	}

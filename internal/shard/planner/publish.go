@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"hopscope/internal/model/plan"
@@ -72,9 +74,18 @@ func (p *Planner) publishFocus(a *agent) {
 }
 
 func (p *Planner) assignment(a *agent) *plan.Assignment {
-	part := &plan.Assignment{Targets: a.Targets, Peers: a.Peers, Fleet: a.Callers, Forbidden: p.forbidden}
-	part.Version = plan.Digest(plan.Update{Assignment: part})
+	part := &plan.Assignment{Targets: a.Targets, Peers: a.Peers, Fleet: a.Callers}
+	part.Version, part.Forbidden = plan.Digest(plan.Update{Assignment: part})^p.forbiddenDigest, p.forbidden
 	return part
+}
+
+// keepForbidden digests the list once for all agents, since it may have millions of entries.
+func (p *Planner) keepForbidden(prefixes []netip.Prefix) {
+	p.forbidden, p.forbiddenDigest = prefixes, 0
+	for some := range slices.Chunk(prefixes, 1<<12) {
+		// Versions are odd, and must stay so.
+		p.forbiddenDigest = pair(p.forbiddenDigest, plan.Digest(plan.Update{Assignment: &plan.Assignment{Forbidden: some}})) &^ 1
+	}
 }
 
 func (p *Planner) coverage(a *agent) *plan.Coverage {

@@ -32,7 +32,8 @@ func (s *State) Clone() State {
 // Restore takes over a state, with the do-not-probe list that was set when it was cloned,
 // and publishes its plans.
 func (p *Planner) Restore(s State, forbidden []netip.Prefix) {
-	p.State, p.forbidden = s, forbidden
+	p.State = s
+	p.keepForbidden(forbidden)
 	if p.Departed == nil {
 		p.Departed = map[string]evidence.Hello{}
 	}
