@@ -33,7 +33,7 @@ func (n *node) expectRefusal(reason string) {
 // corrupt changes a byte of an entry where it lies on disk.
 func (n *node) corrupt(entry string) {
 	n.t.Helper()
-	segments, err := filepath.Glob(filepath.Join(n.cfg.Dir, "*.log"))
+	segments, err := filepath.Glob(filepath.Join(n.cfg.Dir, "*.log*"))
 	check(n.t, err)
 	for _, path := range segments {
 		data, err := os.ReadFile(path)
@@ -105,7 +105,7 @@ func TestOperatorRecoversABareMajorityThenALoneSurvivor(t *testing.T) {
 	}
 	nodes[0].start()
 	nodes[1].start()
-	check(t, nodes[0].ForceRecover(t.Context()))
+	check(t, nodes[0].ForceRecover(t.Context(), ""))
 	nodes[1].expect("a")
 	nodes[0].stop()
 	nodes[1].stop()
@@ -118,7 +118,7 @@ func TestOperatorRecoversABareMajorityThenALoneSurvivor(t *testing.T) {
 	nodes[0].expectNoQuorum("another cluster")
 	nodes[0].wipe()
 	nodes[0].start()
-	check(t, nodes[1].AddVoter(t.Context(), nodes[0].cfg.Listen))
+	check(t, nodes[1].AddVoter(t.Context(), "", nodes[0].cfg.Listen))
 	nodes[1].stop()
 	nodes[1].cfg.ForceAlone = false
 	nodes[1].start()

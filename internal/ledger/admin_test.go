@@ -1,0 +1,155 @@
+package ledger_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"hopscope/internal/ledger"
+)
+
+func TestAVoterLeavesOnlyIfTheRestHaveAQuorumNow(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	ready := func() error { return nil }
+	if err := nodes[0].Leave(t.Context(), func() error { nodes[1].stop(); return nil }); err == nil {
+		t.Error("it left just after another had stopped")
+	}
+	nodes[1].start()
+	nodes[1].expect()
+	eventually(t, "leave to go", func() bool { return nodes[2].Leave(t.Context(), ready) == nil })
+	if err := nodes[1].Leave(t.Context(), ready); err == nil || !strings.Contains(err.Error(), "only 1 of 3") {
+		t.Errorf("a second voter's leaving gave %v", err)
+	}
+}
+
+func TestAWorkerIsReplacedOnlyByARunningNodeWithoutAVote(t *testing.T) {
+	t.Parallel()
+	nodes, worker := startCluster(t, 3), newNode(t)
+	worker.cfg.Peers, worker.cfg.Worker = nodes[0].cfg.Peers, true
+	worker.start()
+	worker.expect()
+	for _, replacement := range []*node{nodes[1], newNode(t)} {
+		if nodes[0].Replace(briefly(t), "", worker.cfg.Listen, replacement.cfg.Listen) == nil {
+			t.Errorf("%s took the worker's place", replacement.cfg.Listen)
+		}
+	}
+}
+
+func TestAnEmptyNodeJoinsALoneSurvivorThoughOldWorkersGreetIt(t *testing.T) {
+	t.Parallel()
+	nodes, worker := startCluster(t, 3), newNode(t)
+	worker.cfg.Peers, worker.cfg.Worker = nodes[0].cfg.Peers, true
+	worker.start()
+	worker.commit("a")
+	survivor, empty := nodes[0], nodes[1]
+	survivor.expect("a")
+	for _, n := range nodes {
+		n.stop()
+	}
+	empty.wipe()
+	empty.start()
+	eventually(t, "the worker's greeting", func() bool { return empty.Status().Cluster == worker.Status().Cluster })
+	survivor.cfg.ForceAlone = true
+	survivor.start()
+	survivor.expect("a")
+	eventually(t, "the survivor's word", func() bool { return empty.Status().Cluster == survivor.Status().Cluster })
+	check(t, survivor.AddVoter(t.Context(), "", empty.cfg.Listen))
+	empty.expect("a")
+
+	// The flag was for one outage.
+	for range 2 {
+		survivor.stop()
+		survivor.start()
+		if survivor.expect("a"); survivor.Status().Cluster != empty.Status().Cluster {
+			t.Fatal("a flag that was left in the command split the cluster")
+		}
+	}
+}
+
+func TestAClusterOfOneGrowsOnlyOnceItsCommandNamesTheOthers(t *testing.T) {
+	t.Parallel()
+	nodes := newCluster(t, 2)
+	founder, second := nodes[0], nodes[1]
+	founder.cfg.Peers = nil
+	founder.start()
+	founder.commit("a")
+	if err := founder.AddVoter(briefly(t), "", second.cfg.Listen); err == nil || !strings.Contains(err.Error(), "--peers") {
+		t.Fatalf("growing gave %v", err)
+	}
+	founder.cfg.Peers = second.cfg.Peers
+	for range 2 { // A disk from any time before the growth may come back after it.
+		founder.stop()
+		founder.start()
+		founder.expectNoQuorum("waiting for " + second.cfg.Listen)
+	}
+	second.start()
+	founder.expect("a")
+	check(t, founder.AddVoter(t.Context(), "", second.cfg.Listen))
+	second.expect("a")
+}
+
+// The voters go back to before a worker joined. It is heard before they resume, or after.
+func TestAnOperatorOverrulesAWorkerThatKnowsMore(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]bool{"early": false, "late": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes, worker := startCluster(t, 2), newNode(t)
+			nodes[0].commit("a")
+			backups := []string{t.TempDir(), t.TempDir()}
+			for i, n := range nodes {
+				n.stop()
+				check(t, os.CopyFS(backups[i], os.DirFS(n.cfg.Dir)))
+				n.start()
+			}
+			worker.cfg.Peers, worker.cfg.Worker = nodes[0].cfg.Peers, true
+			worker.start()
+			worker.commit("b")
+			if late {
+				worker.stop()
+			}
+			for _, n := range nodes {
+				n.stop()
+			}
+			for i, n := range nodes {
+				n.cfg.Dir = backups[i]
+				n.start()
+			}
+			if late {
+				nodes[0].expect("a")
+				worker.start()
+			}
+			eventually(t, "a refusal", func() bool { return strings.Contains(nodes[0].Status().Waiting, worker.cfg.Listen+" holds") })
+			check(t, nodes[0].ForceRecover(t.Context(), ""))
+			eventually(t, "the worker to set its log aside", func() bool { return errors.Is(worker.Err(), ledger.ErrStray) })
+			worker.stop()
+			worker.start()
+			worker.commit("c")
+		})
+	}
+}
+
+func TestAVoterThatReturnsWithALaterMembershipGivesWayToARecovery(t *testing.T) {
+	t.Parallel()
+	nodes, worker := startCluster(t, 3), newNode(t)
+	behind, wiped, away := nodes[0], nodes[1], nodes[2]
+	behind.stop()
+	worker.cfg.Peers, worker.cfg.Worker = behind.cfg.Peers, true
+	worker.start()
+	worker.expect()
+	away.commit("abandoned")
+	worker.stop()
+	away.stop()
+	wiped.wipe()
+	behind.start()
+	wiped.start()
+	check(t, behind.ForceRecover(t.Context(), ""))
+	behind.commit("a")
+	away.start()
+	eventually(t, "the old log to be set aside", func() bool { return errors.Is(away.Err(), ledger.ErrStray) })
+	away.stop()
+	away.start()
+	away.expect("a")
+}
