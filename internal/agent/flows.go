@@ -211,15 +211,16 @@ func (c *Core) useful(path graph.Path) bool {
 	return false
 }
 
-// reviewFlows retires flows that have long been dead while their target lives,
-// and when places are short, one that others make redundant.
+// reviewFlows retires flows that have long been dead while their target lives, unless orders
+// name them: they may be all that watches a dead link. It also retires, when places are short,
+// one that others make redundant.
 func (c *Core) reviewFlows() {
 	const deadFor, spareAfter = 10 * time.Minute, 2 * time.Minute
 	crowded := c.flows.probed >= c.maxFlows()
 	for i := len(c.flows.list) - 1; i >= 0; i-- {
 		f := c.flows.list[i]
 		switch t := f.target; {
-		case f.dead() && c.now.Sub(f.diedAt) > deadFor && living(t) > 0:
+		case f.dead() && c.now.Sub(max(f.diedAt, f.wantedAt)) > deadFor && living(t) > 0:
 			c.retire(f)
 		case f.erratic > 0 && countErratic(f.path) < int(f.erratic):
 			c.amend(f, f.path, f.inferred)

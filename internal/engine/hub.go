@@ -23,6 +23,8 @@ const (
 	// longer listed once that is older than goneAfter.
 	behindAfter = time.Minute
 	goneAfter   = 24 * time.Hour
+	// silentAfter is the age at which the solver is told that a site has stopped reporting.
+	silentAfter = 10 * time.Second
 	// limitsEvery is how often the solver and readers get the learnt limits.
 	limitsEvery = clock.Time(time.Second)
 )
@@ -44,6 +46,9 @@ type Hub struct {
 	lists     *shard.Lists
 	centre    *planner.Centre
 	resolving *resolving
+	// These are told before each step, or never.
+	inherited []verdict.Verdict
+	retired   func(site string) bool
 }
 
 type hubState struct {
@@ -84,6 +89,11 @@ func (h *Hub) SetLists(lists *shard.Lists) {
 	h.lists = lists
 }
 
+// Tell gives the next step what only the ledger knows: seam.Cut.Inherited, and which of the silent sites are not expected back.
+func (h *Hub) Tell(inherited []verdict.Verdict, retired func(site string) bool) {
+	h.inherited, h.retired = inherited, retired
+}
+
 // Atlas returns what look-ups need of the hub, as it is now.
 func (h *Hub) Atlas() *Atlas { return &Atlas{h.lists, h.Globals, h.centre.Watched()} }
 
@@ -92,10 +102,16 @@ func (h *Hub) Atlas() *Atlas { return &Atlas{h.lists, h.Globals, h.centre.Watche
 // If Step itself panics, the hub and the shards must be replaced.
 func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, error) {
 	answer, d, crash := h.direct(reports)
-	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals}
+	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Inherited: h.inherited}
 	for _, r := range reports {
 		cut.Reports = append(cut.Reports, r.Report)
+		for _, site := range r.Sites {
+			if h.Now.Sub(site.Newest) > silentAfter && (h.retired == nil || !h.retired(site.Name)) {
+				cut.Silent = append(cut.Silent, site.Name)
+			}
+		}
 	}
+	slices.Sort(cut.Silent)
 	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
 	answer.Verdicts = h.name(answer.Verdicts)
 	if !h.Health.trust(h.Now, failure, func() { h.solver, d.Retell = h.newSolver(), true }) {

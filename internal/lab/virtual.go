@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"runtime"
+	"slices"
 	"time"
 
 	"hopscope/internal/agent"
@@ -47,6 +48,10 @@ type Virtual struct {
 	Changed func(verdict.Line) bool
 	// Until, if set, points to a second at which to end early. The callbacks may move it.
 	Until *float64
+	// Down, if set, says whether the cluster is down at a second. Agents go on, and their batches arrive once it is back.
+	Down func(second float64) bool
+	// Paused, if set, says whether all agents stand still.
+	Paused func(second float64) bool
 	// Log, if set, gets progress.
 	Log *slog.Logger
 }
@@ -60,6 +65,8 @@ type virtualRun struct {
 	walkers []*emu.Walker
 	byAddr  map[netip.Addr]*virtualHost
 	result  Result
+	// spool holds the batches that were sent while the cluster was down.
+	spool [][]byte
 	// These are scratch space.
 	senders []*virtualHost
 	batches []*evidence.Batch
@@ -78,7 +85,7 @@ func (v Virtual) Run(ctx context.Context) (*Result, error) {
 		if err := errors.Join(ctx.Err(), r.step(now)); err != nil {
 			return nil, err
 		}
-		if elapsed%state.CutInterval != 0 {
+		if elapsed%state.CutInterval != 0 || r.during(v.Down) {
 			continue
 		}
 		answer = r.engine.Cut(now)
@@ -162,8 +169,27 @@ func agentConfig(sc *scenario.Scenario, a scenario.Agent, incarnation uint64) ag
 	}
 }
 
+func (r *virtualRun) during(when func(float64) bool) bool {
+	return when != nil && when(r.result.Seconds)
+}
+
+// drainSpool delivers some of the backlog, which agents send beside their new batches.
+func (r *virtualRun) drainSpool() error {
+	const perStep = 16
+	for i := 0; i < perStep && len(r.spool) > 0; i, r.spool = i+1, r.spool[1:] {
+		if _, err := r.engine.AddEncoded(r.spool[0], 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // step runs the agents side by side, and then all that they share in a fixed order.
 func (r *virtualRun) step(now clock.Time) error {
+	if r.during(r.Paused) {
+		return nil
+	}
+	down := r.during(r.Down)
 	parallel.Each(r.Cores, len(r.lanes), func(_, i int) { r.lanes[i].step(now, r.lanes) })
 	r.network.Settle(r.walkers)
 	for _, l := range r.lanes {
@@ -182,12 +208,18 @@ func (r *virtualRun) step(now clock.Time) error {
 				return err
 			}
 		}
-		r.senders, r.batches = append(r.senders, h), append(r.batches, &h.batch)
-		r.result.Fleet.Acknowledged += h.batch.Results()
+		if r.result.Fleet.Acknowledged += h.batch.Results(); down {
+			r.spool, h.submitted = append(r.spool, slices.Clone(h.encoded)), false
+		} else {
+			r.senders, r.batches = append(r.senders, h), append(r.batches, &h.batch)
+		}
+	}
+	if down {
+		return nil
 	}
 	r.engine.AddAll(r.batches)
 	for _, h := range r.senders {
 		h.acknowledge(now, r.engine.Plan(h.batch.ID.Agent, h.batch.ID.Incarnation, h.core.Versions()))
 	}
-	return nil
+	return r.drainSpool()
 }

@@ -80,7 +80,9 @@ func (s *Solver) fileFinding(t *trial) {
 	case own != nil && !own.placed() && (t.Finding.Kind == inNetwork || !s.hasWorries(own)):
 		in = own
 	case t.Finding.Kind == inNetwork:
-		in = first(s.Incidents, func(in *incident) bool { return s.foretold(in, t) })
+		in = first(s.Incidents, func(in *incident) bool {
+			return s.foretold(in, t) || in.Symptom == t.Symptom && s.lost(in, t.Finding.Holds)
+		})
 	}
 	if in == nil {
 		// Another place is another fault, so that a silence on the old id cannot hide it.
@@ -285,6 +287,8 @@ func (s *Solver) incidentFor(w *worry) *incident {
 		switch {
 		case in.Symptom != w.Symptom:
 			return false
+		case s.lost(in, w.Tried):
+			return true
 		case !in.unplaced() || in.placed() && !in.open():
 			return !in.open() && w.about(in.Holds) && w.Seen > in.Verdict.Ended.Add(s.params.Window)
 		case in.open() && ((in.Wide || w.Symptom == delay || w.wide() && in.mayBePartOf(w)) && in.beganWith(w) || w.Rerouted && in.Verdict.Reason == verdict.Rerouted):

@@ -26,30 +26,50 @@ func (v *view) hold() {
 	if len(keep(v.panel, func(w *witness) bool { return w.Flow.Live || !v.Live })) < 4 || v.now.Sub(v.Heard) > v.stretched(blindAfter)/2 {
 		v.redraw()
 	}
-	switch {
-	case len(v.panel) == 0 && len(v.others) > 0 && v.now.Sub(f.Measured) > v.Patience:
-		f.Doubt = drained
-	case v.now.Sub(v.Heard) > min(v.stretched(blindAfter), 3*blindAfter) && f.Doubt != drained:
-		f.Doubt = blind
-	case counted(v.panel).N > 0:
+	if doubt := v.outOfSight(f.Measured); doubt != "" {
+		f.Doubt = doubt
+	} else if v.watched(0) > 0 || counted(v.panel).N > 0 {
 		v.review()
 	}
+}
+
+// outOfSight says why no probes show how the suspect is, or returns "". Its flows were there at the given time.
+func (v *view) outOfSight(last clock.Time) string {
+	switch {
+	case len(v.panel) == 0 && len(v.others) > 0 && v.now.Sub(last) > v.Patience:
+		return drained
+	case v.now.Sub(max(v.Heard, last)) > min(v.stretched(blindAfter), 3*blindAfter):
+		return unprobed
+	}
+	return ""
 }
 
 // review weighs a finding that has fresh counts.
 func (v *view) review() {
 	f := &v.Finding
-	ended, over := v.healed(max(rates[0], f.Rate*shares[v.cell/len(rates)]*0.8), f.Bursts || v.recurs)
-	if !over {
-		ended, over = v.mostlyHealed()
+	if outOfSight(f.Doubt) {
+		f.Doubt = unproven
 	}
-	if over {
-		if v.stillCrossed(ended) {
-			v.end, f.Ended = hasHealed, max(ended, v.Onset)
+	bursts := f.Bursts || v.recurs
+	stage, since := v.repair(f.Rate*shares[v.cell/len(rates)]*0.8, bursts)
+	v.easing = stage == eased || f.Doubt == unproven
+	switch stage {
+	case notEased:
+	case repaired:
+		v.end, f.Ended = hasHealed, max(since, v.Onset)
+		return
+	case eased:
+		if v.lingered(max(since, f.Measured), fadesAfter+v.Patience*3/2) {
+			v.end = hasHealed // With no end, it is left to a vigil.
 		}
 		return
+	case lessened:
+		if v.Symptom == delay {
+			v.Excess = max(leastLate, lateSince(v.panel, since))
+			v.forget(v.now)
+		}
 	}
-	if v.fell() || v.thinned() {
+	if stage == lessened || v.fell() || v.thinned() {
 		if f.Lapsed == 0 {
 			v.Fell = v.now
 		}
@@ -57,8 +77,8 @@ func (v *view) review() {
 		return
 	}
 	if v.gain < v.Margin {
-		if faded := v.now.Sub(f.Measured) > fadesAfter; faded && v.gain < 0 {
-			v.end, f.Ended = hasHealed, f.Measured
+		if faded := v.lingered(f.Measured, fadesAfter); faded && v.gain < 0 {
+			v.end = hasHealed
 		} else if faded {
 			v.reopen()
 		}
@@ -70,7 +90,7 @@ func (v *view) review() {
 		v.reopen()
 		return
 	}
-	if f.Doubt == blind || f.Doubt == drained {
+	if f.Doubt == unproven {
 		f.Doubt = f.Reason
 	}
 	f.Even = f.Even || v.sum.evenness() >= v.Witness
@@ -82,6 +102,11 @@ func (v *view) review() {
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
 	}
+}
+
+// lingered reports whether the panel has been watched for so long since a time. A recording may have minutes between its probes.
+func (v *view) lingered(since clock.Time, d time.Duration) bool {
+	return v.watched(since) > d || !v.Live && v.Heard.Sub(since) > d
 }
 
 // renew has the rivals probed again once they have crept back, and reports whether the name may stand. The loss
@@ -147,42 +172,6 @@ func (v *view) widen(c *claim, all []*rival) bool {
 	return true
 }
 
-// mostlyHealed sees a repair flow by flow, where a few go on suffering for other reasons and keep the panel's sum up.
-func (v *view) mostlyHealed() (clock.Time, bool) {
-	since := v.Heard.Add(-2 * v.Patience)
-	if v.Finding.Bursts || v.recurs || !v.Live {
-		since = v.Heard.Add(-5 * v.Patience)
-	}
-	if !isEven(v.cell) && !v.Finding.Even || since < v.Finding.At {
-		return 0, false
-	}
-	var sum gains
-	cell, byAgent := v.cell%len(rates), map[string]float64{}
-	for _, w := range v.panel {
-		gain := v.gainSince(w, since)
-		sum.add(gain)
-		byAgent[w.Flow.Agent] += gain[cell]
-	}
-	// No single agent clears a place that others watch.
-	loudest := 0.0
-	for _, gain := range byAgent {
-		loudest = min(loudest, gain)
-	}
-	return since, sum[cell]-loudest <= -v.Margin && sum.even() < v.Margin
-}
-
-// gainSince weighs a flow's latest probes, calm times included.
-func (v *view) gainSince(w *witness, since clock.Time) *gains {
-	var c count
-	for _, a := range w.Arms {
-		for i := len(a.Slots) - 1; a.TTL == 0 && i >= 0 && a.Slots[i].At >= slotOf(since); i-- {
-			c.add(a.Slots[i].Both, 1)
-			c.add(a.Slots[i].OneWay, 1)
-		}
-	}
-	return &v.flow(c, false).gain
-}
-
 // thinned reports whether a fault that hurt all of its flows has come to spare some. What is left may be another's echo.
 func (v *view) thinned() bool {
 	f := &v.Finding
@@ -222,21 +211,6 @@ func (t *trial) retrying(now clock.Time) bool {
 // reopen takes a finding back: its flows still suffer, but perhaps for another reason.
 func (v *view) reopen() {
 	v.Finding, v.Peak, v.Aimed, v.Opened = finding{}, 0, v.now, max(v.Opened, v.now.Add(-v.Patience))
-}
-
-// stillCrossed reports whether flows have been traced across the finding since their harm ended. A reroute ends it too, and repairs nothing.
-func (v *view) stillCrossed(ended clock.Time) bool {
-	const enough, giveUp = 2, 25 * time.Second
-	live := keep(v.panel, func(w *witness) bool { return w.Flow.Live && !w.Flow.Echo })
-	seen := keep(live, func(w *witness) bool { return w.Flow.Traced > ended })
-	if v.Finding.Kind == atEnd || len(seen) >= min(enough, len(live)) || v.now.Sub(ended) > giveUp {
-		return true
-	}
-	for _, w := range spread(live, 2*enough) {
-		w.Traced &^= 1
-		v.trace(w, 0)
-	}
-	return false
 }
 
 // redraw calls for new witnesses, less often the longer there have been none.

@@ -39,6 +39,15 @@ type incident struct {
 	// Mended is when one of its findings last healed.
 	Mended  clock.Time
 	Earlier []figures
+	// Harms are what its vigils test, and Guarded is when it last needed them.
+	Harms   []harm
+	Guarded clock.Time
+	// Lost is set while they alone keep it open, and Why is the last reason that its worries gave.
+	Lost bool
+	Why  string
+	// Rang is that of its worries. Blinked is when it was last out of sight, and Idle how long it has been while its sites reported.
+	Rang, Blinked clock.Time
+	Idle          time.Duration
 }
 
 type figures struct {
@@ -57,12 +66,10 @@ const (
 	leastWayBack = 8 * time.Millisecond
 	// These span the longest that a repair takes to prove.
 	remembered, rememberEvery = 3, 20 * time.Second
-	// drainedFor is how long a place that no traffic crosses is kept in sight.
-	drainedFor = 10 * time.Minute
 )
 
 func (in *incident) placed() bool   { return len(in.Holds) > 0 }
-func (in *incident) unplaced() bool { return !in.placed() || in.Verdict.Reason == refuted }
+func (in *incident) unplaced() bool { return !in.placed() || in.Verdict.Reason == refuted || in.Lost }
 func (in *incident) open() bool     { return in.Verdict.State != verdict.Cleared }
 
 func (s *Solver) incident(id int) *incident {
@@ -80,30 +87,33 @@ func (s *Solver) newIncident(sym symptom, began period) *incident {
 }
 
 // publish brings every incident's verdict up to date, and returns them.
-func (s *Solver) publish() []verdict.Verdict {
-	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool {
-		gone := t.Finding.Doubt == drained && s.Now.Sub(t.Finding.Measured) > drainedFor
-		if in := s.incident(t.Incident); gone && in != nil {
-			in.Absorbed = s.Now
-		}
-		return gone
-	})
+func (s *Solver) publish(passed time.Duration) []verdict.Verdict {
 	folders := s.file()
 	var verdicts []verdict.Verdict
 	var listed []*incident
 	for _, in := range s.Incidents {
-		if s.update(in, folders[in.ID]) {
-			in.Verdict.Watermark = s.Now
-			verdicts, listed = append(verdicts, in.Verdict), append(listed, in)
+		if s.age(in, passed) && s.update(in, folders[in.ID]) && s.age(in, 0) {
+			v := in.Verdict
+			if v.Watermark = s.Now; v.EndUnseen {
+				v.Ended = 0
+			}
+			verdicts, listed = append(verdicts, v), append(listed, in)
 		}
 	}
 	s.Incidents = listed
+	s.release()
 	return verdicts
 }
 
 // update reports whether the incident is still listed. One that goes with no proof of repair is not called cleared.
 func (s *Solver) update(in *incident, f folder) bool {
 	v := &in.Verdict
+	for _, w := range f.worries {
+		in.Rang = max(in.Rang, w.Rang)
+	}
+	if in.open() && slices.ContainsFunc(f.trials, func(t *trial) bool { return t.testing() && t.Hopeful }) {
+		v.Ended = 0 // One finding's repair is not another's.
+	}
 	switch {
 	case len(f.found) > 0 && v.State == verdict.Named && s.Now.Sub(in.Mended) < fadesAfter/2:
 		// A repair ends its findings one by one. The last to go need not be the best.
@@ -111,32 +121,33 @@ func (s *Solver) update(in *incident, f folder) bool {
 		s.located(in, f.found)
 		v.Impact.TrafficShare = min(1, max(v.Impact.TrafficShare, f.echoShare))
 	case v.State == verdict.Named && v.Ended == 0 && slices.ContainsFunc(f.trials, func(t *trial) bool { return t.retrying(s.Now) }):
-	case in.placed() && in.open() && v.Ended == 0 && (len(f.trials)+len(f.worries) > 0 || in.Absorbed != s.Now):
-		if in.InNetwork, in.Routers = false, nil; in.Firm && v.State == verdict.Named {
-			in.Was = v.Links
-		}
-		if in.doubt(refuted, v.Place); len(f.trials)+len(f.worries) == 0 {
-			return s.Now.Sub(in.Borne) <= s.params.Window // Its gauge will ring again by then, if its flows still suffer.
-		}
+	case in.placed() && in.open() && v.Ended == 0 && len(f.trials)+len(f.worries) > 0:
+		in.refute()
 	case len(f.worries) > 0:
 		s.worried(in, f.worries)
 	case v.State == "", in.open() && v.Ended == 0 && in.Absorbed == s.Now:
 		return false
+	case in.open() && v.Ended == 0:
+		in.Borne = s.Now
+		return s.keepVigil(in, nil)
 	default:
 		if in.open() {
 			in.clear()
 		}
 		return s.Now.Sub(in.Borne) <= s.params.Linger
 	}
-	in.Borne, v.Ended = s.Now, 0
-	in.remember()
-	return true
+	in.Borne, in.Lost, v.Ended, v.EndUnseen = s.Now, false, 0, false
+	if in.remember(); len(f.found) > 0 || len(f.worries) == 0 {
+		return true
+	}
+	in.note(f.worries)
+	return len(f.trials) > 0 || !s.neglected(f.worries) || s.keepVigil(in, f.worries)
 }
 
 // clear ends the incident. Its last figures were measured partly after the repair, so it takes earlier ones.
 func (in *incident) clear() {
 	v := &in.Verdict
-	v.State, v.Reason, v.Ended = verdict.Cleared, "", cmp.Or(v.Ended, v.Measured)
+	v.State, v.Reason, in.Lost, in.Harms = verdict.Cleared, "", false, nil
 	v.Measured = min(v.Measured, v.Ended)
 	for _, was := range in.Earlier {
 		if v.Evidence.To > v.Ended {
@@ -168,6 +179,7 @@ func (in *incident) take(t *trial) {
 	f := &t.Finding
 	in.Holds, in.Links, in.Routers, in.Rate, in.Excess = f.Holds, f.Links, f.Routers, f.Rate, t.Excess
 	in.InNetwork, in.TwoWay, in.Bursts, in.Wide = f.Kind == inNetwork, f.TwoWay, f.Bursts, f.Kind == inNetwork
+	in.Harms = []harm{harmOf(t)}
 }
 
 // located takes the verdict from the findings, of which the first is the best.
@@ -292,6 +304,7 @@ func (s *Solver) worried(in *incident, worries []*worry) {
 			v.Reason = verdict.Rerouted
 		}
 	}
+	in.Why = v.Reason
 }
 
 // goesOn reports whether some harm is still there. Its trials end long before a way back may be named, and then its gauges tell.

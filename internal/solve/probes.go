@@ -18,6 +18,8 @@ const (
 	startDose, startFor = 0.45, time.Second
 	// holdDose is enough to see a named fault end, or go elsewhere.
 	holdDose = 0.2
+	// easingDose is for telling a repair from lesser harm.
+	easingDose = 0.6
 	// narrowFor is how long a named segment is probed in full, to narrow it.
 	narrowFor = 20 * time.Second
 	// recordedFlows is how many times more flows a trial follows when it cannot probe them harder.
@@ -308,6 +310,8 @@ func (v *view) prescribe() {
 		v.callPairs(v.court)
 	}
 	switch {
+	case v.easing:
+		want.share(sufferers, v.Controls, v.PanelRate*max(dose, easingDose*v.plenty()))
 	case v.holding(v.now):
 		want.share(sufferers, v.Controls, v.PanelRate*dose)
 	case !v.Eager || v.scant():
@@ -325,6 +329,11 @@ func (v *view) prescribe() {
 		v.askTraces(sufferers)
 		v.wantHops(want, sufferers, dose)
 	}
+	v.ask(want)
+}
+
+// ask orders what has changed in the probes that are wanted.
+func (v *view) ask(want prescription) {
 	v.keepUnder(want)
 	for _, m := range v.Members {
 		for _, a := range m.Arms {

@@ -19,5 +19,7 @@ const (
 	oneAgent     = verdict.OneAgent
 	drained      = verdict.Drained
 	blind        = verdict.Unwatched
+	unprobed     = verdict.Unprobed
+	unproven     = verdict.Unproven
 	refuted      = verdict.Refuted
 )

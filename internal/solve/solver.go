@@ -26,6 +26,8 @@ type Solver struct {
 	atlas   *atlas
 	shards  int
 	streaks map[seam.FlowID]streak
+	// silent is that of this cut.
+	silent []string
 	// alarms is kept for its memory.
 	alarms []alarm
 	// found indexes the places whose flows a finding explains.
@@ -39,6 +41,7 @@ type state struct {
 	Trials       []*trial
 	Worries      []*worry
 	Incidents    []*incident
+	Vigils       []*vigil
 	Limits       []*limit
 	Stirs        []stir
 	LastTrial    seam.TrialID
@@ -57,7 +60,7 @@ func New(params Params) *Solver {
 // Step implements seam.Solver.
 func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	before := cmp.Or(s.Now, cut.Now)
-	s.Now, s.shards = max(s.Now, cut.Now), len(cut.Reports)
+	s.Now, s.shards, s.silent = max(s.Now, cut.Now), len(cut.Reports), cut.Silent
 	g := cmp.Or(cut.Globals, &seam.Globals{})
 	if s.atlas == nil || s.atlas.Version != g.Version {
 		s.atlas = newAtlas(g)
@@ -77,7 +80,8 @@ func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	s.calm()
 	s.alarms = s.easing(s.ringing(append(s.alarms[:0], alarms...)))
 	s.open(s.alarms)
-	return s.publish(), s.orders()
+	verdicts := append(s.publish(s.Now.Sub(before)), s.inherit(cut.Inherited)...)
+	return verdicts, s.orders()
 }
 
 // inBlocks calls do for every i below n, on all cores if they are many.
@@ -127,13 +131,14 @@ func (s *Solver) weigh(cut *seam.Cut) {
 	for i, t := range placed {
 		t.rank = i + 1
 	}
-	byID := make(map[seam.TrialID]*trial, len(s.Trials))
-	for _, t := range s.Trials {
+	all := s.probing()
+	byID := make(map[seam.TrialID]*trial, len(all))
+	for _, t := range all {
 		byID[t.ID] = t
 	}
-	parallel.Each(runtime.GOMAXPROCS(0), len(s.Trials), func(_, i int) {
-		for _, p := range panels[s.Trials[i].ID] {
-			s.Trials[i].absorb(p)
+	parallel.Each(runtime.GOMAXPROCS(0), len(all), func(_, i int) {
+		for _, p := range panels[all[i].ID] {
+			all[i].absorb(p)
 		}
 	})
 	for i := range cut.Reports {
@@ -157,6 +162,17 @@ func (s *Solver) weigh(cut *seam.Cut) {
 			t.look(c)
 		}
 	})
+	parallel.Each(runtime.GOMAXPROCS(0), len(s.Vigils), func(_, i int) { s.Vigils[i].look(c) })
+}
+
+// probing returns the trials of the vigils that still need probes, and then all others.
+func (s *Solver) probing() (all []*trial) {
+	for _, g := range s.Vigils {
+		if g.Ended == 0 {
+			all = append(all, g.Trial)
+		}
+	}
+	return append(all, s.Trials...)
 }
 
 // conclude acts on what the looks have left, and drops the trials that are over.
@@ -180,12 +196,15 @@ func (s *Solver) conclude() {
 		if t.end == wasClean && t.Live && !t.Retry {
 			s.Wary = min(mostWary, s.Wary+waryStep)
 		}
-		switch t.end {
-		case notYet:
-		case hasHealed:
-			if in := s.incident(t.Incident); in != nil {
-				in.Verdict.Ended, in.Mended = t.Finding.Ended, s.Now
+		if in := s.incident(t.Incident); in != nil && t.end != notYet && in.open() {
+			if f := &t.Finding; f.Ended != 0 {
+				s.mend(in, f.Ended, f.Measured)
+			} else if len(in.Harms) > 0 && in.Harms[0].Placed {
+				s.bequeath(t, &in.Harms[0])
 			}
+		}
+		switch t.end {
+		case notYet, hasHealed:
 		case atLimit:
 			closings = append(closings, &closing{trial: t, hurt: !s.learn(t)})
 		default:
@@ -196,11 +215,11 @@ func (s *Solver) conclude() {
 	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool { return t.end != notYet })
 }
 
-// orders puts the findings first, since they ask for little, and then the trials whose suspects suffer most like a fault.
+// orders puts the findings and vigils first, since they ask for little, and then the trials whose suspects suffer most like a fault.
 func (s *Solver) orders() seam.Orders {
 	urgency := func(t *trial) float64 {
 		switch {
-		case t.holding(s.Now):
+		case t.holding(s.Now), t.testing() && t.Finding.At != 0:
 			return 3
 		case t.Finding.placed():
 			return 0.5
@@ -215,7 +234,7 @@ func (s *Solver) orders() seam.Orders {
 		}
 		return 1 + min(t.Rise, 0.02)
 	}
-	trials := slices.Clone(s.Trials)
+	trials := s.probing()
 	slices.SortStableFunc(trials, func(a, b *trial) int { return cmp.Compare(urgency(b), urgency(a)) })
 	var orders seam.Orders
 	for _, t := range trials {

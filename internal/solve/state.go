@@ -144,6 +144,12 @@ func (s *Solver) Restore(r io.Reader) error {
 		s.Gauges.All = append(s.Gauges.All, &g)
 	}
 	s.Gauges.link()
+	for _, g := range s.Vigils {
+		g.Trial.members = map[seam.FlowID]*member{}
+		for _, m := range g.Trial.Members {
+			g.Trial.members[m.Flow.ID] = m
+		}
+	}
 	for i, t := range s.Trials {
 		t.members = map[seam.FlowID]*member{}
 		for _, m := range second.Members[:first.Members[i]] {

@@ -76,6 +76,8 @@ type view struct {
 	why       string
 	// atLast is shown in place of why, where that is mayBeEnds.
 	atLast string
+	// easing is set while more probes would show sooner whether a finding is repaired.
+	easing bool
 	// tested are the flows that the dose test has weighed, and these its evidence.
 	tested               []*witness
 	faultOdds, limitOdds float64
@@ -360,10 +362,6 @@ func (v *view) lasting() bool {
 
 // healed returns when the panel stopped suffering the given rate, if it has.
 func (v *view) healed(rate float64, bursts bool) (clock.Time, bool) {
-	quiet := 4 * time.Second
-	if bursts {
-		quiet = 25 * time.Second
-	}
 	sum, least, since := 0.0, 0.0, clock.Time(0)
 	for _, m := range slices.Backward(v.course) {
 		if sum += m.all.versus(v.over(rate), v.base); sum < least {
@@ -372,7 +370,7 @@ func (v *view) healed(rate float64, bursts bool) (clock.Time, bool) {
 			break
 		}
 	}
-	return since, least <= -v.Margin && v.Heard.Sub(since) >= quiet && !v.healedForOne(rate, since)
+	return since, least <= -v.Margin && v.watched(since) >= quietFor(bursts) && !v.healedForOne(rate, since)
 }
 
 func (v *view) age() time.Duration { return v.now.Sub(v.Aimed) }

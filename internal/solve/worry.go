@@ -52,6 +52,9 @@ type worry struct {
 	Prefixes []netip.Prefix
 	Evidence *verdict.Evidence
 	Incident int
+	// Harm is what a vigil would test, and Rang when its gauges last had a bad probe while they rang.
+	Harm harm
+	Rang clock.Time
 }
 
 const (
@@ -59,7 +62,7 @@ const (
 	slightLoss   = 0.01
 	slightDetour = 20 * time.Millisecond
 	undosedFor   = 15 * time.Second
-	// A worry that no trial has got back to for so long is given up.
+	// A worry that no trial has got back to for so long is left to a vigil.
 	worryFor = 5 * time.Minute
 )
 
@@ -98,6 +101,14 @@ func (v *view) worryOf() *worry {
 		}
 	}
 	w.Traced = len(keep(sufferers, func(x *witness) bool { return x.Flow.Peer })) > 1 || len(keep(v.homeward(), func(x *witness) bool { return x.gain[v.cell] > v.Bracket })) > 1
+	var before count
+	for _, x := range sufferers {
+		before.add(x.Before, 1)
+	}
+	w.Harm = harm{
+		Symptom: v.Symptom, Place: v.Suspect, Flows: w.Sufferers, Rate: v.p, Calm: calmOf(before, v.base, v.p), Excess: v.Excess,
+		Onset: v.Onset, Even: w.Even, Bursts: v.recurs, Recorded: !v.Live, Usual: v.Symptom == delay && v.p < rises[delay][0], Size: v.p * min(1, w.Reach.Share),
+	}
 	return w
 }
 
@@ -169,7 +180,7 @@ func (s *Solver) asWorry(t *trial) *worry {
 	f := &t.Finding
 	return &worry{
 		Symptom: t.Symptom, Tried: f.Holds, Reason: cmp.Or(f.Doubt, mayBeLimit), Candidates: []verdict.Place{f.Place}, Began: t.Began, Seen: f.Measured,
-		Rate: f.Rate, Excess: t.Excess, Reach: s.reach(t), Evidence: f.Evidence, Incident: t.Incident,
+		Rate: f.Rate, Excess: t.Excess, Reach: s.reach(t), Evidence: f.Evidence, Incident: t.Incident, Harm: harmOf(t),
 	}
 }
 
@@ -248,9 +259,6 @@ func (s *Solver) fret(t *trial) {
 		}
 		return true
 	})
-	if in := s.incident(t.Incident); in != nil && in.placed() && t.end == wasClean && t.Heard != 0 {
-		in.Verdict.Ended = in.Verdict.Measured
-	}
 	if t.worry != nil {
 		s.Worries, t.worry = append(s.Worries, t.worry), nil
 	}
@@ -258,16 +266,7 @@ func (s *Solver) fret(t *trial) {
 
 // covers reports whether a trial has found a whole site or area that holds most of a worry's flows. It then says the same, under the same id.
 func (s *Solver) covers(t *trial, w *worry) bool {
-	if !t.Finding.vague() {
-		return false
-	}
-	inside, across := 0, s.atlas.selector(t.Finding.Holds[0])
-	for _, f := range w.Sufferers {
-		if _, ok := locate(&across, f); ok {
-			inside++
-		}
-	}
-	return 2*inside > len(w.Sufferers)
+	return t.Finding.vague() && s.mostlyAcross(w.Sufferers, t.Finding.Holds[0])
 }
 
 // absorb notes that a worry has gone for another reason than that its flows are well. A name is taken back, and does not just go.
@@ -292,7 +291,7 @@ func (s *Solver) easing(alarms []alarm) []alarm {
 	return alarms
 }
 
-// calm drops the worries that have passed, or that a finding has come to explain.
+// calm drops the worries that a finding has come to explain, and those whose gauges are quiet. That is no proof: gauges count the probes that they expect.
 func (s *Solver) calm() {
 	s.Worries = slices.DeleteFunc(s.Worries, func(w *worry) bool {
 		explained := 0
@@ -301,22 +300,22 @@ func (s *Solver) calm() {
 				explained++
 			}
 		}
-		age := s.Now.Sub(w.Seen)
-		if 2*explained > len(w.Sufferers) || age > worryFor {
+		if 2*explained > len(w.Sufferers) {
 			s.absorb(w)
 			return true
 		}
-		ringing := slices.ContainsFunc(w.Tried, func(p place) bool {
-			g := s.Gauges.nearest(p)
-			return g != nil && (g.Meters[w.Symptom].raised() || g.Meters[w.Symptom].strength() >= s.params.Alarm)
-		})
+		ringing := false
+		for _, p := range w.Tried {
+			if g := s.Gauges.nearest(p); g != nil && (g.Meters[w.Symptom].raised() || g.Meters[w.Symptom].strength() >= s.params.Alarm) {
+				if m := &g.Meters[w.Symptom]; len(m.Witnesses) > 0 && m.Well < s.params.Bracket {
+					w.Rang = max(w.Rang, m.Witnesses[len(m.Witnesses)-1].At)
+				}
+				ringing = true
+			}
+		}
 		if ringing && w.Curbed != 0 {
 			w.Curbed = s.Now // Its gauges are wiped each time that they ring.
 		}
-		gone := !ringing && s.Now.Sub(max(w.Seen, w.Curbed)) > s.params.Window/2
-		if gone && w.Curbed != 0 {
-			s.absorb(w)
-		}
-		return gone
+		return !ringing && s.Now.Sub(max(w.Seen, w.Curbed)) > s.params.Window/2 || s.Now.Sub(w.Seen) > worryFor
 	})
 }

@@ -101,14 +101,15 @@ func Tables(results []*Result) string {
 // classTable gives the engine's score in each class, as a Markdown table.
 func classTable(results []*Result) string {
 	rows := [][]any{{"class", "hours", "faults", "named in 90 s", "goal", "of the ceiling", "one link where it allows", "no verdict in 30 s", "vague", "false blame",
-		"contradicted", "renamed", "dropped", "slow to clear", "p50 s", "p90 s", "p99 s"}}
+		"contradicted", "renamed", "dropped", "slow to clear", "p50 s", "p90 s", "p99 s", "false all-clear", "stuck"}}
 	for _, t := range tallies(results) {
 		s, goal := t.report.Summary(), "-"
 		if t.goal > 0 {
 			goal = fmt.Sprintf("%.0f%%", 100*t.goal)
 		}
 		rows = append(rows, []any{t.name, fmt.Sprintf("%.1f", t.report.Seconds/3600), s.Faults, percent(s.InTime, s.Faults), goal,
-			percent(s.Reached, s.Nameable), percent(s.Narrowed, s.Narrowable), s.Unnoticed, s.Vague, s.FalseBlame, t.contradictions, s.Renamed, s.Dropped, s.SlowToClear, s.Time(s.P50), s.Time(s.P90), s.Time(s.P99)})
+			percent(s.Reached, s.Nameable), percent(s.Narrowed, s.Narrowable), s.Unnoticed, s.Vague, s.FalseBlame, t.contradictions, s.Renamed, s.Dropped, s.SlowToClear, s.Time(s.P50), s.Time(s.P90), s.Time(s.P99),
+			s.FalseAllClear, s.Stuck})
 	}
 	return table(rows)
 }

@@ -59,6 +59,10 @@ type Fault struct {
 	Why string `json:"why,omitempty"`
 	// Unnoticed is set if it had no verdict of any kind in its first 30 s.
 	Unnoticed bool `json:"unnoticed,omitempty"`
+	// FalseAllClear says which verdict was cleared, or went, while it lasted and no other was open for it.
+	FalseAllClear string `json:"false_all_clear,omitempty"`
+	// Stuck says which verdict was still open 60 s after its repair, though probes crossed it.
+	Stuck string `json:"stuck,omitempty"`
 	// Ceiling is set where it has been worked out.
 	Ceiling *Ceiling `json:"ceiling,omitempty"`
 }
@@ -111,7 +115,7 @@ func (j *Judge) Score(history []verdict.Line) Report {
 		}
 		fault.Event, fault.What = events[i], j.describe(&events[i])
 		fault.Unnoticed = (!fault.Found || fault.TimeS > noticeS) && !j.noticed(&events[i], history)
-		if !fault.Found {
+		if fault.FalseAllClear, fault.Stuck = j.followEnd(&events[i], history); !fault.Found {
 			fault.Why = j.whyMissed(&events[i], history)
 		}
 		report.Faults = append(report.Faults, fault)

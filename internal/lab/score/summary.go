@@ -24,6 +24,9 @@ type Summary struct {
 	Right       int `json:"right"`
 	Vague       int `json:"vague"`
 	FalseBlame  int `json:"false_blame"`
+	// FalseAllClear and Stuck count the faults that have one.
+	FalseAllClear int `json:"false_all_clear"`
+	Stuck         int `json:"stuck"`
 	// Nameable faults have a name at their ceiling, and Reached of those were named in time.
 	Nameable int `json:"nameable,omitempty"`
 	Reached  int `json:"reached,omitempty"`
@@ -60,6 +63,8 @@ func (r *Report) Summary() Summary {
 		s.Renamed += count(len(f.IDs) > 1)
 		s.Dropped += count(f.ClearS < 0)
 		s.SlowToClear += count(f.ClearS > 30)
+		s.FalseAllClear += count(f.FalseAllClear != "")
+		s.Stuck += count(f.Stuck != "")
 		if c := f.Ceiling; c != nil {
 			s.Nameable, s.Reached = s.Nameable+count(c.Nameable), s.Reached+count(c.Nameable && f.InTime())
 			s.Narrowable, s.Narrowed = s.Narrowable+count(c.Single), s.Narrowed+count(c.Single && f.InTime() && f.Single)
@@ -94,8 +99,8 @@ func count(yes bool) int {
 	return 0
 }
 
-// Errors counts faults not named in time, and false blame.
-func (s Summary) Errors() int { return s.Faults - s.InTime + s.FalseBlame }
+// Errors counts faults not named in time, false blame and false all-clears.
+func (s Summary) Errors() int { return s.Faults - s.InTime + s.FalseBlame + s.FalseAllClear }
 
 // Time formats one of the summary's percentiles.
 func (s Summary) Time(percentile *float64) string {
@@ -108,7 +113,7 @@ func (s Summary) Time(percentile *float64) string {
 	return fmt.Sprintf("%.1f", *percentile)
 }
 
-// Problems returns a line for each false, vague, missed or late result.
+// Problems returns a line for each false, vague, missed, late or stuck result.
 func (r *Report) Problems() []string {
 	var lines []string
 	for _, c := range r.Claims {
@@ -118,6 +123,12 @@ func (r *Report) Problems() []string {
 		}
 	}
 	for _, f := range r.Faults {
+		if f.FalseAllClear != "" {
+			lines = append(lines, fmt.Sprintf("FALSE ALL-CLEAR %s: %s", f.What, f.FalseAllClear))
+		}
+		if f.Stuck != "" {
+			lines = append(lines, fmt.Sprintf("STUCK %s: %s", f.What, f.Stuck))
+		}
 		switch {
 		case !f.Found && f.Ceiling != nil:
 			lines = append(lines, fmt.Sprintf("MISS [%s] %s: %s", f.Ceiling, f.What, f.Why))
@@ -137,6 +148,9 @@ func (r *Report) Figures() []string {
 		fmt.Sprintf("faults: %d, named within %d s: %d, as a single link: %d, missed: %d", s.Faults, DeadlineS, s.InTime, s.Single, s.Misses),
 		fmt.Sprintf("claims: %d right, %d vague, %d false blame", s.Right, s.Vague, s.FalseBlame),
 		fmt.Sprintf("seconds to verdict: p50 %s, p90 %s, p99 %s, max %s", s.Time(s.P50), s.Time(s.P90), s.Time(s.P99), s.Time(s.Max)),
+	}
+	if s.FalseAllClear+s.Stuck > 0 {
+		lines = append(lines, fmt.Sprintf("ends: %d false all-clear, %d still open %d s after the repair", s.FalseAllClear, s.Stuck, graceS))
 	}
 	if causes := r.Causes(); len(causes) > 0 {
 		lines = append(lines, fmt.Sprintf("against the ceiling: named %d of %d, as one link %d of %d; with no verdict in %d s: %d",

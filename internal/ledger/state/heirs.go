@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -15,9 +16,11 @@ import (
 )
 
 const (
-	// A new engine gets this long, with the place watched, to find a fault again.
-	findAgainWithin = 2 * time.Minute
-	showClearedFor  = time.Minute
+	showClearedFor = time.Minute
+	// A new engine may never be able to tell an old delay from a long link. It gives up after so long.
+	unprovenFor = time.Hour
+	// inherited marks the ids that a solver is asked about, which may be the same as its own.
+	inherited = "was:"
 )
 
 // Heritage is what a new engine takes over from the last.
@@ -53,8 +56,10 @@ type Estate struct {
 
 type bequest struct {
 	Verdict verdict.Verdict
-	// Watched is the start of the present run of cuts at which its place was watched, or 0.
-	Watched clock.Time
+	// Waited is how long the fleet has reported since, and Idle how long of that nothing has crossed its links.
+	Waited, Idle time.Duration
+	// Cleared is when probes showed a repair.
+	Cleared clock.Time
 	// Left is the first cut at which the new engine gave it.
 	Left clock.Time
 }
@@ -85,12 +90,37 @@ func (e *Estate) Links() (links []verdict.Link) {
 	return links
 }
 
+// Open returns the verdicts whose repair the solver is to look for. Settle takes its answers.
+func (e *Estate) Open() (open []verdict.Verdict) {
+	for i := range e.Unclaimed {
+		if v := e.Unclaimed[i].Verdict; v.State != verdict.Cleared {
+			v.ID = inherited + v.ID
+			open = append(open, v)
+		}
+	}
+	return open
+}
+
+// Retired reports whether a site that has fallen silent is not expected back.
+func (c *Cut) Retired(silent string) bool {
+	_, awaited := slices.BinarySearchFunc(c.Lagging, silent, func(s SiteTime, name string) int { return strings.Compare(s.Site, name) })
+	return !awaited
+}
+
 // Settle returns the engine's verdicts under their lasting ids, and those that it has yet to find again.
 func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near, far netip.Addr) clock.Time) []verdict.Verdict {
 	if e.Generation == 0 {
 		return found
 	}
 	all, unclaimed := slices.Clone(found), slices.Clone(e.Unclaimed)
+	all = slices.DeleteFunc(all, func(v verdict.Verdict) bool {
+		id, mended := strings.CutPrefix(v.ID, inherited)
+		if j := slices.IndexFunc(unclaimed, func(b bequest) bool { return mended && b.Verdict.ID == id }); j >= 0 {
+			b := &unclaimed[j]
+			b.Verdict.State, b.Verdict.Reason, b.Verdict.Ended, b.Verdict.EndUnseen, b.Cleared = verdict.Cleared, "", v.Ended, v.EndUnseen, cut.Time
+		}
+		return mended
+	})
 	heirs := map[string]ancestor{}
 	for i := range all {
 		v := &all[i]
@@ -120,42 +150,35 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 // age brings the bequest up to the cut, and reports whether it is still shown.
 func (b *bequest) age(cut *Cut, lastProbed func(near, far netip.Addr) clock.Time) bool {
 	v := &b.Verdict
+	passed := min(cut.Time.Sub(v.Watermark), cut.Time.Sub(cmp.Or(b.Left, cut.Time)), stalledCutInterval)
 	if v.Watermark = cut.Time; b.Left == 0 {
 		b.Left = cut.Time
 	}
 	if v.State == verdict.Cleared {
-		return cut.Time.Sub(v.Ended) < showClearedFor
+		return cut.Time.Sub(max(v.Ended, b.Cleared)) < showClearedFor
 	}
-	if !b.isWatched(cut, lastProbed) {
-		b.Watched = 0
-	} else if b.Watched == 0 {
-		b.Watched = cut.Time
-	}
-	switch {
-	case b.Watched != 0 && cut.Time.Sub(b.Watched) >= findAgainWithin:
-		v.State, v.Reason, v.Ended = verdict.Cleared, "", cut.Time
-	case v.State == verdict.Named && cut.Time.Sub(b.Left) >= StaleAfter:
+	if v.State == verdict.Named && cut.Time.Sub(b.Left) >= StaleAfter {
 		v.State, v.Reason, v.Owners, v.Doubts = verdict.Undetermined, verdict.Restarted, nil, nil
 		v.Place, v.Candidates, v.ASNs, v.Bystanders, v.Networks = verdict.Place{}, []verdict.Place{v.Place}, nil, nil, nil
 	}
-	return true
-}
-
-// isWatched asks for fresh probes over all of the verdict's links or, if it has none, from all of its sites.
-func (b *bequest) isWatched(cut *Cut, lastProbed func(near, far netip.Addr) clock.Time) bool {
 	var links []verdict.Link
 	var sites []string
-	for _, p := range placesOf(&b.Verdict) {
+	for _, p := range placesOf(v) {
 		links, sites = append(links, p.Links...), append(sites, p.Sites...)
 	}
-	if links != nil {
-		return !slices.ContainsFunc(links, func(l verdict.Link) bool { return cut.Time.Sub(lastProbed(l.Near, l.Far)) > StaleAfter })
-	}
-	if b.Verdict.Evidence != nil {
-		sites = append(sites, b.Verdict.Evidence.Sites...)
+	if v.Evidence != nil {
+		sites = append(sites, v.Evidence.Sites...)
 	}
 	now := Solved{Cut: *cut}
-	return now.Stale(cut.Time) == "" && !overlap(sites, now.Answer(cut.Time).SitesBehind)
+	behind := now.Answer(cut.Time).SitesBehind
+	if now.Stale(cut.Time) != "" || len(sites) > 0 && !slices.ContainsFunc(sites, func(s string) bool { return !slices.Contains(behind, s) }) {
+		return true // Time that nobody watched ages nothing.
+	}
+	b.Waited, b.Idle = b.Waited+passed, b.Idle+passed
+	if links == nil || slices.ContainsFunc(links, func(l verdict.Link) bool { return cut.Time.Sub(lastProbed(l.Near, l.Far)) <= StaleAfter }) {
+		b.Idle = 0
+	}
+	return b.Idle <= verdict.UnprobedFor && b.Waited <= unprovenFor
 }
 
 func placesOf(v *verdict.Verdict) []verdict.Place {

@@ -26,6 +26,10 @@ type Cut struct {
 	// Reports rise by shard.
 	Reports []Report
 	Globals *Globals
+	// Silent lists, in order, the sites that have stopped reporting and are expected back.
+	Silent []string
+	// Inherited are the verdicts that an earlier engine left open. Step adds to its own those that it proves cleared.
+	Inherited []verdict.Verdict
 }
 
 // Globals are what no shard can work out alone. New ones replace the old, under a higher Version if Routers differ.

@@ -63,13 +63,20 @@ func (v *Verdict) followSpells(old *Verdict) {
 	v.Spells, v.Recurrences = old.Spells, old.Recurrences
 	switch was, is := old.State == Cleared, v.State == Cleared; {
 	case is:
-		if v.Ended = cmp.Or(v.Ended, old.Ended, v.Watermark); !was && v.Spells != nil {
+		ended := cmp.Or(v.Ended, old.Ended, v.Watermark)
+		if !v.EndUnseen {
+			v.Ended = ended
+		}
+		if !was && v.Spells != nil {
 			v.Spells = slices.Clone(v.Spells)
 			last := &v.Spells[len(v.Spells)-1]
-			last.To = max(v.Ended, last.From)
+			last.To = max(ended, last.From)
 		}
 	case was:
 		ended, again := cmp.Or(old.Ended, old.Watermark), v.Since
+		if old.EndUnseen {
+			ended = max(old.Measured, old.Since)
+		}
 		if again <= ended {
 			again = v.Watermark
 		}

@@ -1,5 +1,10 @@
 package verdict
 
+import "time"
+
+// UnprobedFor is how long a verdict is kept while its sites report and nothing shows how its place is. It then goes, and is not cleared.
+const UnprobedFor = 10 * time.Minute
+
 // The reasons why a verdict is undetermined. Each is a clause, to follow a colon.
 const (
 	TooWeak      = "the harm is too slight or too brief to place yet"
@@ -17,6 +22,8 @@ const (
 	OneAgent     = "only one agent sees the harm, though others probe the same place"
 	Drained      = "no traffic crosses the place any more, so nothing shows whether it has been repaired"
 	Unwatched    = "the agents that watched the place have stopped reporting, so nothing shows whether it has been repaired"
+	Unprobed     = "nothing probes the place any more, so nothing shows whether it has been repaired"
+	Unproven     = "too few probes have crossed the place lately to show whether it has been repaired"
 	Refuted      = "the flows still suffer, but the place that was named no longer explains it"
 	Rerouted     = "round trips rose as routes changed, so this may only be a longer way"
 	MayBeEcho    = "it began with faults that are named, and may be only the replies that cross them"

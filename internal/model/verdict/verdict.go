@@ -96,8 +96,9 @@ type Verdict struct {
 	Since        clock.Time `json:"since"`
 	// Measured is when the loss or delay was last measured.
 	Measured clock.Time `json:"measured,omitzero"`
-	// Ended is when a cleared verdict's fault stopped.
+	// Ended is when a cleared verdict's fault stopped. If nobody watched then, it is 0 and EndUnseen is set.
 	Ended     clock.Time `json:"ended,omitzero"`
+	EndUnseen bool       `json:"end_unseen,omitempty"`
 	Watermark clock.Time `json:"watermark"`
 	// A cluster adds these, by Follow. Severity never falls, and Shown is the verdict's first watermark.
 	Severity Severity   `json:"severity,omitempty"`

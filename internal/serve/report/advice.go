@@ -22,6 +22,8 @@ var advice = map[string]string{
 	verdict.OneAgent:     "Check that agent's host and its program before calling any provider. If they are well, test the place from that host's own address.",
 	verdict.Drained:      "Have the link's operator confirm a repair before routes move back onto it.",
 	verdict.Unwatched:    "Bring back the agents that Health shows as silent. Until then take the fault to be still there.",
+	verdict.Unprobed:     "See whether its targets were unlisted or forbidden, or its agents stopped. Take the fault to be still there: with no probes, this ends as unconfirmed in 10 minutes.",
+	verdict.Unproven:     "Leave it a minute, as more probes are on their way. Until then take the fault to be still there.",
 	verdict.Refuted:      "Tell the network that you called that its link may be sound, and keep the ticket open. The search has started again.",
 	verdict.Rerouted:     "Look for a route change toward the affected prefixes, or back from them, at the time that it began.",
 	verdict.MayBeEcho:    "Deal with the named faults first. If this outlasts them it is a fault of its own, and pages if it is large.",

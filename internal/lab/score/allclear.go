@@ -1,0 +1,97 @@
+package score
+
+import (
+	"fmt"
+	"slices"
+
+	"hopscope/internal/lab/scenario"
+	"hopscope/internal/model/verdict"
+)
+
+// lagS is how long a fault must have been back before it is wrong to have cleared it.
+const lagS = 10
+
+// A tie is a verdict that has been about a fault, with the time at which it was last named or first shown.
+type tie struct {
+	last  verdict.Verdict
+	since float64
+}
+
+// followEnd says how the fault's verdicts ended too soon, and which was still open graceS after its repair. Either may be "".
+func (j *Judge) followEnd(e *scenario.Event, history []verdict.Line) (allClear, stuck string) {
+	ties := map[string]*tie{}
+	var order []string
+	for n, line := range history {
+		for _, v := range line.Verdicts {
+			t := ties[v.ID]
+			if t == nil && v.State != verdict.Cleared && line.AtS <= end(e) && j.isAbout(&v, e, line.AtS) {
+				t, order = &tie{since: line.AtS}, append(order, v.ID)
+				ties[v.ID] = t
+			}
+			if t == nil || v.State == verdict.Cleared {
+				continue
+			}
+			if v.State == verdict.Named || t.last.State == verdict.Named {
+				t.since = line.AtS
+			}
+			t.last = v
+			if due := end(e) + graceS; line.AtS <= due && history[min(n+1, len(history)-1)].AtS > due && !unprobed(&v) && !j.hasCause(&v, span{end(e), due}) {
+				stuck = fmt.Sprintf("%s was still %s %d s after the repair", v.ID, v.State, graceS)
+			}
+		}
+		for _, id := range order {
+			t, i := ties[id], slices.IndexFunc(line.Verdicts, func(v verdict.Verdict) bool { return v.ID == id })
+			if t == nil || i >= 0 && line.Verdicts[i].State != verdict.Cleared {
+				continue
+			}
+			delete(ties, id)
+			how := "was cleared"
+			if i < 0 {
+				if how = "was gone"; t.last.State == verdict.Undetermined && line.AtS-t.since >= verdict.UnprobedFor.Seconds() {
+					continue // It ended as unconfirmed.
+				}
+			}
+			if allClear == "" && j.goesOn(e, line.AtS) && !slices.ContainsFunc(line.Verdicts, func(v verdict.Verdict) bool { return j.mayBeAbout(&v, e) }) {
+				allClear = fmt.Sprintf("%s %s at %.1f s", id, how, line.AtS)
+			}
+		}
+	}
+	return allClear, stuck
+}
+
+func unprobed(v *verdict.Verdict) bool {
+	return v.Reason == verdict.Drained || v.Reason == verdict.Unwatched || v.Reason == verdict.Unprobed
+}
+
+// goesOn reports whether the fault is there at a time, and has been for lagS, perhaps at another strength.
+func (j *Judge) goesOn(e *scenario.Event, atS float64) bool {
+	return atS < end(e) && slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool {
+		return samePlace(&o, e) && o.AtS <= atS-lagS && end(&o) >= e.AtS
+	})
+}
+
+func samePlace(a, b *scenario.Event) bool {
+	return a.Kind == b.Kind && a.Link == b.Link && a.From == b.From && a.Router == b.Router && a.Prefix == b.Prefix
+}
+
+// isAbout reports whether a verdict is about this fault and no other: it names it, or nothing else has lately been wrong.
+func (j *Judge) isAbout(v *verdict.Verdict, e *scenario.Event, atS float64) bool {
+	if atS < e.AtS && !slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool { return samePlace(&o, e) && o.AtS <= atS && o.UntilS == e.AtS }) {
+		return false
+	}
+	return j.mayBeAbout(v, e) && !slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool {
+		return !samePlace(&o, e) && o.AtS <= atS && atS <= end(&o)+graceS && (o.Kind == scenario.AgentLoss || j.mayBeAbout(v, &o))
+	})
+}
+
+// mayBeAbout reports whether a verdict is open, and names the fault or no link at all.
+func (j *Judge) mayBeAbout(v *verdict.Verdict, e *scenario.Event) bool {
+	return v.Symptom == symptom(e) && (v.State == verdict.Undetermined || v.State == verdict.Named && j.Covers(&v.Place, e) != FalseBlame)
+}
+
+// hasCause reports whether anything that the verdict may be about goes on within a span.
+func (j *Judge) hasCause(v *verdict.Verdict, during span) bool {
+	return slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool {
+		return o.AtS <= during.to && end(&o) > during.from && j.mayBeAbout(v, &o)
+	})
+}

@@ -1,0 +1,106 @@
+package solve
+
+import (
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+// A verdict that an earlier engine left open needs the same proof of repair as any other.
+
+// mostBequeathed bounds the places that are probed for one such verdict.
+const mostBequeathed = 8
+
+// inherit keeps vigils for the inherited verdicts, and returns those whose flows are all proved well, as cleared.
+func (s *Solver) inherit(open []verdict.Verdict) (cleared []verdict.Verdict) {
+	s.Vigils = slices.DeleteFunc(s.Vigils, func(g *vigil) bool {
+		return g.Bequest != "" && !slices.ContainsFunc(open, func(v verdict.Verdict) bool { return v.ID == g.Bequest })
+	})
+	for _, v := range open {
+		vigils := slices.DeleteFunc(slices.Clone(s.Vigils), func(g *vigil) bool { return g.Bequest != v.ID })
+		if len(vigils) == 0 {
+			for _, h := range s.harmsOf(&v) {
+				s.newVigil(h).Bequest = v.ID
+			}
+		} else if s.settleBequest(&v, vigils) {
+			cleared = append(cleared, v)
+		}
+	}
+	return cleared
+}
+
+// settleBequest clears the verdict if its vigils allow. A link that is listed both ways may be traced in only one.
+func (s *Solver) settleBequest(v *verdict.Verdict, vigils []*vigil) bool {
+	link := func(g *vigil) verdict.Link { return verdict.Link{Near: g.Harm.Place.Near, Far: g.Harm.Place.Far} }
+	var hurt, well clock.Time
+	for _, g := range vigils {
+		other := func(o *vigil) bool { return o.Ended != 0 && o.Harm.Placed && s.opposite(link(g), link(o)) }
+		if g.Ended == 0 && (g.Trial.Heard != 0 || !slices.ContainsFunc(vigils, other)) {
+			return false
+		}
+		hurt, well = max(hurt, g.Hurt), max(well, g.Ended)
+	}
+	if v.State, v.Reason, v.EndUnseen = verdict.Cleared, "", well.Sub(hurt) > s.params.Patience; !v.EndUnseen {
+		v.Ended = well
+	}
+	return true
+}
+
+// harmsOf goes by a verdict's links or, if it has named none, by the ends of the flows that were seen to suffer.
+func (s *Solver) harmsOf(v *verdict.Verdict) (harms []harm) {
+	h := harm{Symptom: loss, Rate: max(v.Loss, rates[1]), Calm: s.Gauges.background(), Onset: s.Now, Even: true, Bursts: v.Recurrences > 0}
+	if v.Symptom == verdict.Delay {
+		h.Symptom, h.Rate, h.Calm, h.Excess = delay, rises[delay][0], slowBase, max(leastLate, time.Duration(v.AddedDelayMs*float64(time.Millisecond)))
+	}
+	add := func(p place, flows ...*seam.Flow) {
+		i := slices.IndexFunc(harms, func(o harm) bool { return o.Place == p })
+		if i >= 0 {
+			harms[i].Flows = append(harms[i].Flows, flows...)
+		} else if h.Place, h.Flows, h.Placed = p, flows, flows == nil; len(harms) < mostBequeathed {
+			harms = append(harms, h)
+		}
+	}
+	links := v.Links
+	if len(v.Candidates) == 1 && (v.Reason == verdict.Restarted || outOfSight(v.Reason)) {
+		links = v.Candidates[0].Links // It was named.
+	}
+	for i := 0; links == nil && v.Evidence != nil && i < len(v.Evidence.Flows); i++ {
+		if e := &v.Evidence.Flows[i]; e.Crosses && e.Bad > 0 {
+			f := &seam.Flow{Site: e.Site}
+			f.Tuple.Dst, h.Even = e.Dst.Addr(), false
+			add(place{Kind: target, Far: f.Tuple.Dst}, f)
+		}
+	}
+	for i := 0; len(harms) == 0 && len(v.Links) == 0 && i < len(v.Candidates); i++ {
+		links = append(slices.Clip(links), v.Candidates[i].Links...)
+	}
+	for _, l := range links {
+		add(place{Kind: span, Near: l.Near, Far: l.Far})
+	}
+	return harms
+}
+
+// reckonUsual gives each flow a round trip that it would have with the delay gone. This engine may have learnt
+// the usual one during the fault, so that less the delay is taken, or that of the router before the fault if it is more.
+func (g *vigil) reckonUsual(c *court) {
+	across := c.selector(g.Harm.Place)
+	for _, m := range g.Trial.Members {
+		if len(m.Usual) == 1 {
+			continue
+		}
+		for _, a := range m.Arms {
+			a.Slots = nil
+		}
+		if m.Usual = nil; m.Flow.Usual == 0 {
+			continue
+		}
+		usual := max(m.Flow.Usual-g.Harm.Excess, time.Microsecond)
+		if at, ok := locate(&across, m.Flow); ok && g.Harm.Placed && at.from > 0 && m.Flow.Hops[at.from-1].RTT < m.Flow.Usual-g.Harm.Excess/2 {
+			usual = max(usual, m.Flow.Hops[at.from-1].RTT)
+		}
+		m.Usual = []time.Duration{usual}
+	}
+}

@@ -1,0 +1,156 @@
+package solve
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+)
+
+// An incident ends in one of three ways: probes show a repair, another verdict takes it in, or nothing
+// has probed it for verdict.UnprobedFor while its sites report. Only the first is called cleared.
+
+// longestCut is the most time between two cuts of a cluster that is up.
+const longestCut = 11 * time.Second
+
+// mostHarms bounds the vigils of one incident.
+const mostHarms = 4
+
+// note keeps the largest harm that the incident has had, and those of its present worries.
+func (in *incident) note(worries []*worry) {
+	in.Harms = in.Harms[:min(len(in.Harms), 1)]
+	for _, w := range worries {
+		h := w.Harm
+		h.Usual = h.Usual || in.Why == verdict.Rerouted
+		switch i := slices.IndexFunc(in.Harms, func(o harm) bool { return o.Place == h.Place }); {
+		case h.Place.Kind == 0, len(in.Harms) > 0 && w.background():
+		case i >= 0 && (h.Placed || !in.Harms[i].Placed):
+			in.Harms[i] = h
+		case i < 0 && len(in.Harms) < mostHarms:
+			in.Harms = append(in.Harms, h)
+		}
+	}
+	slices.SortStableFunc(in.Harms, func(a, b harm) int { return cmp.Compare(b.Size, a.Size) })
+}
+
+// mend takes the proof that flows have been well since a time. Their harm was last seen at another.
+func (s *Solver) mend(in *incident, well, hurt clock.Time) {
+	v, gap := &in.Verdict, well.Sub(hurt) > s.params.Patience
+	if v.Ended, v.EndUnseen, in.Mended = well, gap && in.Blinked > hurt, s.Now; gap && !v.EndUnseen {
+		v.Ended = hurt
+	}
+}
+
+// neglected reports whether no trial has lately seen the harm of any of the worries. Their gauges cannot show that it is over.
+func (s *Solver) neglected(worries []*worry) bool {
+	return !slices.ContainsFunc(worries, func(w *worry) bool {
+		return w.Harm.Recorded || w.Harm.Usual || w.Rerouted && w.Symptom == delay || s.Now.Sub(w.Seen) < 2*s.params.Patience
+	})
+}
+
+// keepVigil brings up to date an open incident that no trial bears out, and reports whether it is still listed.
+func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
+	v := &in.Verdict
+	// The longer way has become the usual one if the gauges no longer ring for it.
+	vigils := slices.DeleteFunc(s.vigilsOf(in), func(g *vigil) bool {
+		return g.Taken || len(worries) == 0 && g.Harm.Usual && g.Ended == 0 && g.Hurt.Sub(g.Trial.Opened) > s.params.Patience
+	})
+	if in.Lost = len(worries) == 0; len(vigils) == 0 {
+		return !in.Lost
+	}
+	var hurt, well clock.Time
+	doubt, proved := "", true
+	for _, g := range vigils {
+		if hurt, well = max(hurt, g.Hurt), max(well, g.Ended); g.Ended == 0 {
+			doubt, proved = cmp.Or(doubt, g.Doubt), false
+		}
+	}
+	v.Measured = max(v.Measured, hurt)
+	suffers := s.Now.Sub(hurt) < s.params.Patience
+	switch {
+	case proved && s.dismiss(in, worries):
+		s.mend(in, well, max(v.Measured, in.Rang))
+		in.clear()
+	case proved:
+		in.Harms, in.Guarded = nil, 0
+	case suffers && !in.Lost:
+	case suffers && in.placed():
+		in.refute()
+	case suffers && v.State != verdict.Named:
+		v.Reason = cmp.Or(in.Why, onWayBack)
+	case doubt != "" && !suffers:
+		in.doubt(doubt, v.Place)
+	case v.State == verdict.Named && in.placed():
+		in.doubt(unproven, v.Place)
+	}
+	return true
+}
+
+// dismiss drops the worries whose harms the incident's vigils have tested, and reports whether those are all that matter.
+func (s *Solver) dismiss(in *incident, worries []*worry) bool {
+	left := false
+	s.Worries = slices.DeleteFunc(s.Worries, func(w *worry) bool {
+		tested := slices.ContainsFunc(s.Vigils, func(g *vigil) bool { return g.Incident == in.ID && g.Harm.Place == w.Harm.Place })
+		own := slices.Contains(worries, w)
+		left = left || own && !tested && !w.background()
+		return own && (tested || w.background())
+	})
+	return !left
+}
+
+// refute takes the name back while the flows still suffer.
+func (in *incident) refute() {
+	if in.InNetwork, in.Routers = false, nil; in.Firm && in.Verdict.State == verdict.Named {
+		in.Was = in.Verdict.Links
+	}
+	in.doubt(refuted, in.Verdict.Place)
+}
+
+// outOfSight reports whether a reason says that nothing shows how the place is now.
+func outOfSight(reason string) bool {
+	return reason == drained || reason == blind || reason == unprobed || reason == unproven
+}
+
+// age says why an open incident is out of sight, if it is, and reports whether it is still listed. Time that nobody watched ages nothing.
+func (s *Solver) age(in *incident, passed time.Duration) bool {
+	v := &in.Verdict
+	silent := v.Evidence != nil && len(v.Evidence.Sites) > 0 && !slices.ContainsFunc(v.Evidence.Sites, func(site string) bool {
+		_, found := slices.BinarySearch(s.silent, site)
+		return !found
+	})
+	if silent || passed > longestCut || outOfSight(v.Reason) && v.Reason != unproven {
+		in.Blinked = s.Now
+	}
+	// A worry outlives its probes.
+	if silent && in.open() && !in.placed() && len(in.Harms) > 0 && !in.Harms[0].Recorded && s.Now.Sub(max(v.Measured, in.Rang)) > blindAfter {
+		in.doubt(blind, v.Place)
+	}
+	switch {
+	case !outOfSight(v.Reason):
+		in.Idle = 0
+	case silent && v.Reason == unprobed:
+		v.Reason = blind
+	case !silent && passed <= longestCut:
+		if in.Idle += passed; v.Reason == blind {
+			v.Reason = unprobed
+		}
+	}
+	return in.Idle <= verdict.UnprobedFor
+}
+
+// release drops the vigils that are no longer needed, and the findings that have long been out of sight and hold no verdict open.
+func (s *Solver) release() {
+	s.Vigils = slices.DeleteFunc(s.Vigils, func(g *vigil) bool {
+		in := s.incident(g.Incident)
+		return g.Bequest == "" && (in == nil || in.Guarded != s.Now || !in.open())
+	})
+	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool {
+		if !outOfSight(t.Finding.Doubt) || s.Now.Sub(t.Finding.Measured) <= verdict.UnprobedFor {
+			return false
+		}
+		in := s.incident(t.Incident)
+		return in == nil || !outOfSight(in.Verdict.Reason)
+	})
+}

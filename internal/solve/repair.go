@@ -1,0 +1,192 @@
+package solve
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+)
+
+// Only repair says that a fault is over, whether it was placed, unplaced or inherited. It goes by
+// probes that came back. Less harm, no probes and the passing of time are no repairs.
+
+// A recovery is how far a panel's latest probes show a repair.
+type recovery uint8
+
+const (
+	// notEased is also what too few probes show.
+	notEased recovery = iota
+	// eased flows no longer suffer as they did, and lessened ones plainly suffer less.
+	eased
+	lessened
+	repaired
+)
+
+const (
+	// leastLate is the least delay that is harm.
+	leastLate = 4 * time.Millisecond
+	// Where probes are scarce, being as good as before for wellFor stands in for ruling out a lesser fault.
+	wellFor = 25 * time.Second
+)
+
+// repair weighs whether a fault that added a rate to the panel is over, and returns since when it has eased.
+func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
+	since, over := v.healed(max(rates[0], rate), bursts)
+	if !over {
+		since, over = v.mostlyHealed()
+	}
+	if !over {
+		return notEased, 0
+	}
+	// Harm that was no news needs no proof, and its finding hides other faults.
+	if !v.Finding.Quiet || v.Incident != 0 {
+		switch lesser := v.lesser(rate, since); {
+		case lesser >= v.Margin:
+			return lessened, since
+		case lesser > -1.5*v.Witness*max(0, 1-v.watched(since).Seconds()/wellFor.Seconds()):
+			return eased, since
+		}
+	}
+	if !v.stillCrossed(since, quietFor(bursts)) {
+		return eased, since
+	}
+	return repaired, since
+}
+
+// lesser is the evidence that the flows have been worse since a time than before a fault of the given rate.
+func (v *view) lesser(rate float64, since clock.Time) float64 {
+	ws := v.panel
+	hurt := v.hurt(ws)
+	uneven := !isEven(v.cell) && !v.Finding.Even && len(hurt) > 0
+	if uneven {
+		ws = hurt
+	}
+	if v.Symptom == delay {
+		// A balancer may make some of a flow's replies late at any time.
+		return math.Copysign(math.Inf(1), float64(lateSince(ws, since)-max(leastLate, v.Excess/10)))
+	}
+	var sum gains
+	odds := newOdds(calmOf(pastCalm(v.Members), v.base, rate))
+	for _, w := range ws {
+		sum.add(&odds.flow(w.since(since), false).gain)
+	}
+	if some := slices.Max(sum[len(rates):]); uneven && some >= v.Bracket {
+		return some
+	}
+	// The least fault is one that doubles what the flows had, and is more than many paths lose anyway.
+	least := 1
+	for rates[least] < odds.base && least+1 < len(rates) {
+		least++
+	}
+	return slices.Max(sum[least:len(rates)])
+}
+
+// calmOf returns the rate of bad probes that flows had before a fault of the given rate, or else the background.
+// It is taken high, but far under the fault's own: their past may hold an earlier spell.
+func calmOf(before count, background, fault float64) float64 {
+	if before.N == 0 {
+		return background
+	}
+	return max(background, min((before.K+math.Sqrt(before.K))/before.N+1/(before.N+100), fault/3, mostChronic))
+}
+
+func pastCalm(members []*member) (before count) {
+	for _, m := range members {
+		before.add(m.Before, 1)
+	}
+	return before
+}
+
+// lateSince returns the median lateness of the flows that have answered since a time, beyond their own jitter.
+func lateSince(ws []*witness, since clock.Time) time.Duration {
+	var lates []time.Duration
+	for _, w := range ws {
+		if w.since(since).N > 0 {
+			lates = append(lates, w.Arms[0].Late-2*w.Flow.Jitter)
+		}
+	}
+	if slices.Sort(lates); lates == nil {
+		return 0
+	}
+	return lates[len(lates)/2]
+}
+
+// since sums a member's end-to-end probes from a time on, calm times included.
+func (m *member) since(from clock.Time) (c count) {
+	for _, a := range m.Arms {
+		for i := len(a.Slots) - 1; a.TTL == 0 && i >= 0 && a.Slots[i].At >= slotOf(from); i-- {
+			c.add(a.Slots[i].Both, 1)
+			c.add(a.Slots[i].OneWay, 1)
+		}
+	}
+	return c
+}
+
+// watched is how long the panel has been probed since a time. Gaps in its counts are left out.
+func (v *view) watched(since clock.Time) (sum time.Duration) {
+	var last int64
+	for _, m := range v.course {
+		if m.at < slotOf(since) || m.all.N == 0 {
+			continue
+		}
+		if last != 0 {
+			sum += min(time.Duration(m.at-last)*slotLength, v.stretched(v.Patience))
+		}
+		last = m.at
+	}
+	return sum
+}
+
+// quietFor is how long flows must be well.
+func quietFor(bursts bool) time.Duration {
+	if bursts {
+		return 25 * time.Second
+	}
+	return 4 * time.Second
+}
+
+// mostlyHealed sees a repair flow by flow, where a few go on suffering for other reasons and keep the panel's sum up.
+func (v *view) mostlyHealed() (clock.Time, bool) {
+	span := 2 * v.Patience
+	if v.Finding.Bursts || v.recurs || !v.Live {
+		span = 5 * v.Patience
+	}
+	since := v.Heard.Add(-span)
+	if !isEven(v.cell) && !v.Finding.Even || since < v.Finding.At || v.watched(since) < span*3/4 {
+		return 0, false
+	}
+	var sum gains
+	cell, byAgent := v.cell%len(rates), map[string]float64{}
+	for _, w := range v.panel {
+		gain := v.gainSince(w, since)
+		sum.add(gain)
+		byAgent[w.Flow.Agent] += gain[cell]
+	}
+	// No single agent clears a place that others watch.
+	loudest := 0.0
+	for _, gain := range byAgent {
+		loudest = min(loudest, gain)
+	}
+	return since, sum[cell]-loudest <= -v.Margin && sum.even() < v.Margin
+}
+
+// gainSince weighs a flow's latest probes.
+func (v *view) gainSince(w *witness, since clock.Time) *gains {
+	return &v.flow(w.since(since), false).gain
+}
+
+// stillCrossed reports whether flows have been traced across the suspect since their harm ended. A reroute ends it too, and repairs nothing.
+func (v *view) stillCrossed(ended clock.Time, quiet time.Duration) bool {
+	const enough, giveUp = 2, 25 * time.Second
+	live := keep(v.panel, func(w *witness) bool { return w.Flow.Live && !w.Flow.Echo && w.since(ended).N > 0 })
+	seen := keep(live, func(w *witness) bool { return w.Flow.Traced > ended })
+	if v.Finding.Kind == atEnd || v.Finding.Kind == 0 && v.Suspect.isEnd() || len(seen) >= min(enough, len(live)) || v.watched(ended) > max(giveUp, quiet+v.Patience/2) {
+		return true
+	}
+	for _, w := range spread(live, 2*enough) {
+		w.Traced &^= 1
+		v.trace(w, 0)
+	}
+	return false
+}

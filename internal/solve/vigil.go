@@ -1,0 +1,209 @@
+package solve
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+)
+
+// A harm is what a verdict rests on, kept so that its end can be tested once no trial is after it.
+type harm struct {
+	Symptom symptom
+	Place   place
+	// Flows are some that suffered. If it is Placed, any flow across the place tells as much. Otherwise only those between the same ends do.
+	Flows  []*seam.Flow
+	Placed bool
+	// Rate is what it added to them, over Calm.
+	Rate, Calm             float64
+	Excess                 time.Duration
+	Onset                  clock.Time
+	Even, Bursts, Recorded bool
+	// Usual is set if it may be how the flows are from now on, as after a reroute or behind a balancer.
+	Usual bool
+	// Size ranks the harms of one verdict.
+	Size float64
+}
+
+// A vigil probes the flows of a harm that no trial holds, until they show a repair. It names nothing, and hides no alarm.
+type vigil struct {
+	Trial *trial
+	Harm  harm
+	// Incident is whose it is, or else Bequest the inherited verdict.
+	Incident int
+	Bequest  string
+	// Hurt is when its flows last plainly suffered, and Ended is set once they are proved well.
+	Hurt, Ended clock.Time
+	// Doubt is why nothing shows now how they are, if it does not.
+	Doubt string
+	// Taken is set if findings explain its flows.
+	Taken bool
+	// Kin is set once it has drawn other flows than the harm's own.
+	Kin bool
+}
+
+// vigilWindow is how long a vigil keeps its counts. It has time to gather scarce ones.
+const vigilWindow = 2 * time.Minute
+
+// harmOf describes a trial's finding, but for its flows.
+func harmOf(t *trial) harm {
+	f := &t.Finding
+	return harm{
+		Symptom: t.Symptom, Place: t.Suspect, Placed: true, Rate: min(f.Rate, cmp.Or(t.Rise, f.Rate)), Calm: t.Base, Excess: t.Excess,
+		Onset: t.Onset, Even: f.Even, Bursts: f.Bursts, Recorded: !t.Live, Size: 1,
+	}
+}
+
+// bequeath gives a placed harm the flows of a trial that is over, those that suffered most first.
+func (s *Solver) bequeath(t *trial, h *harm) {
+	across := s.atlas.selector(h.Place)
+	members := slices.DeleteFunc(slices.Clone(t.Members), func(m *member) bool { _, crosses := locate(&across, m.Flow); return !crosses })
+	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(b.since(0).K, a.since(0).K) })
+	h.Flows, h.Calm = nil, calmOf(pastCalm(members), t.Base, h.Rate)
+	for _, m := range members[:min(len(members), keptWitnesses)] {
+		h.Flows = append(h.Flows, m.Flow)
+	}
+}
+
+func (s *Solver) newVigil(h harm) *vigil {
+	s.LastTrial++
+	t := &trial{
+		ID: s.LastTrial, Symptom: h.Symptom, Suspect: h.Place, Tried: []place{h.Place}, Live: !h.Recorded, Base: h.Calm, Excess: h.Excess,
+		Onset: h.Onset, Opened: s.Now, Aimed: s.Now, Dosed: true, Finding: finding{Even: h.Even, Bursts: h.Bursts, At: s.Now}, members: map[seam.FlowID]*member{},
+	}
+	for _, f := range h.Flows {
+		if f.ID != 0 {
+			t.join(f)
+			t.order.Probes = append(t.order.Probes, seam.Probe{Flow: f.ID})
+		}
+	}
+	g := &vigil{Trial: t, Harm: h}
+	if h.Placed || len(t.Members) == 0 || !t.Live {
+		g.draw(s.court())
+	}
+	s.Vigils = append(s.Vigils, g)
+	return g
+}
+
+// draw calls for flows that would suffer if the harm went on.
+func (g *vigil) draw(c *court) {
+	t, d := g.Trial, c.selector(g.Harm.Place)
+	t.Calls, t.Drawn, g.Kin = t.Calls[:min(len(t.Calls), 100)], c.now, true
+	if g.Harm.Placed {
+		t.call(c, call{Place: t.Suspect}, d, c.Controls, c.ControlRate)
+		return
+	}
+	const each = 4
+	for _, f := range g.Harm.Flows {
+		d.Site, d.Dest = f.Site, f.Tuple.Dst
+		t.call(c, call{Place: t.Suspect}, d, each, c.ControlRate/float64(len(g.Harm.Flows)))
+	}
+}
+
+func (g *vigil) look(c *court) {
+	t := g.Trial
+	if g.Ended != 0 || c.now.Sub(t.Looked) < t.stretched(slotLength) {
+		return
+	}
+	if t.Looked = c.now; !t.Live {
+		c = c.recorded()
+	}
+	t.forget(c.now.Add(-t.stretched(vigilWindow)))
+	if g.Bequest != "" && t.Symptom == delay {
+		g.reckonUsual(c)
+	}
+	v := t.view(c)
+	defer v.scratch.release()
+	g.weigh(v)
+	g.prescribe(v)
+	c.log(v)
+}
+
+func (g *vigil) weigh(v *view) {
+	h, lately := &g.Harm, v.Heard.Add(-v.stretched(2*v.Patience))
+	if g.Taken = len(v.panel) == 0 && v.taken > 0 || !h.Placed && v.taken > len(v.panel); g.Taken {
+		return
+	}
+	rate := 0.8 * h.Rate
+	if v.cell = cellOf(rate); g.Kin && !h.Placed && !h.Even {
+		// Only some of the new flows may take the bad way.
+		rate, v.cell = rate*shares[2], v.cell+2*len(rates)
+	}
+	h.Bursts = h.Bursts || v.recurs || v.gain >= v.Margin && v.start() > 0
+	stage, since := v.repair(rate, h.Bursts)
+	v.why = fmt.Sprintf("vigil %d: %.3f over %.3f", stage, rate, h.Calm)
+	var sum gains
+	for _, w := range v.panel {
+		sum.add(v.gainSince(w, lately))
+	}
+	switch _, gain := sum.best(); {
+	case stage == repaired && v.Heard > g.Hurt:
+		g.Ended = since
+	case stage == lessened, stage == notEased && gain >= v.Margin:
+		g.Hurt = v.Heard
+	}
+	if g.Doubt = v.outOfSight(v.Opened); g.Doubt == "" && v.now.Sub(max(g.Hurt, v.Opened)) > v.stretched(fadesAfter)+quietFor(h.Bursts) {
+		g.Doubt = unproven
+	}
+}
+
+// cellOf returns the cell of a fault that adds about a rate to all its flows.
+func cellOf(rate float64) (cell int) {
+	for cell+1 < len(rates) && rates[cell+1] <= rate {
+		cell++
+	}
+	return cell
+}
+
+// prescribe probes hard only while a repair may be about to show, and replaces the flows that have fallen silent.
+func (g *vigil) prescribe(v *view) {
+	heard := keep(v.panel, func(w *witness) bool { return w.since(v.now.Add(-v.stretched(v.Patience))).N > 0 })
+	waited := v.now.Sub(max(v.Drawn, v.Opened))
+	if 2*len(heard) <= min(len(v.panel), v.Controls) && waited >= min(max(v.stretched(v.Patience), v.now.Sub(max(v.Heard, v.Opened))/4), time.Minute) {
+		g.draw(v.court)
+	}
+	dose := easingDose
+	if g.Doubt != "" || v.now.Sub(g.Hurt) < v.Patience {
+		dose = holdDose / 2
+	}
+	fresh := keep(v.panel, func(w *witness) bool { return !slices.Contains(heard, w) })
+	slices.Reverse(fresh)
+	want := prescription{}
+	want.share(append(heard, fresh...), v.Controls, v.PanelRate*dose*v.plenty())
+	v.Wants = nil // It takes no part in the sharing out of limits.
+	v.ask(want)
+}
+
+// vigilsOf returns an incident's vigils, and starts them if it has none.
+func (s *Solver) vigilsOf(in *incident) []*vigil {
+	in.Guarded = s.Now
+	vigils := slices.DeleteFunc(slices.Clone(s.Vigils), func(g *vigil) bool { return g.Incident != in.ID })
+	if len(vigils) > 0 {
+		return vigils
+	}
+	for _, h := range in.Harms {
+		g := s.newVigil(h)
+		g.Incident, vigils = in.ID, append(vigils, g)
+	}
+	return vigils
+}
+
+// lost reports whether the incident is harm with no place and no worry, most of whose flows cross one of the places.
+func (s *Solver) lost(in *incident, places []place) bool {
+	return in.Lost && !in.placed() && slices.ContainsFunc(in.Harms, func(h harm) bool {
+		return slices.ContainsFunc(places, func(p place) bool { return p == h.Place || s.mostlyAcross(h.Flows, p) })
+	})
+}
+
+func (s *Solver) mostlyAcross(flows []*seam.Flow, p place) bool {
+	inside, across := 0, s.atlas.selector(p)
+	for _, f := range flows {
+		if _, ok := locate(&across, f); ok {
+			inside++
+		}
+	}
+	return 2*inside > len(flows)
+}

@@ -1,0 +1,96 @@
+//go:build long
+
+package accuracy
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"hopscope/internal/lab"
+	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/scenario"
+	"hopscope/internal/lab/score"
+	"hopscope/internal/model/verdict"
+)
+
+var (
+	days     = flag.Uint64("days", 8, "how many days TestDays runs")
+	firstDay = flag.Uint64("first-day", 1, "the seed of its first")
+	daySize  = flag.String("day-size", "tiny", "the size of its networks")
+)
+
+// TestDays runs faults that ease, and that outlast an outage of the cluster or of the agents.
+// No verdict may end before its fault, or be open a minute after it.
+func TestDays(t *testing.T) {
+	classes := []string{"plain-one", "heavy-loss", "black-hole", "router", "delay", "return-unseen", "lone-uplink", "edge-link", "some-flows", "bursty", "dead-router"}
+	for seed := *firstDay; seed < *firstDay+*days; seed++ {
+		random, families := rand.New(rand.NewPCG(seed, 0)), gen.FamilyNames()
+		class, family := classes[seed%uint64(len(classes))], families[random.IntN(len(families))]
+		upset := []string{"cluster-down", "agents-away", "eases"}[random.IntN(3)]
+		t.Run(fmt.Sprint(seed, "-", class, "-", family, "-", upset), func(t *testing.T) {
+			t.Parallel()
+			run := lab.Virtual{Scenario: staged(t, class, family, seed), Cores: 1}
+			upsetDay(&run, upset, 20+100*random.Float64())
+			var told strings.Builder
+			last := map[string]string{}
+			run.Answered = func(a verdict.Answer) {
+				for _, v := range a.Verdicts {
+					if says := fmt.Sprint(v.State, " ", v.Symptom, " ", v.Scope, " ", v.Reason); last[v.ID] != says {
+						fmt.Fprintf(&told, "\n%6.1f %s %s", a.Watermark.Sub(lab.VirtualStart).Seconds(), v.ID, says)
+						last[v.ID] = says
+					}
+				}
+			}
+			result, err := run.Run(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, f := range score.NewJudge(run.Scenario).Score(result.History.Lines).Faults {
+				if f.FalseAllClear != "" || f.Stuck != "" {
+					t.Errorf("%s: %s%s%s", f.What, f.FalseAllClear, f.Stuck, told.String())
+				}
+			}
+		})
+	}
+}
+
+func staged(t *testing.T, name, family string, seed uint64) *scenario.Scenario {
+	t.Helper()
+	class, err := gen.ClassNamed(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	net, err := gen.Realistic.New(family, *daySize, seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := class.Stage(net, gen.Options{WarmS: 50}); err != nil {
+		t.Logf("%v, so the next seed's is taken", err)
+		return staged(t, name, family, seed+1)
+	}
+	return net.Scenario
+}
+
+// upsetDay upsets the run a minute into its fault, which goes on for 45 s after that is over.
+func upsetDay(run *lab.Virtual, how string, seconds float64) {
+	sc := run.Scenario
+	fault := &sc.Events[0]
+	from := fault.AtS + 60
+	during := func(s float64) bool { return from < s && s < from+seconds }
+	fault.UntilS = from + seconds + 45
+	sc.DurationS = fault.UntilS + 65
+	switch how {
+	case "cluster-down":
+		run.Down = during
+	case "agents-away":
+		run.Paused = during
+	default:
+		less := *fault
+		less.AtS, less.Loss, less.AddedMs, fault.UntilS = from, min(fault.Loss, max(0.02+0.03*math.Ceil(fault.FlowShare), fault.Loss/10)), min(fault.AddedMs, max(8, fault.AddedMs/5)), from
+		sc.Events = append(sc.Events, less)
+	}
+}
