@@ -173,9 +173,12 @@ func (r *virtualRun) during(when func(float64) bool) bool {
 	return when != nil && when(r.result.Seconds)
 }
 
-// drainSpool delivers some of the backlog, which agents send beside their new batches.
+// drainSpool delivers some of the backlog, which agents send after their new batches.
 func (r *virtualRun) drainSpool() error {
-	const perStep = 16
+	const perStep, afterS = 16, 1
+	if len(r.spool) == 0 || r.Down(r.result.Seconds-afterS) {
+		return nil
+	}
 	for i := 0; i < perStep && len(r.spool) > 0; i, r.spool = i+1, r.spool[1:] {
 		if _, err := r.engine.AddEncoded(r.spool[0], 0); err != nil {
 			return err

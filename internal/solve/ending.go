@@ -63,6 +63,7 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 	var hurt, well clock.Time
 	doubt, proved := "", true
 	for _, g := range vigils {
+		in.Bursts = in.Bursts || g.Harm.Bursts
 		if hurt, well = max(hurt, g.Hurt), max(well, g.Ended); g.Ended == 0 {
 			doubt, proved = cmp.Or(doubt, g.Doubt), false
 		}

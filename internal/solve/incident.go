@@ -39,6 +39,9 @@ type incident struct {
 	// Mended is when one of its findings last healed.
 	Mended  clock.Time
 	Earlier []figures
+	// Counted holds the places of its findings, once it has had several, and Recount is when their census is due.
+	Counted []place
+	Recount clock.Time
 	// Harms are what its vigils test, and Guarded is when it last needed them.
 	Harms   []harm
 	Guarded clock.Time
@@ -171,7 +174,8 @@ func (in *incident) remember() {
 // resume starts another spell if the incident had cleared.
 func (s *Solver) resume(in *incident, began period) {
 	if !in.open() {
-		in.Began, in.Forward, in.Verdict.Since = began, s.Now, began.At
+		// The flows' past may reach into the last spell.
+		in.Began, in.Forward, in.Verdict.Since = began, s.Now, max(began.At, in.Verdict.Ended)
 	}
 }
 
@@ -205,11 +209,33 @@ func (s *Solver) located(in *incident, placed []*trial) {
 	if f.Doubt != "" {
 		in.doubt(f.Doubt, f.Place)
 	}
+	s.recount(in, placed)
 	reach := s.reach(t)
 	for _, o := range placed {
 		reach.Share = max(reach.Share, s.reach(o).Share)
 	}
 	in.size(f.Loss, reach, f.Measured, f.Evidence)
+}
+
+// recount has the first finding's census cover all findings, so that a flow which crosses several counts once.
+// It waits until they have stood for a while, since the answers to two censuses would be added up.
+func (s *Solver) recount(in *incident, found []*trial) {
+	if len(found) == 1 && in.Counted == nil {
+		return
+	}
+	var holds []place
+	for _, t := range found {
+		holds = append(holds, t.Finding.Holds...)
+	}
+	if !slices.Equal(holds, in.Counted) {
+		in.Counted, in.Recount = holds, s.Now.Add(s.params.Patience/2)
+	}
+	if t := found[0]; in.Recount != 0 && s.Now >= in.Recount && t.Finding.Kind == inNetwork {
+		t.Reach, t.order.Census, in.Recount = seam.Reach{}, nil, 0
+		for _, p := range holds {
+			t.order.Census = append(t.order.Census, s.atlas.selector(p).Through...)
+		}
+	}
 }
 
 // reach returns the traffic that a finding hurts. Until the census is back, that goes by its gauge and its panel.
@@ -264,8 +290,7 @@ func (s *Solver) worried(in *incident, worries []*worry) {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.Rate*b.Reach.Share, a.Rate*a.Reach.Share))
 	})
 	main := worries[0]
-	// Two worries may be the same flows, at two links of their paths, so their shares are not added.
-	reach, back, seen := seam.Reach{Share: main.Reach.Share}, verdict.Place{Scope: verdict.ScopeReturnPath}, clock.Time(0)
+	reach, back, seen := seam.Reach{Share: max(main.Reach.Share, s.sumApart(worries))}, verdict.Place{Scope: verdict.ScopeReturnPath}, clock.Time(0)
 	var replied []string
 	for _, w := range worries {
 		reach.Sites, reach.Prefixes, seen = append(reach.Sites, w.Reach.Sites...), append(reach.Prefixes, w.Reach.Prefixes...), max(seen, w.Seen)

@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -33,9 +34,6 @@ const (
 // repair weighs whether a fault that added a rate to the panel is over, and returns since when it has eased.
 func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 	since, over := v.healed(max(rates[0], rate), bursts)
-	if !over {
-		since, over = v.mostlyHealed()
-	}
 	if !over {
 		return notEased, 0
 	}
@@ -152,8 +150,12 @@ func (v *view) mostlyHealed() (clock.Time, bool) {
 	if v.Finding.Bursts || v.recurs || !v.Live {
 		span = 5 * v.Patience
 	}
-	since := v.Heard.Add(-span)
-	if !isEven(v.cell) && !v.Finding.Even || since < v.Finding.At || v.watched(since) < span*3/4 {
+	since, hurt := v.Heard.Add(-span), v.Finding.At
+	if !v.Live && v.began != 0 {
+		// A trial on a recording may have opened after the repair, and must not name the fault from its flows' past.
+		hurt = min(cmp.Or(hurt, v.now), slotTime(v.began).Add(v.Patience))
+	}
+	if !isEven(v.cell) && !v.Finding.Even || hurt == 0 || since < hurt || v.watched(since) < span*3/4 {
 		return 0, false
 	}
 	var sum gains

@@ -370,7 +370,10 @@ func (v *view) healed(rate float64, bursts bool) (clock.Time, bool) {
 			break
 		}
 	}
-	return since, least <= -v.Margin && v.watched(since) >= quietFor(bursts) && !v.healedForOne(rate, since)
+	if least <= -v.Margin && v.watched(since) >= quietFor(bursts) && !v.healedForOne(rate, since) {
+		return since, true
+	}
+	return v.mostlyHealed()
 }
 
 func (v *view) age() time.Duration { return v.now.Sub(v.Aimed) }

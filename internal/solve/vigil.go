@@ -185,6 +185,7 @@ func (s *Solver) vigilsOf(in *incident) []*vigil {
 		return vigils
 	}
 	for _, h := range in.Harms {
+		h.Bursts = h.Bursts || in.Bursts
 		g := s.newVigil(h)
 		g.Incident, vigils = in.ID, append(vigils, g)
 	}
@@ -196,14 +197,4 @@ func (s *Solver) lost(in *incident, places []place) bool {
 	return in.Lost && !in.placed() && slices.ContainsFunc(in.Harms, func(h harm) bool {
 		return slices.ContainsFunc(places, func(p place) bool { return p == h.Place || s.mostlyAcross(h.Flows, p) })
 	})
-}
-
-func (s *Solver) mostlyAcross(flows []*seam.Flow, p place) bool {
-	inside, across := 0, s.atlas.selector(p)
-	for _, f := range flows {
-		if _, ok := locate(&across, f); ok {
-			inside++
-		}
-	}
-	return 2*inside > len(flows)
 }

@@ -47,6 +47,8 @@ type worry struct {
 	// Sufferers are a few of its flows, and Reach all that were seen.
 	Sufferers []*seam.Flow
 	Reach     seam.Reach
+	// Own is the part of its share that crosses its suspect.
+	Own float64
 	// Sites and Prefixes are those of the flows whose hosts are known to be well.
 	Sites    []string
 	Prefixes []netip.Prefix
@@ -93,7 +95,7 @@ func (v *view) worryOf() *worry {
 		w.Reach.Share = max(w.Reach.Share, float64(g.Share)/1e6*reachOf(v.hurt(fair)).Share/max(reachOf(fair).Share, 1e-12))
 	}
 	share, recent := v.extent(sufferers)
-	w.Reach.Share = max(w.Reach.Share, share)
+	w.Own, w.Reach.Share = w.Reach.Share, max(w.Reach.Share, share)
 	// A silence on one site must not hide harm that others see too. One lost probe may be chance.
 	for i, h := range recent {
 		if slices.ContainsFunc(recent[:i], func(o seam.Harm) bool { return o.Flow.Site == h.Flow.Site }) {
@@ -201,6 +203,33 @@ func (w *worry) note(inside []*witness) {
 		r := reachOf(inside)
 		w.Sites, w.Prefixes = r.Sites, r.Prefixes
 	}
+}
+
+// sumApart adds up the traffic of worries that share no flows. Two may as well be the same flows, at two links of their paths.
+func (s *Solver) sumApart(worries []*worry) (share float64) {
+	meets := func(a, b *worry) bool { return s.across(a.Sufferers, b.Tried[len(b.Tried)-1]) > 0 }
+	var added []*worry
+	for _, w := range worries {
+		if w.Own > 0 && !slices.ContainsFunc(added, func(o *worry) bool { return meets(w, o) || meets(o, w) }) {
+			added, share = append(added, w), share+w.Own
+		}
+	}
+	return share
+}
+
+// across counts the flows that cross a place.
+func (s *Solver) across(flows []*seam.Flow, p place) (n int) {
+	selector := s.atlas.selector(p)
+	for _, f := range flows {
+		if _, ok := locate(&selector, f); ok {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *Solver) mostlyAcross(flows []*seam.Flow, p place) bool {
+	return 2*s.across(flows, p) > len(flows)
 }
 
 // suspects returns the links of its candidates.

@@ -94,3 +94,14 @@ func upsetDay(run *lab.Virtual, how string, seconds float64) {
 		sc.Events = append(sc.Events, less)
 	}
 }
+
+func TestARecordingDoesNotNameARepairedFaultAgain(t *testing.T) {
+	t.Parallel()
+	cfg := parseRun(t, "even relapse clos small 580363")
+	if err := cfg.Quirks.UnmarshalText([]byte("classic")); err != nil {
+		t.Fatal(err)
+	}
+	if r := runAll(t, cfg)[0]; r.Report.Summary().FalseBlame > 0 {
+		t.Error(r.Problems())
+	}
+}

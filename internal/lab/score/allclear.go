@@ -2,6 +2,7 @@ package score
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"hopscope/internal/lab/scenario"
@@ -17,46 +18,52 @@ type tie struct {
 	since float64
 }
 
+// see takes the verdict's next version, if that is open.
+func (t *tie) see(v *verdict.Verdict, atS float64) {
+	if v.State == verdict.Named || t.last.State != verdict.Undetermined {
+		t.since = atS
+	}
+	t.last = *v
+}
+
 // followEnd says how the fault's verdicts ended too soon, and which was still open graceS after its repair. Either may be "".
 func (j *Judge) followEnd(e *scenario.Event, history []verdict.Line) (allClear, stuck string) {
-	ties := map[string]*tie{}
-	var order []string
+	ties, due := map[string]*tie{}, end(e)+graceS
 	for n, line := range history {
+		standsWhenDue := line.AtS <= due && history[min(n+1, len(history)-1)].AtS > due
 		for _, v := range line.Verdicts {
-			t := ties[v.ID]
-			if t == nil && v.State != verdict.Cleared && line.AtS <= end(e) && j.isAbout(&v, e, line.AtS) {
-				t, order = &tie{since: line.AtS}, append(order, v.ID)
-				ties[v.ID] = t
+			if ties[v.ID] == nil && line.AtS <= end(e) && j.isAbout(&v, e, line.AtS) {
+				ties[v.ID] = new(tie)
 			}
-			if t == nil || v.State == verdict.Cleared {
+			if ties[v.ID] == nil || v.State == verdict.Cleared {
 				continue
 			}
-			if v.State == verdict.Named || t.last.State == verdict.Named {
-				t.since = line.AtS
-			}
-			t.last = v
-			if due := end(e) + graceS; line.AtS <= due && history[min(n+1, len(history)-1)].AtS > due && !unprobed(&v) && !j.hasCause(&v, span{end(e), due}) {
+			if ties[v.ID].see(&v, line.AtS); standsWhenDue && !unprobed(&v) && !j.hasCause(&v, span{end(e), due}) {
 				stuck = fmt.Sprintf("%s was still %s %d s after the repair", v.ID, v.State, graceS)
 			}
 		}
-		for _, id := range order {
-			t, i := ties[id], slices.IndexFunc(line.Verdicts, func(v verdict.Verdict) bool { return v.ID == id })
-			if t == nil || i >= 0 && line.Verdicts[i].State != verdict.Cleared {
-				continue
-			}
-			delete(ties, id)
-			how := "was cleared"
-			if i < 0 {
-				if how = "was gone"; t.last.State == verdict.Undetermined && line.AtS-t.since >= verdict.UnprobedFor.Seconds() {
-					continue // It ended as unconfirmed.
-				}
-			}
-			if allClear == "" && j.goesOn(e, line.AtS) && !slices.ContainsFunc(line.Verdicts, func(v verdict.Verdict) bool { return j.mayBeAbout(&v, e) }) {
-				allClear = fmt.Sprintf("%s %s at %.1f s", id, how, line.AtS)
-			}
+		ended := untie(ties, &line)
+		if allClear == "" && ended != "" && j.goesOn(e, line.AtS) && !slices.ContainsFunc(line.Verdicts, func(v verdict.Verdict) bool { return j.mayBeAbout(&v, e) }) {
+			allClear = fmt.Sprintf("%s at %.1f s", ended, line.AtS)
 		}
 	}
 	return allClear, stuck
+}
+
+// untie drops the verdicts that are no longer open, and says how one ended, unless all ended as unconfirmed.
+func untie(ties map[string]*tie, line *verdict.Line) (ended string) {
+	for _, id := range slices.Sorted(maps.Keys(ties)) {
+		switch i := slices.IndexFunc(line.Verdicts, func(v verdict.Verdict) bool { return v.ID == id }); {
+		case i >= 0 && line.Verdicts[i].State != verdict.Cleared:
+			continue
+		case i >= 0:
+			ended = id + " was cleared"
+		case ties[id].last.State == verdict.Named || line.AtS-ties[id].since < verdict.UnprobedFor.Seconds():
+			ended = id + " was gone"
+		}
+		delete(ties, id)
+	}
+	return ended
 }
 
 func unprobed(v *verdict.Verdict) bool {

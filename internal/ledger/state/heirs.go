@@ -19,6 +19,7 @@ const (
 	showClearedFor = time.Minute
 	// A new engine may never be able to tell an old delay from a long link. It gives up after so long.
 	unprovenFor = time.Hour
+	deadLoss    = 0.9
 	// inherited marks the ids that a solver is asked about, which may be the same as its own.
 	inherited = "was:"
 )
@@ -175,7 +176,8 @@ func (b *bequest) age(cut *Cut, lastProbed func(near, far netip.Addr) clock.Time
 		return true // Time that nobody watched ages nothing.
 	}
 	b.Waited, b.Idle = b.Waited+passed, b.Idle+passed
-	if links == nil || slices.ContainsFunc(links, func(l verdict.Link) bool { return cut.Time.Sub(lastProbed(l.Near, l.Far)) <= StaleAfter }) {
+	// Nothing gets through a dead link.
+	if links == nil || v.Loss >= deadLoss || slices.ContainsFunc(links, func(l verdict.Link) bool { return cut.Time.Sub(lastProbed(l.Near, l.Far)) <= StaleAfter }) {
 		b.Idle = 0
 	}
 	return b.Idle <= verdict.UnprobedFor && b.Waited <= unprovenFor

@@ -1,6 +1,7 @@
 package scripts
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,9 +16,11 @@ import (
 
 // A day is a run with real agents, in which the cluster or the fleet may stop, and targets may be unlisted.
 type day struct {
-	links        string
-	events       []object
-	seconds      float64
+	links   string
+	events  []object
+	seconds float64
+	// rate is each agent's probes a second, if not 200.
+	rate         float64
 	down, paused [2]float64
 	// unlist takes the targets behind a router off the list, at unlistAt.
 	unlist   string
@@ -36,7 +39,7 @@ func between(from, to float64, e object) object {
 func (d day) run(t *testing.T) (answers diary) {
 	t.Helper()
 	sc := network(t, d.links, d.events...)
-	sc.DurationS, sc.ProbesPerAgentPerS = d.seconds, 200
+	sc.DurationS, sc.ProbesPerAgentPerS = d.seconds, cmp.Or(d.rate, 200)
 	within := func(span [2]float64) func(float64) bool {
 		return func(s float64) bool { return span[0] < s && s < span[1] }
 	}
@@ -128,7 +131,7 @@ func TestOnlyProbesEndAVerdict(t *testing.T) {
 			open: [2]int{45, 150}, end: verdict.Named,
 		},
 		"the agents are away": {
-			day:  day{links: diamond, events: []object{branch(20, never, 0.03)}, seconds: 125, paused: [2]float64{50, 100}},
+			day:  day{links: diamond, events: []object{branch(20, never, 0.03)}, seconds: 125, paused: [2]float64{50, 105}},
 			open: [2]int{45, 98}, reason: verdict.Unwatched, end: verdict.Named,
 		},
 		"it is repaired while the cluster is down": {
@@ -170,6 +173,49 @@ func TestOnlyProbesEndAVerdict(t *testing.T) {
 			if unseen := c.end == verdict.Cleared && c.ended == 0; v.EndUnseen != unseen || c.ended == 0 && v.Ended != 0 ||
 				c.ended != 0 && (second(v.Ended) < c.ended-5 || second(v.Ended) > c.ended+5) {
 				t.Errorf("it ended at %.0f s, unseen: %v", second(v.Ended), v.EndUnseen)
+			}
+		})
+	}
+}
+
+func TestAVerdictThatNothingProbesGoesUncleared(t *testing.T) {
+	t.Parallel()
+	const unlisted = 45
+	end := unlisted + int(verdict.UnprobedFor.Seconds())
+	answers := day{
+		links: "in-out s1-in s2-in out-d1 out-d2", events: []object{between(20, 1e4, loss("out-d2", "out", 0.3))},
+		rate: 60, seconds: float64(end + 60), unlist: "d2", unlistAt: unlisted,
+	}.run(t)
+	answers.staysOpen(t, unlisted, end, [2]float64{})
+	if reason := answers.only(t, end).Reason; reason != verdict.Unprobed {
+		t.Errorf("the reason is %q", reason)
+	}
+	for s, verdicts := range answers {
+		if len(verdicts) > 0 && (verdicts[0].State == verdict.Cleared || s == len(answers)-1) {
+			t.Fatalf("at %d s it is %s", s, verdicts[0].State)
+		}
+	}
+}
+
+func TestImpactCoversAllOfAVerdictsFlows(t *testing.T) {
+	const end = 60
+	lasting := func(e object) object { return between(20, 1e4, e) }
+	for name, c := range map[string]struct {
+		day
+		least, most float64
+	}{
+		"two of four last links": {day{links: diamond, events: []object{lasting(loss("out-d1", "out", 0.1)), lasting(loss("out-d2", "out", 0.1))}}, 0.4, 0.6},
+		"a router on every path": {day{links: "in-out" + edges, events: []object{lasting(object{"kind": "router_loss", "router": "in", "loss": 0.1})}}, 0.7, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.seconds = end
+			share := 0.0
+			for _, v := range c.run(t)[end] {
+				share += v.Impact.TrafficShare
+			}
+			if share < c.least || share > c.most+0.01 {
+				t.Errorf("the verdicts' shares add up to %.2f", share)
 			}
 		})
 	}
