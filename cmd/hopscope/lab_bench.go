@@ -88,7 +88,7 @@ func (c *labBenchCommand) Run(ctx context.Context) error {
 		fmt.Print(bench.Tables(results))
 		return err
 	}
-	return c.publish(results)
+	return errors.Join(c.publish(results), bench.FalseAllClears(results))
 }
 
 func openResults(path string) (*os.File, error) {

@@ -38,7 +38,7 @@ func (c *labScoreCommand) Run(context.Context) error {
 		err = report.Write(os.Stdout)
 	}
 	if err == nil && summary.Errors() > 0 {
-		err = fmt.Errorf("%d false blame, %d faults not named in time", summary.FalseBlame, summary.Faults-summary.InTime)
+		err = fmt.Errorf("%d false blame, %d false all-clear, %d faults not named in time", summary.FalseBlame, summary.FalseAllClear, summary.Faults-summary.InTime)
 	}
 	return err
 }

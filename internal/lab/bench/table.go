@@ -98,6 +98,15 @@ func Tables(results []*Result) string {
 	return page
 }
 
+// FalseAllClears returns an error if a verdict ended while its fault went on.
+func FalseAllClears(results []*Result) error {
+	rows := tallies(results)
+	if n := rows[len(rows)-1].report.Summary().FalseAllClear; n > 0 {
+		return fmt.Errorf("false all-clear: the verdicts of %d faults ended while those went on", n)
+	}
+	return nil
+}
+
 // classTable gives the engine's score in each class, as a Markdown table.
 func classTable(results []*Result) string {
 	rows := [][]any{{"class", "hours", "faults", "named in 90 s", "goal", "of the ceiling", "one link where it allows", "no verdict in 30 s", "vague", "false blame",

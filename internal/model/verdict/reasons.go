@@ -1,10 +1,5 @@
 package verdict
 
-import "time"
-
-// UnprobedFor is how long a verdict is kept while its sites report and nothing shows how its place is. It then goes, and is not cleared.
-const UnprobedFor = 10 * time.Minute
-
 // The reasons why a verdict is undetermined. Each is a clause, to follow a colon.
 const (
 	TooWeak      = "the harm is too slight or too brief to place yet"

@@ -3,6 +3,7 @@ package verdict
 
 import (
 	"net/netip"
+	"time"
 
 	"hopscope/internal/model/clock"
 )
@@ -16,6 +17,9 @@ const (
 	Undetermined State = "undetermined"
 	Cleared      State = "cleared"
 )
+
+// UnprobedFor is how long a verdict is kept while its sites report and nothing shows how its place is. It then goes, and is not cleared.
+const UnprobedFor = 10 * time.Minute
 
 // Symptom is what traffic suffers.
 type Symptom string

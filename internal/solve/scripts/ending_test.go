@@ -162,7 +162,11 @@ func TestOnlyProbesEndAVerdict(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			answers := c.run(t)
-			answers.staysOpen(t, c.open[0], c.open[1], c.down)
+			last := int(c.seconds)
+			if c.end == verdict.Cleared {
+				last = c.open[1]
+			}
+			answers.staysOpen(t, c.open[0], last, c.down)
 			if v := answers.only(t, c.open[1]); c.reason != "" && v.Reason != c.reason {
 				t.Errorf("the reason is %q", v.Reason)
 			}
