@@ -3,6 +3,7 @@ package verdict
 
 import (
 	"net/netip"
+	"time"
 
 	"hopscope/internal/model/clock"
 )
@@ -16,6 +17,9 @@ const (
 	Undetermined State = "undetermined"
 	Cleared      State = "cleared"
 )
+
+// UnprobedFor is how long a verdict is kept while its sites report and nothing shows how its place is. It then goes, and is not cleared.
+const UnprobedFor = 10 * time.Minute
 
 // Symptom is what traffic suffers.
 type Symptom string
@@ -96,8 +100,9 @@ type Verdict struct {
 	Since        clock.Time `json:"since"`
 	// Measured is when the loss or delay was last measured.
 	Measured clock.Time `json:"measured,omitzero"`
-	// Ended is when a cleared verdict's fault stopped.
+	// Ended is when a cleared verdict's fault stopped. If nobody watched then, it is 0 and EndUnseen is set.
 	Ended     clock.Time `json:"ended,omitzero"`
+	EndUnseen bool       `json:"end_unseen,omitempty"`
 	Watermark clock.Time `json:"watermark"`
 	// A cluster adds these, by Follow. Severity never falls, and Shown is the verdict's first watermark.
 	Severity Severity   `json:"severity,omitempty"`
