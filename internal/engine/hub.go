@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -182,14 +183,10 @@ func (h *Hub) post(reports []*shard.Report, d *shard.Directive) {
 
 func (h *Hub) reviewLimits() {
 	g := *h.Globals
-	if g.Listed = h.centre.Limits(); slices.Equal(g.Listed, h.Globals.Listed) {
-		return
+	g.Listed, g.Limits = h.centre.Limits(), h.centre.Rations()
+	if !slices.Equal(g.Listed, h.Globals.Listed) || !maps.Equal(g.Limits, h.Globals.Limits) {
+		h.Globals = &g
 	}
-	g.Limits = make(map[netip.Addr]float32, len(g.Listed))
-	for _, l := range g.Listed {
-		g.Limits[l.Addr] = float32(l.Rate)
-	}
-	h.Globals = &g
 }
 
 // name adds the networks to verdicts.

@@ -236,7 +236,7 @@ func (s *Solver) orders() seam.Orders {
 	}
 	trials := s.probing()
 	slices.SortStableFunc(trials, func(a, b *trial) int { return cmp.Compare(urgency(b), urgency(a)) })
-	var orders seam.Orders
+	orders := seam.Orders{Detour: s.detour()}
 	for _, t := range trials {
 		t.order.Trial = t.ID
 		orders.Trials, t.order = append(orders.Trials, t.order), seam.Order{}
