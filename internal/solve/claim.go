@@ -352,7 +352,7 @@ func (v *view) addLink(c *claim, b bounds) {
 		}
 	}
 	// A fault that spares some flows may lie on a way that no trace has shown yet.
-	c.unfilled = c.unfilled || len(between) > 0 && !isEven(v.cell) && v.Live
+	c.unfilled = c.unfilled || len(between) > 0 && !isEven(v.cell) && v.Live || v.mayHideRouters(link)
 	// An address stands for one link in, as a rule, so a router that other traces show right before it is what the last hole hides.
 	if far := &b.path[b.to]; link.HiddenHops > 0 && len(between) == 0 && far.oneLink() && b.to <= len(b.Flow.Hops) {
 		// If it stays a hole however often it is asked, the address stands for the whole router.

@@ -48,3 +48,13 @@ func TestAHoleIsListedWithEachLinkThatItsOwnFlowsDoNotClear(t *testing.T) {
 		}
 	}
 }
+
+func TestALongGapIsNoSilentRegionIfOtherTracesShowARouterInIt(t *testing.T) {
+	for other, want := range map[string]bool{"a**b**c": true, "a*b***c": true, "x**b**c": false, "a*b**c": false} {
+		v, flows := viewOf(map[string]float64{"a*****c": 20, other: 0})
+		var c claim
+		if v.addLink(&c, bounds{flows["a*****c"], stretch{1, 7}}); c.unfilled != want {
+			t.Errorf("beside %s the claim waits: %v, want %v", other, c.unfilled, want)
+		}
+	}
+}

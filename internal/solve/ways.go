@@ -57,6 +57,30 @@ func (c *court) waysBetween(l verdict.Link) [][]verdict.Link {
 	return c.waysAcross(l, map[verdict.Link][][]verdict.Link{})
 }
 
+// mayHideRouters reports whether traces cross a gap that is too long to search by way of routers that answer, or are too many to tell.
+func (c *court) mayHideRouters(l verdict.Link) bool {
+	const mostVisits = 4096
+	if l.HiddenHops <= maxSearched {
+		return false
+	}
+	type position struct {
+		addr   netip.Addr
+		before int
+	}
+	near, queue, seen := c.router(l.Near).Kin, []position{{l.Far, 0}}, map[position]bool{}
+	for i := 0; i < len(queue); i++ {
+		for _, in := range c.gauges.into[queue[i].addr] {
+			switch p := (position{in.Step.Near, queue[i].before + int(in.Step.Gap) + 1}); {
+			case i > 0 && p.before == l.HiddenHops+1 && c.router(p.addr).Kin == near, len(queue) > mostVisits:
+				return true
+			case p.before <= l.HiddenHops && !seen[p]:
+				seen[p], queue = true, append(queue, p)
+			}
+		}
+	}
+	return false
+}
+
 // finer returns the chains of shorter steps by which the panel's own flows cross a step with holes.
 // They must come from the same router, or show one that seldom answers: what lies before a hole is hard to tell by its addresses.
 func (v *view) finer(b bounds) (ways [][]verdict.Link) {
