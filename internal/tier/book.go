@@ -62,10 +62,12 @@ func (s Set) Has(id ID) bool { return s>>id&1 != 0 }
 
 // Book is the tier's part of the replicated state. Apply must not run beside anything else that uses it.
 type Book struct {
-	// Generation goes up whenever all shards start afresh, and Cuts counts the cuts since.
+	// Generation goes up at each birth, and Cuts counts the cuts since.
 	Generation int
 	Cuts       uint64
-	Shards     [Count]Line
+	// Restarted is when a restart last named the shards that were lost.
+	Restarted clock.Time
+	Shards    [Count]Line
 	// Busy sums what one copy of each shard has ever worked.
 	Busy   time.Duration
 	Router shard.Router
@@ -86,6 +88,8 @@ type Line struct {
 	Seq    uint64
 	Cut    clock.Time
 	Author uint32
+	// Lineage is that of the generation's first output, and so of all.
+	Lineage uint64
 	// Partial is the start of the next output, whose checksum is PartialSum.
 	Partial    []byte
 	PartialSum uint32
@@ -115,6 +119,8 @@ type Presence struct {
 	Ready    Set    `json:"ready"`
 	Version  uint64 `json:"version"`
 	Draining bool   `json:"draining,omitempty"`
+	// Beat changes every second while its disk is short, to show that it can still write to the log.
+	Beat int64 `json:"beat,omitempty"`
 }
 
 // Ready reports whether a host has said that its copy runs.
@@ -141,6 +147,8 @@ type Item struct {
 	// For has the shards that must be given it.
 	For   Set
 	Birth *Birth
+	// Earlier is set if an earlier release wrote the entry.
+	Earlier bool
 
 	Batch  []byte
 	Offset time.Duration
@@ -160,21 +168,26 @@ func (it *Item) Size() int {
 	return overhead + len(it.Batch)
 }
 
-// Birth starts every shard afresh.
+// Birth starts every shard afresh, except those that it Keeps. For them it is a handover.
 type Birth struct {
 	state.Heritage
 	// BlindUntil is when the solver may start to answer.
 	BlindUntil clock.Time
+	Keeps      Set
 }
 
 // Apply takes the outcome of the entry that s has just applied, and completes it if the entry was the tier's.
 func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
-	w, it := &out.Work, Item{Index: index}
+	w, it := &out.Work, Item{Index: index, Earlier: out.Earlier}
 	if w.Bygone {
 		return it
 	}
 	if w.Heritage != nil {
-		b.begin(&it, &Birth{Heritage: *w.Heritage})
+		birth := &Birth{Heritage: *w.Heritage}
+		if w.Upgraded {
+			birth.Generation, birth.Keeps = b.Generation+1, everyShard
+		}
+		b.begin(&it, birth)
 	}
 	switch {
 	case w.Batch != nil:
@@ -197,7 +210,7 @@ func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
 func (b *Book) begin(it *Item, birth *Birth) {
 	b.Generation, b.Cuts = birth.Generation, 0
 	for i := range b.Shards {
-		b.Shards[i].Seq, b.Shards[i].Partial = 0, nil
+		b.Shards[i].Seq, b.Shards[i].Lineage, b.Shards[i].Partial = 0, 0, nil
 	}
 	it.Birth, it.For = birth, everyShard
 }

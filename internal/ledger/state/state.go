@@ -33,6 +33,8 @@ type data struct {
 	Agents      map[string]*agentRecord
 	Sites       map[string]*siteRecord
 	Imports     recordSet
+	// ImportsWhole is when imports have all of their allowance again.
+	ImportsWhole clock.Time
 	// TargetsProbed is the time of the newest probe of a target. It is 0 until targets are first listed.
 	TargetsProbed clock.Time
 
@@ -85,15 +87,19 @@ type Outcome struct {
 	Known []int
 	// Restate, unless it is 0, is the value with which to ask the batch's agent for its flows again.
 	Restate clock.Time
+	// Earlier is set if an earlier release wrote the entry.
+	Earlier bool
 	Work    Work
 }
 
 // Work is what an entry means for the shards. Besides Heritage, at most one of its pointers and slices is set.
 type Work struct {
-	// Heritage starts inference afresh before the rest is done.
+	// Heritage starts another generation of inference before the rest is done.
 	Heritage *Heritage
 	// Bygone work is from before an upgrade, and no shard sees it.
 	Bygone bool
+	// Upgraded goes with Heritage at the first entry of a release whose shards go on from the last one's.
+	Upgraded bool
 	// Batch is encoded evidence. Its times plus Offset are cluster times.
 	Batch  []byte
 	Offset time.Duration
@@ -120,9 +126,13 @@ func (s *State) Apply(entry []byte) Outcome {
 		return Outcome{}
 	case version > s.Version && s.upgrading():
 		heritage = s.upgrade()
+	case version > s.Version && s.Version != 0:
+		heritage = s.Heritage(0)
 	}
+	upgraded := s.Version > version1 && entry[0] > s.Version
 	s.Version = entry[0]
 	out := s.applyBody(entry)
+	out.Earlier, out.Work.Upgraded = s.earlier(), upgraded
 	out.Work.Heritage, out.Work.Bygone = heritage, s.upgrading() && out.Err == nil
 	out.Ticket = ticketOf(entry)
 	return out
@@ -148,6 +158,8 @@ func (s *State) applyBody(entry []byte) (out Outcome) {
 		out = s.applyChange(body)
 	case kindTier:
 		out.Work.Tier = body
+	case kindImportCharge:
+		out = s.applyImportCharge(body)
 	case kindCommand:
 		out = s.applyCommand(body)
 	default:

@@ -8,9 +8,10 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
@@ -25,8 +26,9 @@ const (
 	// A node gets applyWait to reach an entry that another has applied.
 	applyWait = 5 * time.Second
 	// fetchAhead snapshots are made and fetched at once for a checkpoint.
-	fetchAhead  = 3
-	headerIndex = "Hopscope-Index"
+	fetchAhead    = 3
+	headerIndex   = "Hopscope-Index"
+	headerHistory = "Hopscope-History"
 )
 
 // snapshot is a packed copy that covers the log up to index.
@@ -104,6 +106,11 @@ func (h *Host) serveSnapshot(w http.ResponseWriter, r *http.Request, id tier.ID)
 	if err != nil {
 		return err
 	}
+	history, err := h.historyAt(r.Context(), s.index)
+	if err != nil {
+		return err
+	}
+	w.Header().Set(headerHistory, history)
 	w.Header().Set(headerIndex, fmt.Sprint(s.index))
 	writeBytes(w, s.packed)
 	return nil
@@ -168,6 +175,9 @@ func (h *Host) fetchSnapshotFrom(ctx context.Context, via http.RoundTripper, add
 	s := new(snapshot)
 	return s, h.callVia(ctx, via, addr, fmt.Sprintf("%v/snapshot?index=%d", id, index), nil, func(r *http.Response) (err error) {
 		if s.index, err = strconv.ParseUint(r.Header.Get(headerIndex), 10, 64); err == nil {
+			err = h.checkHistory(ctx, s.index, r.Header.Get(headerHistory))
+		}
+		if err == nil {
 			body.Reader, s.packed = r.Body, make([]byte, max(0, r.ContentLength))
 			_, err = io.ReadFull(&body, s.packed)
 		}
@@ -186,36 +196,38 @@ func (p *progress) Read(into []byte) (int, error) {
 	return n, err
 }
 
-// Save writes a checkpoint of the entry at index, with every shard, wherever it runs. It returns the bytes of the shards.
+// Save writes a checkpoint that starts from the entry at index, with every shard, wherever it runs. It returns the bytes of the shards.
 func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size int64, err error) {
 	<-h.started
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var fetches [tier.Count]func() (*snapshot, error)
-	ids := tier.All()
-	start := func() {
-		if len(ids) > 0 {
-			id := ids[0]
-			ids, fetches[id] = ids[1:], sync.OnceValues(func() (*snapshot, error) { return h.anySnapshot(ctx, id, index) })
-			go fetches[id]() //nolint:errcheck // It gives the same again.
-		}
-	}
-	err = h.ledger.SaveCheckpoint(index, func(w io.Writer) error {
-		for range fetchAhead - 1 {
-			start()
-		}
-		return c.Write(w, func(id tier.ID) ([]byte, error) {
-			start()
-			s, err := fetches[id]()
-			if fetches[id] = nil; err != nil {
-				return nil, err
+	var packed [tier.Count][]byte
+	var indexes [tier.Count]uint64
+	fetches, fetching := errgroup.WithContext(ctx)
+	fetches.SetLimit(fetchAhead)
+	for _, id := range tier.All() {
+		fetches.Go(func() error {
+			if err := fetching.Err(); err != nil {
+				return err
 			}
-			size += int64(len(s.packed))
-			// A checkpoint must hold nothing that its node's log lacks.
-			return s.packed, errors.Join(ctx.Err(), h.awaitApplied(ctx, s.index))
+			s, err := h.anySnapshot(fetching, id, index)
+			if err == nil {
+				packed[id], indexes[id] = s.packed, s.index
+			}
+			return err
 		})
+	}
+	if err := fetches.Wait(); err != nil {
+		return 0, err
+	}
+	last := slices.Max(indexes[:])
+	if err := h.awaitApplied(ctx, last); err != nil {
+		return 0, err
+	}
+	for _, snapshot := range packed {
+		size += int64(len(snapshot))
+	}
+	return size, h.ledger.SaveCheckpoint(last, func(w io.Writer) error {
+		return c.Write(w, &packed, func(visit func(uint64, []byte) error) error { return h.ReadLog(ctx, index+1, last, visit) })
 	})
-	return size, err
 }
 
 func (h *Host) anySnapshot(ctx context.Context, id tier.ID, index uint64) (*snapshot, error) {
