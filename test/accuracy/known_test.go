@@ -54,10 +54,11 @@ func TestKnownClaims(t *testing.T) {
 		"a router with unjoined addresses":     swept("chain", 9038, "router:r24"),
 		"a way back that one target takes":     swept("chain", 9008, "link:l69:r42"),
 		"a way out named as a way back":        swept("mesh", 9031, "link:l109:r38"),
+		"a way back that fools siblings":       swept("chain", 9206, "link:l34:r20"),
 		"one address stands for several links": benched("loop", "plain", "internet", 5010),
 		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
-		"a hole hides a limited router":        benched("loop", "plain", "mesh", 5006),
-		"a link that no trace shows":           benched("loop", "plain", "scatter", 5004),
+		"a hole hides a limited router":        played("reroutes-2"),
+		"a link that other probes clear":       benched("loop", "plain", "chain", 5013),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()

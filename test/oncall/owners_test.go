@@ -3,10 +3,12 @@
 package oncall_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
@@ -78,6 +80,11 @@ func TestRoutersAreGivenToThoseWhoRunThem(t *testing.T) {
 	if 3*wrong > wrongByAddress || 25*wrongAndSure > all {
 		t.Fail()
 	}
+	var misled error
+	if wrongAndSure > 0 {
+		misled = fmt.Errorf("%d addresses are given to the wrong network, with no doubt", wrongAndSure)
+	}
+	knownbug.Shows(t, misled)
 }
 
 func one(yes bool) int {
