@@ -16,6 +16,7 @@ func (s *Solver) Keep(stands func(*verdict.Verdict) bool) {
 	// The rest may be the start of a fault that has been named since.
 	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool { return dropped(t.Incident) || t.Incident == 0 && t.testing() })
 	s.Worries = slices.DeleteFunc(s.Worries, func(w *worry) bool { return dropped(w.Incident) })
+	s.Vigils = nil // They start again.
 }
 
 // Resume comes before the Step whose reports give every rate. It ends the rates that they leave out.
@@ -38,7 +39,7 @@ func (s *Solver) Resume(reports []seam.Report) {
 func (s *Solver) Repeat(orders *seam.Orders) {
 	for i := range orders.Trials {
 		o := &orders.Trials[i]
-		t := first(s.Trials, func(t *trial) bool { return t.ID == o.Trial })
+		t := first(s.probing(), func(t *trial) bool { return t.ID == o.Trial })
 		if t == nil {
 			continue
 		}

@@ -93,16 +93,12 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		all[i], s.Reports[i] = must(o.asReport()), slices.Clone(s.Reports[i][1:])
 		plain[i] = &all[i].Report
 	})
-<<<<<<< ours
+	s.hub.Tell(s.Heir.Estate.Open(), cut.Retired)
 	step := s.hub.Step
 	if s.Resuming {
 		step, s.Resuming = s.hub.Resume, false
 	}
 	found, directive, crash := step(plain)
-=======
-	s.hub.Tell(s.Heir.Estate.Open(), cut.Retired)
-	found, directive, crash := s.hub.Step(plain)
->>>>>>> theirs
 	watched := engine.Lookup{Ask: func(q *shard.Question) (findings []*shard.Finding) {
 		for _, r := range all {
 			for _, p := range r.Probed {
