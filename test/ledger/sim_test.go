@@ -48,7 +48,7 @@ var plantedBugs = []plantedBug{
 	{"a wiped voter votes", "replica/core.go", "c.learn(members)", "c.learn(members); c.rejoin.admitted = last.Index == 0"},
 	{"a voter trusts an old disk", "replica/core.go", "c.learn(members)", "c.learn(members); c.rejoin.admitted = !state.Partial"},
 	{"a voter ignores its floor", "replica/rejoin.go", "admitted: true, floor: floor,", "admitted: true,"},
-	{"no fence", "replica/rejoin.go", "t.term+2+c.rand.Uint64N(fenceSpread)", "max(t.term, 1)"},
+	{"no fence", "replica/rejoin.go", "c.fenceBeyond(t)", "max(t.term, 1)"},
 	{"an unconfirmed leader admits", "replica/peer.go", " && c.state.Commit >= p.barrier.Index {", " {"},
 	{"the leader trusts its memory of a restarted voter", "replica/peer.go", "c.forgetProgress(p)", ""},
 	{"a read without a quorum", "replica/core.go", "PreVote: true,", "PreVote: true, ReadOnlyOption: raft.ReadOnlyLeaseBased,"},
@@ -56,7 +56,8 @@ var plantedBugs = []plantedBug{
 
 // These need growth, stale membership or late starters.
 var plantedRejoinBugs = []plantedBug{
-	{"a timeout gives up on silent voters", "replica/rejoin.go", "return t.Whole() ||", "return t.Whole() || c.ticks > 60 && t.Blank == 0 && t.answered > c.known.quorum() ||"},
+	{"a timeout gives up on silent voters", "replica/rejoin.go", "	t.Short = ",
+		"	if c.ticks > 60 && t.Blank == 0 && t.answered > c.known.quorum() { t.Silent = 0 }; t.Short = "},
 	{"an empty majority vouches for the log", "replica/roll.go", "r.Founded && r.Blank > r.Voters/2", "false"},
 	{"a lone founder does not listen", "replica/rejoin.go", "c.ticks < listenTicks || ", ""},
 }

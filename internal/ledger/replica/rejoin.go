@@ -167,10 +167,7 @@ func (c *Core) survey() {
 		return
 	}
 	if !slices.Equal(r.fenced, voters) || !t.Whole() && !r.onOrder {
-		if r.onOrder = !t.Whole(); r.onOrder && !c.recovery.alone {
-			t.term = max(t.term, (era(t.last.Term)+1)*eraTerms)
-		}
-		r.fence, r.fenced = t.term+2+c.rand.Uint64N(fenceSpread), voters
+		r.fence, r.fenced, r.onOrder = c.fenceBeyond(t), voters, !t.Whole()
 		c.askVoters()
 	}
 	if t = c.count(r.fence); !t.Whole() && (!r.onOrder || !c.enough(t)) {
@@ -181,6 +178,14 @@ func (c *Core) survey() {
 		floor = floor.Later(t.floor) // A silent voter may hold what another vouches for.
 	}
 	c.admit(r.fence, floor, "the other voters")
+}
+
+// fenceBeyond starts a new era if the roll call accepts a loss.
+func (c *Core) fenceBeyond(t tally) uint64 {
+	if !t.Whole() && !c.recovery.alone {
+		t.term = max(t.term, (era(t.last.Term)+1)*eraTerms)
+	}
+	return t.term + 2 + c.rand.Uint64N(fenceSpread)
 }
 
 // tickRejoin goes back to the roll call if no log reaches the floor any more, as when

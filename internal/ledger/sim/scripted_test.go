@@ -156,3 +156,26 @@ func TestANodeCatchesUpThoughACheckpointIsOldWhenItArrives(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestUpheavalOfTwoWipedVotersAndOneThatMissedTheGrowth(t *testing.T) {
+	for seed := range uint64(2) {
+		err := NewWorld(seed, 3, 2, nil).Play(func(w *World) {
+			w.run(3 * time.Second)
+			w.nodes[2].kill()
+			for w.grow(true) {
+			}
+			w.run(time.Second)
+			for _, n := range w.nodes {
+				n.kill()
+			}
+			w.nodes[0].wipeAndStart()
+			w.nodes[1].wipeAndStart()
+			w.nodes[2].start()
+			w.run(5 * time.Second)
+			w.settle()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
