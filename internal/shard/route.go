@@ -45,7 +45,7 @@ type Start struct {
 // Results that overtake their agent's first word of a site go everywhere, and wait for their flows there.
 func (r *Router) Route(agent string, incarnation uint64, site string) Route {
 	const kept = 8
-	if shard, known := r.Find(agent, incarnation); known {
+	if shard, known := r.find(agent, incarnation); known {
 		return 1 << shard
 	}
 	starts := r.Agents[agent]
@@ -61,8 +61,16 @@ func (r *Router) Route(agent string, incarnation uint64, site string) Route {
 	return 1 << Of(site)
 }
 
-// Find returns the shard that makes the plan of a start of an agent, if one does.
+// Find returns the shard that makes the plan of a start of an agent, if one does. That is where its batches
+// go, even once a backlog from many earlier starts has pushed it out.
 func (r *Router) Find(agent string, incarnation uint64) (shard int, known bool) {
+	if shard, known = r.find(agent, incarnation); !known && len(r.Agents[agent]) > 0 {
+		return int(r.Agents[agent][0].Shard), true
+	}
+	return shard, known
+}
+
+func (r *Router) find(agent string, incarnation uint64) (shard int, known bool) {
 	for _, s := range r.Agents[agent] {
 		if s.Incarnation == incarnation {
 			return int(s.Shard), true

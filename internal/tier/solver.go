@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,6 +21,9 @@ import (
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
 )
+
+// A solver that resumes after a longGap takes its findings for unwatched. It says nothing for settleFor, while their counts start to come.
+const longGap, settleFor = 10 * time.Second, 3 * time.Second
 
 // solverCore steps the hub once the log holds every site shard's report of a cut.
 // So the watermark never passes a shard that is lost.
@@ -96,6 +100,9 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 	step := s.hub.Step
 	if s.Resuming {
 		step, s.Resuming = s.hub.Resume, false
+		if cut.Time.Sub(s.hub.Now) > longGap {
+			s.Heir.BlindUntil = max(s.Heir.BlindUntil, cut.Time.Add(settleFor))
+		}
 	}
 	found, directive, crash := step(plain)
 	watched := engine.Lookup{Ask: func(q *shard.Question) (findings []*shard.Finding) {

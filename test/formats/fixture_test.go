@@ -121,7 +121,7 @@ func TestAReleasedSolverOpensWithListsThatAreReadOtherwise(t *testing.T) {
 	saved := must(tier.ReadCheckpoint(bytes.NewReader(readFixture(t).Checkpoint), tier.ReadAll))
 	r := bufio.NewReader(s2.NewReader(bytes.NewReader(saved.Snapshots[tier.Solver])))
 	for range 2 { // The copy's position and the solver's queues come first.
-		check(t, gob.NewDecoder(r).Decode(nil))
+		check(t, gob.NewDecoder(r).DecodeValue(reflect.Value{}))
 	}
 	_, err := engine.RestoreHub(r, engine.Config{}, func() *shard.Lists { return new(shard.Lists) })
 	check(t, err)

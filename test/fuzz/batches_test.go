@@ -155,6 +155,8 @@ func FuzzBatchesThroughTheEngine(f *testing.F) {
 		f.Add(seed, evidence.Append(nil, brokenBatch(rand.New(rand.NewPCG(seed, 0)), 0, 17, epoch.Add(8*time.Second))))
 	}
 	f.Add(uint64(904), []byte{}) // An onset in the last two seconds.
+	// A flow with no hops is in the evidence over a restore.
+	f.Add(uint64(100400), evidence.Append(nil, brokenBatch(rand.New(rand.NewPCG(100400, 0)), 0, 17, epoch.Add(8*time.Second))))
 	f.Fuzz(func(t *testing.T, seed uint64, raw []byte) {
 		// A run takes under a second. A search that never ends would stop every replay of the log.
 		defer time.AfterFunc(time.Minute, func() { debug.SetTraceback("all"); panic(fmt.Sprint("seed ", seed, " stalls the engine")) }).Stop()

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"encoding/json"
 	"net/netip"
 
 	"hopscope/internal/model/clock"
@@ -44,11 +45,17 @@ type FlowEvidence struct {
 	Dst     netip.AddrPort `json:"dst"`
 	Crosses bool           `json:"crosses"`
 	// Path has a zero address for each silent hop.
-	Path      []netip.Addr `json:"path"`
-	PathSince clock.Time   `json:"path_since"`
-	Sent      uint64       `json:"sent"`
-	Bad       uint64       `json:"bad"`
+	Path      Hops       `json:"path"`
+	PathSince clock.Time `json:"path_since"`
+	Sent      uint64     `json:"sent"`
+	Bad       uint64     `json:"bad"`
 }
+
+// Hops are the routers of a path.
+type Hops []netip.Addr
+
+// MarshalJSON gives a list even if there are none. A checkpoint does not tell nil from empty.
+func (h Hops) MarshalJSON() ([]byte, error) { return json.Marshal(append([]netip.Addr{}, h...)) }
 
 // Rival is an explanation that was weighed against the verdict.
 type Rival struct {
