@@ -12,6 +12,8 @@ For any other cause, a copy that is idle and lacks what it owes says so, and all
 
 A real lone node resumed within a second after damage at 48 places, and from 6 copies made while it ran.
 
-**Cost.** A node holds all of a checkpoint's shards in memory before it writes them (840 MB at Kestrel's size), and the file grows by what was logged during the fetch. Neither was measured at that size.
+**Cost.** A node holds all of a checkpoint's shards in memory before it writes them (840 MB at Kestrel's size), with what was logged during the fetch, and the file grows by that. Neither was measured at that size.
+
+**Wrong first try.** The entries were read back from the log, so no checkpoint could be saved past rot, which is what mends rot. They are now kept in memory as they are applied.
 
 **Rejected.** A handover alone would have been free, but leaves results in the link totals that the state has lost, and doubles them if they are salvaged.

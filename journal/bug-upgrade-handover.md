@@ -20,5 +20,7 @@ A fault named after the solver's last snapshot took 12 to 24 s to be measured ag
 **Rejected.** Starting all afresh loses the link totals. A fresh solver cannot tell an old delay from a long link. Replaying the old reports
 into the new solver gives its trials the counts of other trials with the same numbers.
 
+With a snapshot 100 s old, a named verdict read `undetermined` for 1.5 s after the upgrade. A solver that resumes after over 10 s now answers 3 s later.
+
 **Nearly missed.** The centre stores targets by their place in the parsed lists. A stored list that is now read as forbidding more made the node panic
 as it loaded the solver (`TestAReleasedSolverOpensWithListsThatAreReadOtherwise`).

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -24,10 +25,34 @@ const (
 	version3, version1 = 3, 1
 )
 
-// Checkpoint is the replicated state as it stood after the entry that a checkpoint starts from.
+// Checkpoint is the replicated state as it stood after one entry, and the entries since.
+// It keeps those itself, since a checkpoint is most needed when the log on disk has rotted.
 type Checkpoint struct {
 	state func(io.Writer) error
 	book  bytes.Buffer
+
+	mu      sync.Mutex
+	entries []logged
+	broken  error
+}
+
+type logged struct {
+	index uint64
+	entry []byte
+}
+
+// Add must be given each later entry, before any shard is. It may run beside Write.
+func (c *Checkpoint) Add(index uint64, entry []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries = append(c.entries, logged{index, entry})
+}
+
+// Skip says that some entries will never be added, so that Write must fail.
+func (c *Checkpoint) Skip() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.broken = errors.New("another node's checkpoint was restored meanwhile")
 }
 
 // NewCheckpoint copies the state and the book.
@@ -36,8 +61,14 @@ func NewCheckpoint(s *state.State, b *Book) (*Checkpoint, error) {
 	return c, gob.NewEncoder(&c.book).Encode(b)
 }
 
-// Write saves the checkpoint. Each snapshot must cover its entry, and readLog must give the entries from there up to the last that any covers.
-func (c *Checkpoint) Write(w io.Writer, snapshots *[Count][]byte, readLog func(visit func(index uint64, entry []byte) error) error) error {
+// Write saves the checkpoint as of the entry at last. Each snapshot must be from between its first entry and that.
+func (c *Checkpoint) Write(w io.Writer, snapshots *[Count][]byte, last uint64) error {
+	c.mu.Lock()
+	entries, broken := c.entries, c.broken
+	c.mu.Unlock()
+	if broken != nil {
+		return broken
+	}
 	if _, err := w.Write([]byte{checkpointVersion}); err != nil {
 		return err
 	}
@@ -46,10 +77,10 @@ func (c *Checkpoint) Write(w io.Writer, snapshots *[Count][]byte, readLog func(v
 		return err
 	}
 	err := writeBlock(w, s2.Encode(nil, append(head.Bytes(), c.book.Bytes()...))) //nolint:staticcheck // The snapshots are S2 too.
-	if err == nil {
-		err = readLog(func(index uint64, entry []byte) error {
-			return writeBlock(w, append(binary.AppendUvarint(nil, index), entry...))
-		})
+	for _, e := range entries {
+		if err == nil && e.index <= last {
+			err = writeBlock(w, append(binary.AppendUvarint(nil, e.index), e.entry...))
+		}
 	}
 	for _, block := range append([][]byte{nil}, snapshots[:]...) {
 		if err == nil {

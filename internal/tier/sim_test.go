@@ -167,12 +167,10 @@ func (s *sim) save() {
 			return
 		}
 	}
-	must(0, c.Write(&file, &snapshots, func(visit func(uint64, []byte) error) error {
-		for i := from; i < len(s.log); i++ {
-			must(0, visit(uint64(i+1), s.log[i]))
-		}
-		return nil
-	}))
+	for i := from; i < len(s.log); i++ {
+		c.Add(uint64(i+1), s.log[i])
+	}
+	must(0, c.Write(&file, &snapshots, uint64(len(s.log))))
 	s.checkpoint, s.saved = file.Bytes(), uint64(len(s.log))
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,6 +30,8 @@ const (
 // checkpoints passes the state from the applier to the goroutine that saves it.
 type checkpoints struct {
 	started chan checkpoint
+	// open lists those that are given each entry. The node's applying guards it.
+	open []*tier.Checkpoint
 	// underWay is set from when one is started until it has been saved.
 	underWay atomic.Bool
 	// last is when the newest was begun, on this node's clock, and cost is the time that it took.
@@ -100,6 +103,7 @@ func (n *Node) startCheckpoint() (c checkpoint) {
 		c.busy, c.generation = b.Busy, b.Generation
 		c.Checkpoint, c.err = tier.NewCheckpoint(n.state, b)
 	})
+	n.checkpoints.open = append(n.checkpoints.open, c.Checkpoint)
 	return c
 }
 
@@ -146,6 +150,11 @@ func (n *Node) Checkpoint(ctx context.Context) error {
 }
 
 func (n *Node) save(ctx context.Context, c checkpoint) error {
+	defer func() {
+		n.applying.Lock()
+		defer n.applying.Unlock()
+		n.checkpoints.open = slices.DeleteFunc(n.checkpoints.open, func(open *tier.Checkpoint) bool { return open == c.Checkpoint })
+	}()
 	if c.err != nil {
 		return c.err
 	}

@@ -33,6 +33,9 @@ func (m machine) apply(index uint64, entry []byte) error {
 	out := m.state.Apply(entry)
 	m.mu.Unlock()
 	if !errors.Is(out.Err, state.ErrNewerEntry) {
+		for _, c := range m.checkpoints.open {
+			c.Add(index, entry)
+		}
 		m.host.Apply(index, m.state, &out)
 	}
 	if m.halted = errors.Is(out.Err, state.ErrNewerEntry); m.halted {
@@ -62,6 +65,9 @@ func (m machine) Restore(index uint64, checkpoint io.Reader) error {
 	defer m.applying.Unlock()
 	if index < m.applied {
 		return nil // The ledger has started over, and we have not.
+	}
+	for _, c := range m.checkpoints.open {
+		c.Skip()
 	}
 	m.mu.Lock()
 	m.state, m.applied = fast, index

@@ -26,6 +26,10 @@ func TestANodeWhoseLogIsLostCountsOnFromItsCheckpoint(t *testing.T) {
 		f.send(c)
 		c.settle()
 	}
+	// Rot in the log is when a checkpoint is most needed.
+	for _, path := range m.files("*.log") {
+		flipBit(path)
+	}
 	must(0, m.save(t.Context(), begun))
 	m.stop()
 	for _, path := range m.files("*.log") {

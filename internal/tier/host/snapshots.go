@@ -225,9 +225,7 @@ func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size
 	for _, snapshot := range packed {
 		size += int64(len(snapshot))
 	}
-	return size, h.ledger.SaveCheckpoint(last, func(w io.Writer) error {
-		return c.Write(w, &packed, func(visit func(uint64, []byte) error) error { return h.ReadLog(ctx, index+1, last, visit) })
-	})
+	return size, h.ledger.SaveCheckpoint(last, func(w io.Writer) error { return c.Write(w, &packed, last) })
 }
 
 func (h *Host) anySnapshot(ctx context.Context, id tier.ID, index uint64) (*snapshot, error) {
