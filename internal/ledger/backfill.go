@@ -19,15 +19,29 @@ const (
 
 // backfill fetches the entries that this node skipped by catching up from a checkpoint.
 func (r *run) backfill(ctx context.Context) error {
-	pace := func(bytes int64) { wait.Sleep(ctx, time.Duration(bytes)*time.Second/backfillBytesPerS) }
+	pace := func(bytes int64) {
+		wait.Sleep(ctx, time.Duration(bytes)*time.Second/backfillBytesPerS)
+		for !r.current() && wait.Sleep(ctx, trimEvery) {
+		}
+	}
 	for rest := trimEvery; wait.Sleep(ctx, rest); {
-		if status := r.status.Load(); status.Joining || status.Leader == "" || r.fillGaps(ctx, r.disk, pace) {
+		if !r.current() || r.fillGaps(ctx, r.disk, pace) {
 			rest = trimEvery
 		} else {
 			rest = min(2*rest, mostBackfillRest)
 		}
 	}
 	return nil
+}
+
+// current reports that the node has all that the leader had a moment ago. Until then, new entries need the link more than old ones.
+func (l *Ledger) current() bool {
+	s := l.status.Load()
+	last := map[string]uint64{}
+	for _, m := range s.Members {
+		last[m.Addr] = m.Last
+	}
+	return !s.Joining && s.Leader != "" && last[s.Self] >= last[s.Leader]
 }
 
 // fillGaps fetches what the other nodes can give, and reports whether that left no gap.
