@@ -93,6 +93,7 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		all[i], s.Reports[i] = must(o.asReport()), slices.Clone(s.Reports[i][1:])
 		plain[i] = &all[i].Report
 	})
+	s.hub.Tell(s.Heir.Estate.Open(), cut.Retired)
 	step := s.hub.Step
 	if s.Resuming {
 		step, s.Resuming = s.hub.Resume, false
