@@ -14,13 +14,17 @@ import (
 const (
 	frameHeader = 12
 	// format is the version of every file that this package writes.
-	format = 1
+	format = 2
+	// oldestFormat lacks only fields whose zero values are right for it.
+	oldestFormat = 1
 )
 
 // ErrCorrupt marks stored bytes that are not what was written.
 var ErrCorrupt = errors.New("corrupt data")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func readable(version int) bool { return oldestFormat <= version && version <= format }
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
@@ -89,8 +93,8 @@ func readPreamble[T any](r io.Reader) (header T, size int64, err error) {
 	}
 	var p preamble[T]
 	err = json.Unmarshal(payload, &p)
-	if p.Format != format {
-		err = fmt.Errorf("stored in format %d, but this version of Hopscope reads format %d", p.Format, format)
+	if !readable(p.Format) {
+		err = fmt.Errorf("stored in format %d, but this version of Hopscope reads formats %d to %d", p.Format, oldestFormat, format)
 	}
 	return p.Header, int64(frameHeader + len(payload)), err
 }

@@ -257,7 +257,7 @@ func (s *Store) readMark() (logEnd, error) {
 		return logEnd{}, err
 	}
 	defer f.Close()
-	if b, err := readFrame(f); err == nil && len(b) == 17 && b[0] == format {
+	if b, err := readFrame(f); err == nil && len(b) == 17 && readable(int(b[0])) {
 		return logEnd{seq: binary.LittleEndian.Uint64(b[1:]), offset: int64(binary.LittleEndian.Uint64(b[9:]))}, nil
 	}
 	return logEnd{}, nil
