@@ -15,6 +15,9 @@ import (
 // longestCut is the most time between two cuts of a cluster that is up.
 const longestCut = 11 * time.Second
 
+// retiredFor takes the place of verdict.UnprobedFor once all of its sites have been retired.
+const retiredFor = time.Minute
+
 // mostHarms bounds the vigils of one incident.
 const mostHarms = 4
 
@@ -117,10 +120,8 @@ func outOfSight(reason string) bool {
 // age says why an open incident is out of sight, if it is, and reports whether it is still listed. Time that nobody watched ages nothing.
 func (s *Solver) age(in *incident, passed time.Duration) bool {
 	v := &in.Verdict
-	silent := v.Evidence != nil && len(v.Evidence.Sites) > 0 && !slices.ContainsFunc(v.Evidence.Sites, func(site string) bool {
-		_, found := slices.BinarySearch(s.silent, site)
-		return !found
-	})
+	retired := allAmong(v.Evidence, s.retired)
+	silent := !retired && allAmong(v.Evidence, s.silent, s.retired)
 	if silent || passed > longestCut || outOfSight(v.Reason) && v.Reason != unproven {
 		in.Blinked = s.Now
 	}
@@ -138,7 +139,20 @@ func (s *Solver) age(in *incident, passed time.Duration) bool {
 			v.Reason = unprobed
 		}
 	}
-	return in.Idle <= verdict.UnprobedFor
+	return in.Idle <= retiredFor || in.Idle <= verdict.UnprobedFor && !retired
+}
+
+// allAmong reports whether every site that sees a verdict's harm is on one of some sorted lists.
+func allAmong(e *verdict.Evidence, lists ...[]string) bool {
+	return e != nil && len(e.Sites) > 0 && !slices.ContainsFunc(e.Sites, func(site string) bool {
+		return !slices.ContainsFunc(lists, func(list []string) bool { _, found := slices.BinarySearch(list, site); return found })
+	})
+}
+
+// abandon drops what is left of an incident that has gone out of sight, which would be filed anew.
+func (s *Solver) abandon(in *incident) {
+	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool { return t.Incident == in.ID })
+	s.Worries = slices.DeleteFunc(s.Worries, func(w *worry) bool { return w.Incident == in.ID })
 }
 
 // release drops the vigils that are no longer needed, and the findings that have long been out of sight and hold no verdict open.

@@ -101,6 +101,8 @@ func (s *Solver) publish(passed time.Duration) []verdict.Verdict {
 				v.Ended = 0
 			}
 			verdicts, listed = append(verdicts, v), append(listed, in)
+		} else if in.Idle > retiredFor {
+			s.abandon(in)
 		}
 	}
 	s.Incidents = listed

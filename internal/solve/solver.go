@@ -26,8 +26,8 @@ type Solver struct {
 	atlas   *atlas
 	shards  int
 	streaks map[seam.FlowID]streak
-	// silent is that of this cut.
-	silent []string
+	// These sites are those of this cut.
+	silent, retired []string
 	// alarms is kept for its memory.
 	alarms []alarm
 	// found indexes the places whose flows a finding explains.
@@ -60,7 +60,7 @@ func New(params Params) *Solver {
 // Step implements seam.Solver.
 func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	before := cmp.Or(s.Now, cut.Now)
-	s.Now, s.shards, s.silent = max(s.Now, cut.Now), len(cut.Reports), cut.Silent
+	s.Now, s.shards, s.silent, s.retired = max(s.Now, cut.Now), len(cut.Reports), cut.Silent, cut.Retired
 	g := cmp.Or(cut.Globals, &seam.Globals{})
 	if s.atlas == nil || s.atlas.Version != g.Version {
 		s.atlas = newAtlas(g)
@@ -137,8 +137,12 @@ func (s *Solver) weigh(cut *seam.Cut) {
 		byID[t.ID] = t
 	}
 	parallel.Each(runtime.GOMAXPROCS(0), len(all), func(_, i int) {
-		for _, p := range panels[all[i].ID] {
-			all[i].absorb(p)
+		t, excess := all[i], all[i].Excess
+		for _, p := range panels[t.ID] {
+			t.absorb(p)
+		}
+		if 3*t.Excess < excess {
+			t.forget(s.Now) // Until the figure fell, late replies passed for timely ones, which would look like a lull.
 		}
 	})
 	for i := range cut.Reports {

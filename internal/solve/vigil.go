@@ -94,7 +94,9 @@ func (g *vigil) draw(c *court) {
 	t.Calls, t.Drawn, g.Kin = t.Calls[:min(len(t.Calls), 100)], c.now, true
 	if g.Harm.Placed {
 		t.call(c, call{Place: t.Suspect}, d, c.Controls, c.ControlRate)
-		return
+		if t.Symptom == loss {
+			return
+		}
 	}
 	const each = 4
 	for _, f := range g.Harm.Flows {
@@ -114,12 +116,32 @@ func (g *vigil) look(c *court) {
 	t.forget(c.now.Add(-t.stretched(vigilWindow)))
 	if g.Bequest != "" && t.Symptom == delay {
 		g.reckonUsual(c)
+	} else if t.Symptom == delay {
+		g.lendUsual()
 	}
 	v := t.view(c)
 	defer v.scratch.release()
 	g.weigh(v)
 	g.prescribe(v)
 	c.log(v)
+}
+
+// lendUsual gives a flow that is younger than the delay the round trip of an older one between the same ends, by the same hops if there is one.
+func (g *vigil) lendUsual() {
+	for _, m := range g.Trial.Members {
+		kin := func(f *seam.Flow) bool {
+			return f.Site == m.Flow.Site && f.Tuple.Dst == m.Flow.Tuple.Dst && f.Usual > 0 && f.Since < g.Harm.Onset
+		}
+		twin := func(f *seam.Flow) bool {
+			return kin(f) && slices.EqualFunc(f.Hops, m.Flow.Hops, func(a, b seam.Hop) bool { return a.Addr == b.Addr })
+		}
+		if m.Usual != nil {
+			continue
+		}
+		if f := cmp.Or(first(g.Harm.Flows, twin), first(g.Harm.Flows, kin)); f != nil {
+			m.Usual = []time.Duration{f.Usual}
+		}
+	}
 }
 
 func (g *vigil) weigh(v *view) {

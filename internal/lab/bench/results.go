@@ -14,7 +14,8 @@ import (
 	"hopscope/internal/lab/peers"
 )
 
-const resultsVersion = 1
+// Version 2 adds false all-clears and stuck verdicts, of which version 1 has none.
+const resultsVersion = 2
 
 // Job names a whole bench, of which one machine may run only a share.
 type Job struct {
@@ -144,7 +145,7 @@ func eachResult(path string, use func(*Result)) error {
 			return fmt.Errorf("%s:%d: %w", path, n, err)
 		case r.Version > resultsVersion:
 			return fmt.Errorf("%s:%d: version %d is newer than this program", path, n, r.Version)
-		case r.Version < resultsVersion || r.Result == nil || r.Job == nil || len(r.Peers) != len(r.Job.Peers):
+		case r.Version < 1 || r.Result == nil || r.Job == nil || len(r.Peers) != len(r.Job.Peers):
 			return fmt.Errorf("%s:%d: not a line from lab bench --results", path, n)
 		}
 		use(r.Result)

@@ -11,7 +11,9 @@ import (
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/plan"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
+	solving "hopscope/internal/solve"
 )
 
 // A day is a run with real agents, in which the cluster or the fleet may stop, and targets may be unlisted.
@@ -222,5 +224,24 @@ func TestImpactCoversAllOfAVerdictsFlows(t *testing.T) {
 				t.Errorf("the verdicts' shares add up to %.2f", share)
 			}
 		})
+	}
+}
+
+// A closer is a solver that is told that every silent site has been retired.
+type closer struct{ *solving.Solver }
+
+func (c closer) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
+	cut.Silent, cut.Retired = nil, cut.Silent
+	return c.Solver.Step(cut)
+}
+
+func TestTheVerdictOfRetiredSitesGoesUncleared(t *testing.T) {
+	t.Parallel()
+	answers := day{
+		links: diamond, events: []object{between(20, 1e4, loss("a2-out", "a2", 0.1))}, seconds: 130, paused: [2]float64{40, 1e4},
+		solver: func() engine.Solver { return closer{solving.New(solving.Defaults())} },
+	}.run(t)
+	if answers.staysOpen(t, 39, 105, [2]float64{}); len(answers[130]) > 0 {
+		t.Errorf("it is still listed, as %s", answers[130][0].State)
 	}
 }
