@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 )
 
@@ -28,6 +29,7 @@ func (t *Tally) countResults() {
 		}
 	}
 	q.Results, q.RTTs = emptied(q.Results), emptied(q.RTTs)
+	q.Wholes = nil
 }
 
 // warm fetches flows into the cache. Go has no prefetch, but in a loop that does nothing except read, the waits for memory overlap.
@@ -51,15 +53,17 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 	} else if f.Delay.Samples > 0 {
 		return // The flow has probes of its own, and replies without round trips would dilute them.
 	}
-	if at < f.From || r.TTL != 0 && !f.Followed {
-		return
-	}
 	if r.TTL != 0 {
-		t.News.add(r, rtts, when, c, false)
+		if at >= f.From && f.Followed {
+			t.News.add(r, rtts, when, c, false)
+		}
 		return
 	}
 	if r.OneWay {
 		c.Back, f.Peer, f.Echo = r.Arrived-r.Replies, true, f.Echo || r.Agent == 0
+	}
+	if t.owe(r, when, c); at < f.From {
+		return
 	}
 	detour := milliseconds(cmp.Or(t.Detour, seam.SlightDetour))
 	if f.Followed {
@@ -71,7 +75,6 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 		}
 	}
 	t.count(f, at, c)
-	t.owe(r, c)
 	recent := SecondOf(t.Now)-at <= recentWithin
 	if recent {
 		f.Unrated += uint32(c.Sent)
@@ -85,7 +88,7 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 }
 
 // owe keeps a result for the totals of the flow's links.
-func (t *Tally) owe(r *Result, c Cell) {
+func (t *Tally) owe(r *Result, when clock.Time, c Cell) {
 	f := &t.Flows[r.Flow]
 	if !f.Answered {
 		flow := &t.m.Flows[r.Flow]
@@ -98,7 +101,16 @@ func (t *Tally) owe(r *Result, c Cell) {
 			return
 		}
 	}
-	if f.Sent, f.Lost = f.Sent+uint32(c.Sent), f.Lost+uint32(t.lostOut(r.Flow, c)); f.Sent > math.MaxInt32 {
+	sent, lost := uint32(c.Sent), uint32(t.lostOut(r.Flow, c))
+	if r.Whole != 0 {
+		w := t.Queue.Wholes[r.Whole-1]
+		if sent, lost = w.Sent, w.Sent-w.Replies; r.OneWay && t.m.Flows[r.Flow].Mirror != 0 {
+			lost = w.Sent - w.Arrived
+		}
+	}
+	if links, past := t.linksThen(r.Flow, when); past {
+		t.credit(links, sent, lost)
+	} else if f.Sent, f.Lost = f.Sent+sent, f.Lost+lost; f.Sent > math.MaxInt32 {
 		t.pay(r.Flow, &t.m.Flows[r.Flow].Path)
 	}
 }

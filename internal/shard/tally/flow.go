@@ -44,7 +44,9 @@ type Flow struct {
 	Unrated uint32
 	// Active is the second in which it was last defined, traced or found retired, by the cluster's clock.
 	Active uint32
-	Delay  Delay
+	// PastUntil is the last second of its entry in State.Pasts, or 0.
+	PastUntil uint32
+	Delay     Delay
 	// Tried counts its probes until one is Answered.
 	Tried    uint8
 	Answered bool

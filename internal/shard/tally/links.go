@@ -20,11 +20,15 @@ type LinkCounts struct {
 // pay adds what the flow owes to the links of a path.
 func (t *Tally) pay(id topo.FlowID, path *topo.Path) {
 	f := &t.Flows[id]
-	for _, l := range path.Links() {
-		t.Links[l].Sent += uint64(f.Sent)
-		t.Links[l].Lost += uint64(f.Lost)
-	}
+	t.credit(path.Links(), f.Sent, f.Lost)
 	f.Sent, f.Lost = 0, 0
+}
+
+func (t *Tally) credit(links []topo.LinkID, sent, lost uint32) {
+	for _, l := range links {
+		t.Links[l].Sent += uint64(sent)
+		t.Links[l].Lost += uint64(lost)
+	}
 }
 
 // lostOut leaves out what a mirror flow answers for.

@@ -19,7 +19,12 @@ type Result struct {
 	Sent, Replies, Arrived uint16
 	TTL                    uint8
 	OneWay                 bool
+	// Whole numbers its entry in Queue.Wholes from 1, if its counts were scaled down.
+	Whole uint32
 }
+
+// Whole is the true counts of a huge record.
+type Whole struct{ Sent, Replies, Arrived uint32 }
 
 // timed is how many round trips the result has.
 func (r *Result) timed() int {
@@ -44,10 +49,11 @@ type Queue struct {
 	RTTs    []float32
 	Traces  []QueuedTrace
 	Hops    []evidence.Hop
+	Wholes  []Whole
 }
 
 func (q *Queue) clone() Queue {
-	return Queue{slices.Clone(q.Results), slices.Clone(q.RTTs), slices.Clone(q.Traces), slices.Clone(q.Hops)}
+	return Queue{slices.Clone(q.Results), slices.Clone(q.RTTs), slices.Clone(q.Traces), slices.Clone(q.Hops), slices.Clone(q.Wholes)}
 }
 
 // emptied keeps a list's room, unless a flood has left far more than it needs now.
@@ -74,21 +80,24 @@ func (t *Tally) AddProbes(agent topo.AgentID, id topo.FlowID, p *evidence.Probes
 		return
 	}
 	sent, replies, arrived := p.Sent, min(uint32(len(p.RTTs)), p.Sent), min(p.Arrived, p.Sent)
-	// A huge record is scaled down, which keeps its rates.
+	// A huge record is scaled down, which keeps its rates. Links' totals take it whole.
+	q, whole := &t.Queue, uint32(0)
 	if scale := sent/(math.MaxUint16/4) + 1; scale > 1 {
+		// The second is for the mirror flow.
+		whole, arrived = uint32(len(q.Wholes))+1, max(arrived, replies)
+		q.Wholes = append(q.Wholes, Whole{sent, replies, arrived}, Whole{arrived, replies, replies})
 		sent, replies, arrived = sent/scale, replies/scale, arrived/scale
 	}
 	// Filled in place, since copying a struct just after writing its fields stalls the processor.
-	q := &t.Queue
 	q.Results = append(q.Results, Result{})
 	r := &q.Results[len(q.Results)-1]
-	r.At, r.Flow, r.Agent, r.TTL, r.OneWay = at, id, agent, p.TTL, p.OneWay
+	r.At, r.Flow, r.Agent, r.TTL, r.OneWay, r.Whole = at, id, agent, p.TTL, p.OneWay, whole
 	r.Sent, r.Replies, r.Arrived = uint16(sent), uint16(replies), uint16(max(arrived, replies))
 	for _, rtt := range p.RTTs[:replies] {
 		q.RTTs = append(q.RTTs, milliseconds(rtt))
 	}
 	// The replies of a one-way result count as probes of the mirror flow.
 	if p.OneWay && p.TTL == 0 && r.Arrived > 0 && t.m.Flows[id].Mirror != 0 {
-		q.Results = append(q.Results, Result{At: at, Flow: t.m.Flows[id].Mirror, Sent: r.Arrived, Replies: r.Replies, Arrived: r.Replies, OneWay: true})
+		q.Results = append(q.Results, Result{At: at, Flow: t.m.Flows[id].Mirror, Sent: r.Arrived, Replies: r.Replies, Arrived: r.Replies, OneWay: true, Whole: whole + min(whole, 1)})
 	}
 }

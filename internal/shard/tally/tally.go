@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,8 +27,10 @@ type State struct {
 	// Spills holds the counts that do not fit their flows. Entry 0 is unused.
 	Spills     []Spill
 	FreeSpills []uint32
-	Queue      Queue
-	Sweep      int
+	// Pasts holds the earlier paths of flows that have lately moved.
+	Pasts map[topo.FlowID]Past
+	Queue Queue
+	Sweep int
 	// Detour is as in the solver's last orders.
 	Detour time.Duration
 }
@@ -37,6 +40,7 @@ func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
+	c.Pasts = maps.Clone(s.Pasts)
 	return c
 }
 
@@ -84,6 +88,7 @@ func (t *Tally) expire(seconds Second) {
 		t.Sweep = (t.Sweep + 1) % len(t.Flows)
 		id, flow, f := topo.FlowID(t.Sweep), &t.m.Flows[t.Sweep], &t.Flows[t.Sweep]
 		t.tidySpill(f)
+		t.tidyPast(id, false)
 		switch idle := now - max(Second(f.Active), f.Newest); {
 		case flow.Agent == 0:
 		case f.Active == 0:
@@ -94,6 +99,7 @@ func (t *Tally) expire(seconds Second) {
 			t.pay(id, &flow.Path)
 			t.m.Remove(id)
 			t.freeSpill(f)
+			t.tidyPast(id, true)
 			*f, t.News.Expired = Flow{}, append(t.News.Expired, id)
 		}
 	}

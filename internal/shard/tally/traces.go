@@ -24,7 +24,7 @@ func (t *Tally) applyTraces() {
 
 func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 	f, flow := &t.Flows[id], &t.m.Flows[id]
-	first, before := flow.Traced == 0, flow.Path
+	first, before, since := flow.Traced == 0, flow.Path, flow.Since
 	change := t.m.Trace(id, trace, at)
 	if first {
 		if !t.Usable(id) {
@@ -33,10 +33,21 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 		return
 	}
 	if flow.Path.Link != before.Link {
+		var sent, lost uint32
+		if change == topo.Moved {
+			sent, lost = t.owedAfter(id, SecondOf(at))
+			t.extendPast(id, &before, since, at)
+		}
 		t.Grow()
+		f.Sent, f.Lost = f.Sent-sent, f.Lost-lost
 		t.pay(id, &before)
+		f.Sent, f.Lost = sent, lost
 	}
 	switch change {
+	case topo.Ignored:
+		if !flow.Loose {
+			t.applyOldTrace(id, trace, at)
+		}
 	case topo.Moved:
 		if t.contradicts(&flow.Path, &before) || flow.Path.Reached && before.Reached && flow.Path.Hops() != before.Hops() {
 			t.News.Moves++
