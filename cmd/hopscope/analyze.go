@@ -57,6 +57,7 @@ func (c *analyzeCommand) engine() (*engine.Engine, error) {
 		return nil, err
 	}
 	e := engine.New(engine.Config{Shards: min(runtime.GOMAXPROCS(0), 8)})
+	e.KeepRecorded()
 	e.SetNetworks(networks)
 	e.SetAliases(aliases)
 	e.SetTargets(targets)

@@ -127,19 +127,23 @@ func (v *view) testDose() {
 		fault += v.sinceOnset(v.beganUnloaded(lanes, all.rate(), passed), spells, len(settled))
 	}
 	// A limit lets through what it has carried before, so an outage is none, however it comes and goes.
-	outage := starved(slices.Concat(spells...), max(least, carried, passed*part), unseen)
+	outage := blackout(slices.Concat(spells...), max(least, carried, passed*part), unseen)
 	if !rested && outage < v.Bracket {
 		v.end, v.Swing = atLimit, swing{}
 		return
 	}
-	if fault += outage; outage >= v.Hurt && v.Suspect.Kind != target {
+	fault += outage
+	if most := 1 - max(least, carried)/(2*all.load+unseen); all.rate() > max(most, 0.5) {
+		fault += all.versus(all.rate(), max(most, 0.5)) * oneIf(all.rate() > 0.85)
+	}
+	if outage >= v.Hurt && v.Suspect.Kind != target {
 		limit, wavers, settled = 0, 0, nil
 	}
 	// A host that answers only a trickle does so at any dose that a swing can set.
 	trickle := v.Suspect.Kind == target && all.rate() > 0.7 && all.N-all.K >= 3 && passed < unseenAtHost
 	v.Dosed, v.Unloaded = fault-max(limit, wavers, followsLoad(settled)) >= needed && !trickle, limit < fault+v.Bracket
 	v.faultOdds, v.limitOdds = fault, limit
-	if v.isLimit(all, fresh) || trickle && len(v.Swing.Turns) > 1 {
+	if v.isLimit(all, fresh, mapping) || trickle && len(v.Swing.Turns) > 1 {
 		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
 	}
 }
@@ -153,14 +157,14 @@ func (v *view) contrastSpells(spells [][]dose, unseen float64) (fault, limit flo
 	return fault, limit
 }
 
-// starved is the evidence that some doses got less through than a limit which passes so much a second would allow, beside an unseen load.
-func starved(doses []dose, passes, unseen float64) float64 {
-	const nearlyAll = 0.85
+// blackout is the evidence that for some doses nothing got through, where a limit that passes so much a second would have let some.
+func blackout(doses []dose, passes, unseen float64) float64 {
+	// A burst of traces can leave a few percent, and a dead link lets strays through as it goes down.
+	const mostDue, strays = 0.05, 0.001
 	run, most := 0.0, 0.0
 	for _, d := range doses {
-		// The share that is due to pass, against a tenth of it.
-		due := min(1-nearlyAll, passes/(2*d.load+unseen))
-		run = max(0, run+d.K*math.Log((1-due/10)/(1-due))-(d.N-d.K)*math.Ln10)
+		due := max(2*strays, min(mostDue, passes/(2*d.load+unseen)))
+		run = max(0, run+d.K*math.Log((1-strays)/(1-due))+(d.N-d.K)*math.Log(strays/due))
 		most = max(most, run)
 	}
 	return most
@@ -172,13 +176,15 @@ func (v *view) mapping(load, carried float64) bool {
 }
 
 // isLimit reports whether the dose test is over, and has not shown a fault.
-func (v *view) isLimit(all dose, fresh bool) bool {
+func (v *view) isLimit(all dose, fresh, mapping bool) bool {
 	swung, lean := len(v.Swing.Turns), v.faultOdds-v.limitOdds
 	if swung > 1 && v.limitOdds >= 3*mostContrast+3*v.faultOdds {
 		return true
 	}
 	// Heavy loss may be more than a swing can move. It is then taken for a limit, and tried again once the traces have died down.
-	hopeless := swung > 8 && lean < 2*v.Witness || swung > 3 && lean < v.Bracket*(1-2*oneIf(fresh)) || v.Chronic && v.Swing.Doubted == nil && v.neverWell(all)
+	// Loss that struck a settled place before the trial did gets the whole test, and is shown by its end.
+	struck := fresh && !mapping && v.Alarmed > heavy
+	hopeless := swung > 8 && lean < 2*v.Witness || swung > 3 && !struck && lean < v.Bracket*(1-2*oneIf(fresh)) || v.Chronic && v.Swing.Doubted == nil && v.neverWell(all)
 	return hopeless && all.rate() > heavy && v.Suspect.Kind != target && !v.Dosed
 }
 

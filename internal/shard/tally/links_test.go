@@ -87,3 +87,21 @@ func TestLinksCountAHugeRecordWhole(t *testing.T) {
 		t.Errorf("the link shows %v", f.into(1))
 	}
 }
+
+func TestARecordedFlowCanOutlastAPause(t *testing.T) {
+	for keep, want := range map[bool]uint64{true: 200, false: 100} {
+		f := newFork()
+		f.KeepRecorded = keep
+		f.trace(1, 1)
+		f.probe(2, 100)
+		for at := 3; at < 1200; at += 30 {
+			f.Cut(second(at))
+		}
+		if keep {
+			f.probe(1200, 100)
+		}
+		if f.Cut(second(1201)); f.into(1).Sent != want || (f.m.Flows[f.flow].Traced != 0) != keep {
+			t.Errorf("with keep %v the link shows %v, and the flow is %+v", keep, f.into(1), f.m.Flows[f.flow].Path.Links())
+		}
+	}
+}

@@ -48,7 +48,9 @@ func (s *State) Clone() State {
 type Tally struct {
 	State
 	News News
-	m    *topo.Map
+	// KeepRecorded spares recorded flows from being forgotten.
+	KeepRecorded bool
+	m            *topo.Map
 }
 
 // New returns a tally that takes over s, which may be empty.
@@ -90,7 +92,7 @@ func (t *Tally) expire(seconds Second) {
 		t.tidySpill(f)
 		t.tidyPast(id, false)
 		switch idle := now - max(Second(f.Active), f.Newest); {
-		case flow.Agent == 0:
+		case flow.Agent == 0, flow.Recorded && t.KeepRecorded:
 		case f.Active == 0:
 			f.Active = uint32(now)
 		case flow.Retired && !f.Retired && idle <= keepRetired:
