@@ -83,9 +83,14 @@ func describe(alerts []Alert) string {
 	return strings.Join(texts, "; ")
 }
 
+// observe leaves out the ends of conditions that never fired.
+func (s *story) observe() []Alert {
+	return slices.DeleteFunc(s.tracker.Observe(s.Reading), func(a Alert) bool { return a.presumed })
+}
+
 func (s *story) expect(want string) []Alert {
 	s.Helper()
-	alerts := s.tracker.Observe(s.Reading)
+	alerts := s.observe()
 	if got := describe(alerts); got != want {
 		s.Errorf("got %q, want %q", got, want)
 	}
@@ -103,10 +108,10 @@ func TestOnlyClearingIsARepair(t *testing.T) {
 	s.tracker = Tracker{} // Another node takes over.
 	s.expect("Fault/v-1 firing")
 	s.become(verdict.Cleared).wait(quietFor).expect("Fault/v-1 ended cleared")
-	if again := s.become(verdict.Named).expect("Fault/v-1 firing")[0]; again.Starts != s.Now {
+	if again := s.become(verdict.Named).expect("Fault/v-1 ended cleared; Fault/v-1 firing")[1]; again.Starts != s.Now {
 		t.Errorf("the relapse starts at %v", again.Starts)
 	}
-	s.become(verdict.Cleared).wait(quietAgainFor).drop().expect("Fault/v-1 ended cleared")
+	s.become(verdict.Cleared).wait(quietAgainFor).drop().expect("Fault/v-1 ended cleared; Fault/v-1 ended cleared")
 	s.wait(remember + time.Second).expect("")
 }
 
@@ -114,7 +119,7 @@ func TestAFaultLostFromSightLeavesAWarning(t *testing.T) {
 	s := newStory(t)
 	s.become(verdict.Named).become(verdict.Undetermined).wait(10 * time.Minute).drop()
 	s.expect("RepairUnconfirmed/v-1 firing; Fault/v-1 ended unconfirmed")
-	s.wait(unconfirmedFor + time.Second).expect("RepairUnconfirmed/v-1 ended unconfirmed")
+	s.wait(unconfirmedFor + time.Second).expect("RepairUnconfirmed/v-1 ended unconfirmed; Fault/v-1 ended unconfirmed")
 	s.wait(remember).expect("")
 }
 
@@ -148,7 +153,7 @@ func TestGoingBlindEndsNoFault(t *testing.T) {
 	s.wait(patience).expect("Blind firing; Fault/v-1 firing")
 	s.refuse(api.NoQuorum).expect("")
 	s.wait(patience).expect("NoQuorum/a:1 firing")
-	s.refuse("").expect("NoQuorum/a:1 ended; Blind ended; Fault/v-1 firing")
+	s.refuse("").expect("NoQuorum/a:1 ended cleared; Blind ended cleared; Fault/v-1 firing")
 }
 
 func TestAnElectionPagesNoOne(t *testing.T) {
@@ -162,12 +167,14 @@ func TestAnElectionPagesNoOne(t *testing.T) {
 
 func TestOutboxSendsNewsAndRenewals(t *testing.T) {
 	s := newStory(t)
-	box := outbox{repeat: time.Minute, taken: map[string]receipt{}}
+	hook := newListener(s, webhook)
+	node := hook.sender()
+	node.repeat = time.Minute
 	send := func(want string) {
 		t.Helper()
-		due := box.due(s.tracker.Observe(s.Reading), s.Now)
-		if box.took(due, s.Now); describe(due) != want {
-			t.Errorf("sent %q, want %q", describe(due), want)
+		hook.heard = nil
+		if node.tell(); describe(hook.about(Fault)) != want {
+			t.Errorf("sent %q, want %q", describe(hook.about(Fault)), want)
 		}
 	}
 	s.become(verdict.Named)
@@ -183,8 +190,6 @@ func TestOutboxSendsNewsAndRenewals(t *testing.T) {
 	send("Fault/v-1 ended cleared")
 	s.wait(time.Minute)
 	send("")
-	clear(box.taken)
-	send("")
 }
 
 func TestLabelsHoldStillForAFaultsLife(t *testing.T) {
@@ -193,7 +198,7 @@ func TestLabelsHoldStillForAFaultsLife(t *testing.T) {
 	for i, state := range []verdict.State{verdict.Named, verdict.Named, verdict.Undetermined, verdict.Cleared} {
 		// The claim narrows from a border to one side of it.
 		s.become(state, ownedBy([]uint32{2, 1}[:max(2-i, 0)]...)).wait(quietFor)
-		p := c.forAlertmanager(s.tracker.Observe(s.Reading), s.Now).([]postable)[0]
+		p := c.forAlertmanager(s.observe(), s.Now).([]postable)[0]
 		if i == 0 {
 			first = p
 		}
@@ -223,9 +228,11 @@ func TestWebhookIsRetriedAndItsAddressIsNotLogged(t *testing.T) {
 	var log bytes.Buffer
 	c := Config{Webhooks: []string{hook.URL + "/hush"}, Cluster: "west", Log: slog.New(slog.NewTextHandler(&log, nil))}
 	r, s := c.receivers(prometheus.NewRegistry())[0], newStory(t).become(verdict.Named)
+	r.posted(r.tracker.Observe(Reading{Now: s.Now}), s.Now, true) // It has heard that no condition holds.
 	for _, leads := range append([]bool{false}, slices.Repeat([]bool{true}, 6)...) {
-		r.offer(offer{s.tracker.Observe(s.Reading), s.Now}, leads)
-		r.note(r.deliver(t.Context(), <-r.latest))
+		s.Leads = leads
+		_, err := r.deliver(t.Context(), s.Reading)
+		r.note(err)
 		if !leads && len(got) > 0 {
 			t.Error("a follower called the webhook")
 		}
@@ -276,7 +283,7 @@ func TestLargeHarmPagesOnceWithOrWithoutAName(t *testing.T) {
 }
 
 func TestAFaultThatGrowsOrChangesHandsPagesAnew(t *testing.T) {
-	s, c := newStory(t), Config{Webhooks: []string{"http://127.0.0.1/"}, Log: slog.New(slog.DiscardHandler)}
+	s, c := newStory(t), Config{}
 	s.become(verdict.Named, hurting(1e-5, 2), ownedBy(1)).expect("Fault/v-1 firing")
 	s.become(verdict.Named, hurting(0.1, 90), ownedBy(1)).expect("Fault/v-1 ended replaced; Fault/v-1 firing")
 	alerts := s.become(verdict.Named, hurting(1e-5, 2), ownedBy(2)).expect("Fault/v-1 ended replaced; Fault/v-1 ended replaced; Fault/v-1 firing")
@@ -287,23 +294,19 @@ func TestAFaultThatGrowsOrChangesHandsPagesAnew(t *testing.T) {
 	if !slices.Equal(got, []string{"warning 1", "critical 1", "critical 2"}) {
 		t.Errorf("got %q", got)
 	}
-	hook := c.receivers(prometheus.NewRegistry())[0]
-	hook.offer(offer{alerts, s.Now}, true)
-	if got := describe((<-hook.latest).alerts); got != "Fault/v-1 firing" {
+	hook := newListener(s, webhook)
+	hook.sender().tell()
+	if got := describe(hook.about(Fault)); got != "Fault/v-1 firing" {
 		t.Errorf("the webhook hears %q", got)
 	}
 }
 
 func TestTroubleInEachMinuteIsOnePage(t *testing.T) {
-	s, box := newStory(t), outbox{repeat: time.Hour, taken: map[string]receipt{}}
-	var sent []Alert
-	pass := func(seconds int) {
-		for range seconds {
-			due := box.due(s.tracker.Observe(s.wait(time.Second).Reading), s.Now)
-			box.took(due, s.Now)
-			sent = append(sent, due...)
-		}
-	}
+	s := newStory(t)
+	hook := newListener(s, webhook)
+	node := hook.sender()
+	node.repeat = time.Hour
+	pass := func(seconds int) { node.pass(time.Duration(seconds) * time.Second) }
 	for range 5 {
 		s.become(verdict.Named, func(v *verdict.Verdict) { v.Links = nil })
 		pass(19)
@@ -311,7 +314,7 @@ func TestTroubleInEachMinuteIsOnePage(t *testing.T) {
 		pass(39)
 	}
 	pass(60)
-	if describe(sent) != "Fault/v-1 firing; Fault/v-1 ended cleared" || !strings.Contains(sent[1].Summary, "5 spells") {
+	if sent := hook.about(Fault); describe(sent) != "Fault/v-1 firing; Fault/v-1 ended cleared" || !strings.Contains(sent[1].Summary, "5 spells") {
 		t.Errorf("sent %s, the last saying %q", describe(sent), sent[len(sent)-1].Summary)
 	}
 }

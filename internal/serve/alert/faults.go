@@ -3,7 +3,6 @@ package alert
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +26,8 @@ type episode struct {
 	// ends is 0 unless it has cleared, and may lie ahead.
 	ends   clock.Time
 	listed bool
+	// earlier counts the verdict's episodes before this one.
+	earlier int
 }
 
 func (e *episode) starts() clock.Time { return e.stages[0].Watermark }
@@ -66,15 +67,19 @@ func parties(v *verdict.Verdict) (asns []uint32) {
 }
 
 func faults(r Reading) (alerts []Alert) {
-	episodes := map[string]*episode{}
+	var episodes []*episode
+	latest := map[string]*episode{}
 	step := func(v *verdict.Verdict) *episode {
-		e := episodes[v.ID]
+		e := latest[v.ID]
 		switch {
 		case e != nil && (e.ends == 0 || v.Watermark < e.ends || v.State == verdict.Cleared):
 			e.follow(v)
 		case v.State != verdict.Cleared && v.Graded() != verdict.Info:
-			e = &episode{stages: []*verdict.Verdict{v}, claim: v, latest: v}
-			episodes[v.ID] = e
+			previous := e
+			if e = (&episode{stages: []*verdict.Verdict{v}, claim: v, latest: v}); previous != nil {
+				e.earlier = previous.earlier + 1
+			}
+			episodes, latest[v.ID] = append(episodes, e), e
 		}
 		return e
 	}
@@ -86,9 +91,7 @@ func faults(r Reading) (alerts []Alert) {
 			e.listed = true
 		}
 	}
-	for _, e := range slices.SortedFunc(maps.Values(episodes), func(a, b *episode) int {
-		return cmp.Or(cmp.Compare(a.starts(), b.starts()), cmp.Compare(a.claim.ID, b.claim.ID))
-	}) {
+	for _, e := range episodes {
 		alerts = append(alerts, e.alerts(r, episodes)...)
 	}
 	return slices.DeleteFunc(alerts, func(a Alert) bool { return a.Ends != 0 && r.Now.Sub(a.Ends) > remember })
@@ -96,7 +99,7 @@ func faults(r Reading) (alerts []Alert) {
 
 // outlived reports whether some other fault that could have taken it in was alerted by about then, and went on.
 // If none was, a verdict that vanished then cannot have been merged: the engine lost it.
-func (e *episode) outlived(episodes map[string]*episode, then clock.Time) bool {
+func (e *episode) outlived(episodes []*episode, then clock.Time) bool {
 	for _, o := range episodes {
 		if mayAbsorb(o.claim, e.claim) && o.starts() <= then.Add(patience) && (o.ends > then.Add(quietFor) || o.ends == 0 && o.listed) {
 			return true
@@ -116,7 +119,7 @@ func mayAbsorb(other, v *verdict.Verdict) bool {
 		(v.State == verdict.Named || other.Since.Sub(v.Since).Abs() <= patience || slices.ContainsFunc(other.Links, suspected))
 }
 
-func (e *episode) alerts(r Reading, all map[string]*episode) (alerts []Alert) {
+func (e *episode) alerts(r Reading, all []*episode) (alerts []Alert) {
 	a := Alert{Name: Fault, Subject: e.claim.ID, Verdict: e.latest}
 	// It ends by the watermark and not by the clock, since a cluster that is behind would not have seen it return.
 	if e.ends != 0 && r.Answer.Watermark >= e.ends {
@@ -128,15 +131,15 @@ func (e *episode) alerts(r Reading, all map[string]*episode) (alerts []Alert) {
 	if a.Ends != 0 && r.Now.Sub(a.Ends) > remember+unconfirmedFor {
 		return nil
 	}
-	for a.Stage, a.Labelled = range e.stages {
-		if a.Starts = a.Labelled.Watermark; a.Stage+1 < len(e.stages) {
+	for i, stage := range e.stages {
+		if a.Labelled, a.Starts = stage, stage.Watermark; i+1 < len(e.stages) {
 			old := a
-			old.Ends, old.Outcome, old.Summary = e.stages[a.Stage+1].Watermark, outcomeReplaced, "Goes on under other labels: "+report.Trouble(e.claim)
+			old.Ends, old.Outcome, old.Summary = e.stages[i+1].Watermark, outcomeReplaced, "Goes on under other labels: "+report.Trouble(e.claim)
 			alerts = append(alerts, old)
 		}
 	}
 	a.Summary, a.Outcome = e.summary(a.Ends, all)
-	a.news = fmt.Sprint(e.claim.Place, e.claim.ASNs, e.latest.State == verdict.Undetermined && e.claim.State == verdict.Named)
+	a.news = fmt.Sprint(e.earlier, len(e.stages), e.claim.Place, e.claim.ASNs, e.latest.State == verdict.Undetermined && e.claim.State == verdict.Named)
 	if a.Outcome == outcomeUnconfirmed {
 		warning := a
 		warning.Name, warning.Starts, warning.Ends, warning.Outcome = Unconfirmed, a.Ends, 0, ""
@@ -148,7 +151,7 @@ func (e *episode) alerts(r Reading, all map[string]*episode) (alerts []Alert) {
 	return append(alerts, a)
 }
 
-func (e *episode) summary(ended clock.Time, all map[string]*episode) (summary, outcome string) {
+func (e *episode) summary(ended clock.Time, all []*episode) (summary, outcome string) {
 	what := report.Trouble(e.claim)
 	switch {
 	case e.ends != 0 && ended != 0:

@@ -49,16 +49,15 @@ func (c *Config) forAlertmanager(alerts []Alert, now clock.Time) any {
 	body := make([]postable, len(alerts))
 	for i, a := range alerts {
 		p := postable{
-			Labels:      map[string]string{"alertname": a.Name, "cluster": c.Cluster, "severity": string(a.severity()), "key": c.key(&a)},
+			Labels:      c.labels(&a),
 			Annotations: map[string]string{"summary": a.Summary},
 			StartsAt:    a.Starts, EndsAt: cmp.Or(a.Ends, a.expires(now)), GeneratorURL: c.link(&a),
 		}
-		if a.Name == NoQuorum {
-			p.Labels["node"] = a.Subject
+		if a.presumed {
+			// To an Alertmanager whose clock is behind, an end dated now would be an alert that fires.
+			p.StartsAt, p.EndsAt = a.Starts.Add(-conditionLease), a.Ends.Add(-conditionLease)
 		}
 		if v := a.Verdict; v != nil {
-			p.Labels["verdict"], p.Labels["symptom"] = v.ID, string(v.Symptom)
-			addPlaceLabels(p.Labels, a.Labelled)
 			p.Annotations["impact"] = report.Impact(v)
 			p.Annotations["state"], p.Annotations["call"] = string(v.State), report.Contact(v)
 			p.Annotations["watermark"] = v.Watermark.Std().Format(time.RFC3339Nano)
@@ -71,6 +70,18 @@ func (c *Config) forAlertmanager(alerts []Alert, now clock.Time) any {
 		body[i] = p
 	}
 	return body
+}
+
+func (c *Config) labels(a *Alert) map[string]string {
+	labels := map[string]string{"alertname": a.Name, "cluster": c.Cluster, "severity": string(a.severity()), "key": c.key(a)}
+	if a.Name == NoQuorum {
+		labels["node"] = a.Subject
+	}
+	if v := a.Labelled; v != nil {
+		labels["verdict"], labels["symptom"] = v.ID, string(v.Symptom)
+		addPlaceLabels(labels, v)
+	}
+	return labels
 }
 
 // addPlaceLabels lets a network's maintenance, or a site's, be silenced or routed.

@@ -19,11 +19,7 @@ import (
 	"hopscope/internal/serve/server"
 )
 
-const (
-	alertmanagerPath = "/api/v2/alerts"
-	// heartbeat is the longest wait between reads, for when answers stop.
-	heartbeat = time.Second
-)
+const alertmanagerPath = "/api/v2/alerts"
 
 // Config says where alerts go.
 type Config struct {
@@ -55,42 +51,27 @@ func isWebAddress(text string) bool {
 
 // Run sends a node's alerts until ctx ends. The config must be valid.
 func Run(ctx context.Context, node *server.Node, config Config) {
-	receivers := config.receivers(node.Metrics())
-	if len(receivers) == 0 {
-		return
-	}
 	var deliveries sync.WaitGroup
-	defer deliveries.Wait()
-	for _, r := range receivers {
-		deliveries.Go(func() { r.run(ctx) })
+	for _, r := range config.receivers(node.Metrics()) {
+		r.tracker.Node = node.Addr()
+		deliveries.Go(func() { r.run(ctx, reader(node), node.Answers) })
 	}
-	tracker := Tracker{Node: node.Addr()}
-	// skew carries cluster time through a loss of quorum.
-	var skew time.Duration
-	for ctx.Err() == nil {
-		next := node.Answers()
-		reading := read(ctx, node, skew)
-		skew = reading.Now.Sub(clock.Now())
-		o := offer{tracker.Observe(reading), reading.Now}
-		for _, r := range receivers {
-			r.offer(o, node.IsLeader())
-		}
-		select {
-		case <-next:
-		case <-time.After(heartbeat):
-		case <-ctx.Done():
-		}
-	}
+	deliveries.Wait()
 }
 
-func read(ctx context.Context, node *server.Node, skew time.Duration) Reading {
-	view, err := node.Read(ctx)
-	if err != nil {
-		refusal, _ := errors.AsType[*api.Error](err)
-		return Reading{Now: clock.Now().Add(skew), Refusal: refusal}
+func reader(node *server.Node) func(context.Context) Reading {
+	// skew carries cluster time through a loss of quorum.
+	var skew time.Duration
+	return func(ctx context.Context) (r Reading) {
+		view, err := node.Read(ctx)
+		if r.Now = clock.Now().Add(skew); err == nil {
+			r = Reading{Now: view.Now, Answer: view.Answer(view.Now), Changes: view.Changes, Last: view.Verdict}
+			skew, err = view.Now.Sub(clock.Now()), view.Fresh()
+		}
+		r.Refusal, _ = errors.AsType[*api.Error](err)
+		r.Leads, r.Term, r.Outside = node.IsLeader(), node.Term(), node.IsOutside()
+		return r
 	}
-	stale, _ := errors.AsType[*api.Error](view.Fresh())
-	return Reading{Now: view.Now, Refusal: stale, Answer: view.Answer(view.Now), Changes: view.Changes, Last: view.Verdict}
 }
 
 func (c *Config) receivers(metrics prometheus.Registerer) (receivers []*receiver) {
@@ -98,19 +79,21 @@ func (c *Config) receivers(metrics prometheus.Registerer) (receivers []*receiver
 		Name: "hopscope_alert_delivery_failing", Help: "1 while alerts wait for a receiver that will not take them.",
 	}, []string{"receiver"})
 	add := func(name string, r *receiver) {
-		r.taken, r.latest = map[string]receipt{}, make(chan offer, 1)
+		r.receipts = map[string]*receipt{}
 		r.log, r.failing = c.Log.With("receiver", name), failing.WithLabelValues(name)
 		receivers = append(receivers, r)
 	}
 	for i, address := range c.Alertmanagers {
 		address = strings.TrimSuffix(strings.TrimSuffix(address, "/"), alertmanagerPath) + alertmanagerPath
 		add(fmt.Sprint("alertmanager-", i+1), &receiver{
-			url: address, format: c.forAlertmanager, outbox: outbox{repeat: 30 * time.Second, repeatEnds: true},
+			url: address, format: c.forAlertmanager,
+			// It forgets its alerts when it restarts, perhaps before it has passed an end on.
+			outbox: outbox{identify: func(a *Alert) string { return fmt.Sprint(c.labels(a)) }, repeat: 30 * time.Second, repeatEndsFor: 5 * time.Minute},
 		})
 	}
 	for i, address := range c.Webhooks {
 		add(fmt.Sprint("webhook-", i+1), &receiver{
-			url: address, format: c.forWebhook, leaderOnly: true, outbox: outbox{repeat: 5 * time.Minute},
+			url: address, format: c.forWebhook, outbox: outbox{identify: (*Alert).key, repeat: 5 * time.Minute, leaderOnly: true},
 		})
 	}
 	return receivers

@@ -2,60 +2,139 @@ package alert
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
 )
 
-// endsNewsFor is how long an ended alert goes to receivers that this node never
-// told of its start: another node may have, and then died.
-const endsNewsFor = 5 * time.Minute
-
-// outbox remembers what one receiver has taken from this node.
+// outbox works out what one receiver needs. Its memory only spares repeats: with none, all is due.
 type outbox struct {
-	// repeat is the time between copies of a firing alert.
-	repeat time.Duration
-	// repeatEnds is for a receiver that forgets everything when it restarts.
-	repeatEnds bool
-	taken      map[string]receipt
+	// identify returns what the receiver knows an alert by.
+	identify func(*Alert) string
+	// repeat is the time between copies of an alert, and repeatEndsFor how long those go on once its end is taken.
+	repeat, repeatEndsFor time.Duration
+	// leaderOnly is for a receiver that would not merge every node's copy.
+	leaderOnly bool
+
+	term     uint64
+	receipts map[string]*receipt
 }
 
+// receipt is the last that this node posted about an alert.
 type receipt struct {
-	version string
-	firing  bool
-	at      clock.Time
+	alert Alert
+	// first and last are when the receiver took this version. last is 0 if it may not have.
+	first, last clock.Time
+	// settled means that a read after the delivery found it still true. Until then it may have
+	// overtaken another leader's later word, so this node sees it through, leading or not.
+	settled bool
 }
 
 func (a *Alert) version() string {
-	if a.Verdict == nil || a.Ends != 0 {
-		return fmt.Sprint(a.Ends != 0, a.Outcome)
+	if a.Ends != 0 && a.Verdict != nil {
+		return fmt.Sprint(a.Ends, a.Outcome)
 	}
-	return a.news
+	return fmt.Sprint(a.Ends != 0, a.news)
 }
 
-// due returns the alerts that the receiver needs now.
-func (o *outbox) due(alerts []Alert, now clock.Time) (due []Alert) {
+// due returns what the receiver needs to hear, given the alerts of a fresh reading.
+func (o *outbox) due(alerts []Alert, r Reading) (firing, ended []Alert) {
+	if o.leaderOnly && r.Term != o.term {
+		o.forgetLastTerm()
+	}
+	o.term = r.Term
+	for _, a := range o.present(alerts, r) {
+		told := o.receipts[o.identify(&a)]
+		knows := told != nil && told.last != 0 && told.alert.version() == a.version()
+		if knows {
+			told.settled = true
+		}
+		switch {
+		case o.leaderOnly && !r.Leads && a.Name != NoQuorum && (told == nil || told.settled):
+		case knows && r.Now.Sub(told.last) < o.repeat:
+		case a.Ends == 0:
+			firing = append(firing, a)
+		case !knows || told.last.Sub(told.first) < o.repeatEndsFor:
+			ended = append(ended, a)
+		}
+	}
+	return firing, ended
+}
+
+// forgetLastTerm allows for whatever another leader has said.
+func (o *outbox) forgetLastTerm() {
+	for id, told := range o.receipts {
+		switch {
+		case told.alert.Name == NoQuorum:
+		case told.settled:
+			delete(o.receipts, id)
+		default:
+			told.last = 0
+		}
+	}
+}
+
+// present returns one alert for each that the receiver can tell apart: the one that
+// fires, or else the last to end. So no end goes out in the name of a firing alert.
+func (o *outbox) present(alerts []Alert, r Reading) (present []Alert) {
+	index := map[string]int{}
 	for _, a := range alerts {
-		last, told := o.taken[a.id()]
-		if a.Ends != 0 && !last.firing && now.Sub(a.Ends) > endsNewsFor {
+		id := o.identify(&a)
+		if i, seen := index[id]; !seen {
+			index[id], present = len(present), append(present, a)
+		} else if other := present[i].Ends; a.Ends == 0 || other != 0 && a.Ends >= other {
+			present[i] = a
+		}
+	}
+	if r.cutOff() {
+		return present
+	}
+	for _, id := range slices.Sorted(maps.Keys(o.receipts)) {
+		told := o.receipts[id]
+		if _, seen := index[id]; seen || told.alert.Verdict == nil {
 			continue
 		}
-		// An alert may have fired again, and ended again, since the last receipt.
-		if !told || last.version != a.version() || last.at < a.Ends || now.Sub(last.at) >= o.repeat && (a.Ends == 0 || o.repeatEnds) {
-			due = append(due, a)
+		if told.alert.Ends == 0 {
+			*told = receipt{alert: withdrawn(told.alert, alerts, r)}
+		}
+		if r.Now.Sub(told.alert.Ends) > remember {
+			delete(o.receipts, id)
+		} else {
+			present = append(present, told.alert)
 		}
 	}
-	return due
+	return present
 }
 
-// took notes a delivery.
-func (o *outbox) took(alerts []Alert, now clock.Time) {
-	for _, a := range alerts {
-		o.taken[a.id()] = receipt{a.version(), a.Ends == 0, max(now, a.Ends)}
+// withdrawn ends an alert that the history no longer gives: its start was trimmed, or a lost verdict has turned up.
+func withdrawn(a Alert, alerts []Alert, r Reading) Alert {
+	a.Ends, a.Outcome = max(r.Now, a.Starts), outcomeUnconfirmed
+	if last, _ := r.Last(a.Subject); last.State == verdict.Cleared {
+		a.Outcome = outcomeCleared
 	}
-	for key, last := range o.taken {
-		if now.Sub(last.at) > faultLease {
-			delete(o.taken, key)
+	for _, other := range alerts {
+		if other.Name == Fault && other.Subject == a.Subject {
+			if a.Outcome = other.Outcome; other.Ends == 0 {
+				a.Outcome = outcomeReplaced
+			}
 		}
+	}
+	return a
+}
+
+// posted notes a post. One that failed may still have been acted on.
+func (o *outbox) posted(alerts []Alert, now clock.Time, taken bool) {
+	for _, a := range alerts {
+		id, told := o.identify(&a), &receipt{alert: a}
+		if taken {
+			told.first, told.last = now, now
+		}
+		if old := o.receipts[id]; old != nil && old.first != 0 && old.alert.version() == a.version() {
+			told.first = old.first
+		}
+		o.receipts[id] = told
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +22,10 @@ const (
 	postTimeout   = 5 * time.Second
 	retryAfter    = time.Second
 	alertsPerPost = 64
+	// heartbeat is the longest wait between reads, for when answers stop.
+	heartbeat = time.Second
+	// readGoodFor is far longer than a read takes, unless the process is paused.
+	readGoodFor = 5 * time.Second
 )
 
 // A redirect would turn the POST into a GET, whose success delivers nothing.
@@ -31,64 +34,54 @@ var poster = &http.Client{
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
-// offer is all that a node would tell a receiver at one moment.
-type offer struct {
-	alerts []Alert
-	now    clock.Time
-}
-
-// receiver delivers on a goroutine of its own, so one that hangs delays no other.
+// receiver reads and delivers on a goroutine of its own, so one that hangs delays no other.
 type receiver struct {
 	outbox
-	url    string
-	format func([]Alert, clock.Time) any
-	// leaderOnly is for a receiver that would not merge every node's copy.
-	leaderOnly bool
-	// latest holds only the newest offer.
-	latest  chan offer
+	tracker Tracker
+	url     string
+	format  func([]Alert, clock.Time) any
 	log     *slog.Logger
 	failing prometheus.Gauge
 	failed  bool
 }
 
-func (r *receiver) offer(o offer, leads bool) {
-	if r.leaderOnly && !leads {
-		o.alerts = slices.DeleteFunc(slices.Clone(o.alerts), func(a Alert) bool { return a.Name != NoQuorum })
-	}
-	if r.leaderOnly {
-		// It knows an alert by its key, so the end of an earlier stage would end the present one.
-		o.alerts = slices.DeleteFunc(slices.Clone(o.alerts), func(a Alert) bool { return a.Outcome == outcomeReplaced })
-	}
-	select {
-	case <-r.latest:
-	default:
-	}
-	r.latest <- o
-}
-
-func (r *receiver) run(ctx context.Context) {
+// run reads before each post, and again after it. answers gives a channel that closes when there is more to read.
+func (r *receiver) run(ctx context.Context, read func(context.Context) Reading, answers func() <-chan struct{}) {
 	for ctx.Err() == nil {
-		select {
-		case o := <-r.latest:
-			if err := r.deliver(ctx, o); ctx.Err() == nil {
-				r.note(err)
-			}
-		case <-ctx.Done():
+		next, began := answers(), time.Now()
+		reading := read(ctx)
+		if time.Since(began) > readGoodFor {
+			continue
 		}
-		if r.failed {
+		idle, err := r.deliver(ctx, reading)
+		if ctx.Err() == nil {
+			r.note(err)
+		}
+		if err != nil {
 			wait.Sleep(ctx, retryAfter)
+		} else if idle {
+			select {
+			case <-next:
+			case <-time.After(heartbeat):
+			case <-ctx.Done():
+			}
 		}
 	}
 }
 
-func (r *receiver) deliver(ctx context.Context, o offer) error {
-	for alerts := range slices.Chunk(r.due(o.alerts, o.now), alertsPerPost) {
-		if err := r.post(ctx, r.format(alerts, o.now)); err != nil {
-			return err
-		}
-		r.took(alerts, o.now)
+// deliver makes at most one post. Ends go last and apart, so that a day's backlog holds up no page.
+func (r *receiver) deliver(ctx context.Context, reading Reading) (idle bool, err error) {
+	alerts, ended := r.due(r.tracker.Observe(reading), reading)
+	if len(alerts) == 0 {
+		alerts = ended
 	}
-	return nil
+	if len(alerts) == 0 {
+		return true, nil
+	}
+	alerts = alerts[:min(len(alerts), alertsPerPost)]
+	err = r.post(ctx, r.format(alerts, reading.Now))
+	r.posted(alerts, reading.Now, err == nil)
+	return false, err
 }
 
 func (r *receiver) note(err error) {

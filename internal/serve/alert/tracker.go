@@ -2,11 +2,10 @@
 //
 // A fault's alert is a function of the committed history alone, so every node
 // derives the same one, and a node that takes over needs nothing from the last.
-// Only the alerts about blindness rest on a node's own memory.
+// The alerts about blindness take only their patience from a node's own memory.
 package alert
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -34,10 +33,8 @@ const (
 )
 
 const (
-	// patience outlasts an election, and the first batches after a restart.
-	patience = 10 * time.Second
-	// remember is how long an ended alert is kept for receivers that were down.
-	remember = time.Hour
+	// remember is how long an ended alert is kept: as long as a receiver that missed the end may show it firing.
+	remember = faultLease
 	// unconfirmedFor is how long the warning about a fault lost from sight stands.
 	unconfirmedFor = time.Hour
 )
@@ -53,11 +50,12 @@ type Alert struct {
 	Ends    clock.Time
 	Outcome string
 	Verdict *verdict.Verdict
-	// Labelled is the version of the verdict that gives the labels, and Stage counts those before it.
+	// Labelled is the version of the verdict that gives the labels.
 	Labelled *verdict.Verdict
-	Stage    int
 	// news changes when a receiver should hear of it again, which a new loss figure or another burst does not warrant.
 	news string
+	// presumed marks the end of a condition that this node did not see fire, though another run or node may have.
+	presumed bool
 }
 
 func (a *Alert) key() string {
@@ -66,9 +64,6 @@ func (a *Alert) key() string {
 	}
 	return a.Name + "/" + a.Subject
 }
-
-// id tells apart the alerts of one key.
-func (a *Alert) id() string { return fmt.Sprint(a.key(), " ", a.Stage) }
 
 func (a *Alert) severity() verdict.Severity {
 	switch a.Name {
@@ -89,7 +84,12 @@ type Reading struct {
 	Changes []verdict.Verdict
 	// Last finds the last version of a verdict that has left the answer.
 	Last func(id string) (verdict.Verdict, bool)
+	// Leads, Term and Outside are the node's place in the cluster.
+	Leads, Outside bool
+	Term           uint64
 }
+
+func (r *Reading) cutOff() bool { return r.Refusal != nil && r.Refusal.Code == api.NoQuorum }
 
 // Tracker turns one node's readings into alerts.
 type Tracker struct {
@@ -101,43 +101,20 @@ type Tracker struct {
 // Observe returns the alerts that this node can vouch for. Without a quorum that
 // is only its own: the others must neither end nor be renewed on old knowledge.
 func (t *Tracker) Observe(r Reading) []Alert {
-	cutOff := r.Refusal != nil && r.Refusal.Code == api.NoQuorum
 	why := ""
 	if r.Refusal != nil {
 		why = r.Refusal.Message
 	}
-	alerts := t.noQuorum.observe(cutOff, r.Now, Alert{Name: NoQuorum, Subject: t.Node, Summary: "Node " + t.Node + " refuses reads: " + why})
-	if cutOff {
+	alerts := t.noQuorum.observe(r.cutOff() && !r.Outside, r.Now,
+		Alert{Name: NoQuorum, Subject: t.Node, Summary: "Node " + t.Node + " refuses reads: " + why}, "Node "+t.Node+" is not waiting for a quorum.")
+	if r.cutOff() {
 		return alerts
 	}
 	behind := r.Answer.SitesBehind
 	return slices.Concat(alerts,
-		t.blind.observe(r.Refusal != nil, r.Now, Alert{Name: Blind, Summary: "Hopscope is blind, so the network's state is unknown: " + why}),
-		t.behind.observe(len(behind) > 0, r.Now, Alert{Name: SitesBehind, Summary: "No recent evidence from these sites: " + report.List(behind)}),
+		t.blind.observe(r.Refusal != nil, r.Now,
+			Alert{Name: Blind, Summary: "Hopscope is blind, so the network's state is unknown: " + why}, "Hopscope has fresh evidence."),
+		t.behind.observe(len(behind) > 0, r.Now,
+			Alert{Name: SitesBehind, Summary: "No recent evidence from these sites: " + report.List(behind)}, "No site is behind."),
 		faults(r))
-}
-
-// condition fires once it has held for patience.
-type condition struct {
-	since clock.Time
-	last  Alert
-}
-
-func (c *condition) observe(holds bool, now clock.Time, a Alert) []Alert {
-	switch {
-	case !holds:
-		c.since = 0
-		if c.last.Starts != 0 && c.last.Ends == 0 {
-			c.last.Ends = max(now, c.last.Starts)
-		}
-	case c.since == 0:
-		c.since = now
-	case now.Sub(c.since) >= patience:
-		c.last = a
-		c.last.Starts = c.since
-	}
-	if c.last.Starts == 0 || c.last.Ends != 0 && now.Sub(c.last.Ends) > remember {
-		return nil
-	}
-	return []Alert{c.last}
 }
