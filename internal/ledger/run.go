@@ -83,7 +83,7 @@ func (l *Ledger) supervise(ctx context.Context) {
 	for l.err == nil {
 		r, began := l.run.Load(), time.Now()
 		group, ctx := errgroup.WithContext(ctx)
-		for _, job := range []func(context.Context) error{r.keepTime, r.write, r.apply, r.trim} {
+		for _, job := range []func(context.Context) error{r.keepTime, r.write, r.apply, r.trim, r.vetOrders, r.backfill} {
 			group.Go(func() error { return job(ctx) })
 		}
 		if l.err = errors.Join(group.Wait(), r.disk.Close()); errors.Is(l.err, ErrStray) {
@@ -168,7 +168,8 @@ func (r *run) tick(core *replica.Core) {
 		r.lagTarget, r.lagSince = core.Committed(), now
 	}
 	core.SetLagging(now.Sub(r.lagSince) > lagLimit)
-	core.Tick(clock.Now(), wallClock().Add(r.cfg.ClockSkew))
+	wall := wallClock() // Read first, so that a pause here cannot put it ahead.
+	core.Tick(clock.Now(), wall.Add(r.cfg.ClockSkew))
 	if core.Stray() {
 		r.ending.Store(&ErrStray)
 	}
@@ -266,7 +267,8 @@ func (r *run) trim(ctx context.Context) error {
 	for reserved := false; wait.Sleep(ctx, trimEvery); {
 		reserved = reserved || !r.disk.Disk().Full && r.keepReserve() == nil
 		applied := min(r.applied.get(), r.committed.Load())
-		if err := r.disk.Trim(wallClock(), r.status.Load().Covered, applied); err != nil {
+		status := r.status.Load()
+		if err := r.disk.Trim(wallClock(), min(status.Covered, status.Needed), applied); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ type bounds struct {
 const (
 	// mostPaths bounds the flows on which a claim is tried.
 	mostPaths = 32
-	// surelyRouter is how likely a router must be to be named. Until then one of its links names it well enough.
+	// surelyRouter is how likely a router must be to be named, while the link into it is open too.
 	surelyRouter = 0.95
 )
 
@@ -212,7 +212,9 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 		v.addLink(c, bounds{w, w.legs[ttl].within})
 	}
 	v.addParallels(c)
-	if c.Scope = scopeOf(c.Links); best.Kind == router && best.chance >= surelyRouter {
+	at, spans := best.on[slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w })].ttl, 0
+	// No one link out of a router explains the harm on its others.
+	if c.Scope = scopeOf(c.Links); best.Kind == router && (best.chance >= surelyRouter || c.along.from == at-1) {
 		v.addRouter(c, best)
 	}
 	for _, r := range rivals {
@@ -220,7 +222,6 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 			c.holds = including(c.holds, r.drawable())
 		}
 	}
-	at, spans := best.on[slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w })].ttl, 0
 	for _, x := range best.sufferers() {
 		// Such a rival's other flows may cross the claim the other way, or not at all.
 		if best.Kind >= fan && c.Scope != verdict.ScopeRouter && (x.path[x.ttl-1].Kin != w.path[at-1].Kin || x.path[x.ttl].Kin != w.path[at].Kin) {
@@ -338,23 +339,20 @@ func (v *view) addLink(c *claim, b bounds) {
 	link := b.link()
 	c.list(v.atlas, link)
 	var between []netip.Addr
-	ways := append(v.waysBetween(link), v.finer(b)...)
-	if len(ways) == 0 {
-		ways = slices.DeleteFunc(v.glimpses(link), func(way []verdict.Link) bool { return v.harmAt(b.path[b.to].Kin, way[1].Near) <= -v.Sure })
-		ways = ways[:min(len(ways), 1)]
-	}
-	for _, way := range ways {
-		if next := v.router(way[0].Far).Kin; v.harmAt(b.path[b.from].Kin, way[0].Far) > -v.Sure {
-			if !slices.Contains(between, next) {
-				between, c.beside = append(between, next), append(c.beside, place{Kind: span, Near: b.path[b.from].ID, Far: way[0].Far})
+	for _, way := range v.waysThrough(b) {
+		for i, l := range way {
+			// Most flows across one link of a way may leave it there, so they clear no other.
+			if v.harmAt(v.router(l.Near).Kin, l.Far) <= -v.Sure {
+				continue
 			}
-			for _, l := range way {
-				c.list(v.atlas, l)
+			c.list(v.atlas, l)
+			if hidden := v.router(way[max(1, i)].Near).Kin; !slices.Contains(between, hidden) {
+				between, c.beside = append(between, hidden), append(c.beside, place{Kind: span, Near: v.router(l.Near).ID, Far: l.Far})
 			}
 		}
 	}
 	// A fault that spares some flows may lie on a way that no trace has shown yet.
-	c.unfilled = c.unfilled || len(between) > 0 && !isEven(v.cell) && v.Live
+	c.unfilled = c.unfilled || len(between) > 0 && !isEven(v.cell) && v.Live || v.mayHideRouters(link)
 	// An address stands for one link in, as a rule, so a router that other traces show right before it is what the last hole hides.
 	if far := &b.path[b.to]; link.HiddenHops > 0 && len(between) == 0 && far.oneLink() && b.to <= len(b.Flow.Hops) {
 		// If it stays a hole however often it is asked, the address stands for the whole router.
@@ -427,7 +425,7 @@ func (v *view) narrow(all []*rival) {
 		c.along, c.doubt = best.on[i].enclose(chances, inside, v.allowed())
 		v.spell(&c, all, best)
 		near, far := v.bracket(c.ends)
-		if near >= v.Bracket && c.along.from > f.From || c.unfilled || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends) {
+		if v.mayNotNarrow(&c, near) {
 			return
 		}
 		if f.TwoWay {
@@ -442,6 +440,13 @@ func (v *view) narrow(all []*rival) {
 		}
 		return
 	}
+}
+
+// mayNotNarrow reports whether anything stands against cutting the finding down to a claim, whose first router's replies give the evidence near.
+func (v *view) mayNotNarrow(c *claim, near float64) bool {
+	f := &v.Finding
+	return near >= v.Bracket && c.along.from > f.From || c.along.to < f.To && v.runsOn(c) ||
+		c.unfilled || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 
 // narrowing reports whether a finding may yet be cut down. That costs few probes, and limited routers take long.

@@ -39,6 +39,18 @@ type incident struct {
 	// Mended is when one of its findings last healed.
 	Mended  clock.Time
 	Earlier []figures
+	// Counted holds the places of its findings, once it has had several, and Recount is when their census is due.
+	Counted []place
+	Recount clock.Time
+	// Harms are what its vigils test, and Guarded is when it last needed them.
+	Harms   []harm
+	Guarded clock.Time
+	// Lost is set while they alone keep it open, and Why is the last reason that its worries gave.
+	Lost bool
+	Why  string
+	// Rang is that of its worries. Blinked is when it was last out of sight, and Idle how long it has been while its sites reported.
+	Rang, Blinked clock.Time
+	Idle          time.Duration
 }
 
 type figures struct {
@@ -57,12 +69,10 @@ const (
 	leastWayBack = 8 * time.Millisecond
 	// These span the longest that a repair takes to prove.
 	remembered, rememberEvery = 3, 20 * time.Second
-	// drainedFor is how long a place that no traffic crosses is kept in sight.
-	drainedFor = 10 * time.Minute
 )
 
 func (in *incident) placed() bool   { return len(in.Holds) > 0 }
-func (in *incident) unplaced() bool { return !in.placed() || in.Verdict.Reason == refuted }
+func (in *incident) unplaced() bool { return !in.placed() || in.Verdict.Reason == refuted || in.Lost }
 func (in *incident) open() bool     { return in.Verdict.State != verdict.Cleared }
 
 func (s *Solver) incident(id int) *incident {
@@ -80,30 +90,33 @@ func (s *Solver) newIncident(sym symptom, began period) *incident {
 }
 
 // publish brings every incident's verdict up to date, and returns them.
-func (s *Solver) publish() []verdict.Verdict {
-	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool {
-		gone := t.Finding.Doubt == drained && s.Now.Sub(t.Finding.Measured) > drainedFor
-		if in := s.incident(t.Incident); gone && in != nil {
-			in.Absorbed = s.Now
-		}
-		return gone
-	})
+func (s *Solver) publish(passed time.Duration) []verdict.Verdict {
 	folders := s.file()
 	var verdicts []verdict.Verdict
 	var listed []*incident
 	for _, in := range s.Incidents {
-		if s.update(in, folders[in.ID]) {
-			in.Verdict.Watermark = s.Now
-			verdicts, listed = append(verdicts, in.Verdict), append(listed, in)
+		if s.age(in, passed) && s.update(in, folders[in.ID]) && s.age(in, 0) {
+			v := in.Verdict
+			if v.Watermark = s.Now; v.EndUnseen {
+				v.Ended = 0
+			}
+			verdicts, listed = append(verdicts, v), append(listed, in)
 		}
 	}
 	s.Incidents = listed
+	s.release()
 	return verdicts
 }
 
 // update reports whether the incident is still listed. One that goes with no proof of repair is not called cleared.
 func (s *Solver) update(in *incident, f folder) bool {
 	v := &in.Verdict
+	for _, w := range f.worries {
+		in.Rang = max(in.Rang, w.Rang)
+	}
+	if in.open() && slices.ContainsFunc(f.trials, func(t *trial) bool { return t.testing() && t.Hopeful }) {
+		v.Ended = 0 // One finding's repair is not another's.
+	}
 	switch {
 	case len(f.found) > 0 && v.State == verdict.Named && s.Now.Sub(in.Mended) < fadesAfter/2:
 		// A repair ends its findings one by one. The last to go need not be the best.
@@ -111,32 +124,33 @@ func (s *Solver) update(in *incident, f folder) bool {
 		s.located(in, f.found)
 		v.Impact.TrafficShare = min(1, max(v.Impact.TrafficShare, f.echoShare))
 	case v.State == verdict.Named && v.Ended == 0 && slices.ContainsFunc(f.trials, func(t *trial) bool { return t.retrying(s.Now) }):
-	case in.placed() && in.open() && v.Ended == 0 && (len(f.trials)+len(f.worries) > 0 || in.Absorbed != s.Now):
-		if in.InNetwork, in.Routers = false, nil; in.Firm && v.State == verdict.Named {
-			in.Was = v.Links
-		}
-		if in.doubt(refuted, v.Place); len(f.trials)+len(f.worries) == 0 {
-			return s.Now.Sub(in.Borne) <= s.params.Window // Its gauge will ring again by then, if its flows still suffer.
-		}
+	case in.placed() && in.open() && v.Ended == 0 && len(f.trials)+len(f.worries) > 0:
+		in.refute()
 	case len(f.worries) > 0:
 		s.worried(in, f.worries)
 	case v.State == "", in.open() && v.Ended == 0 && in.Absorbed == s.Now:
 		return false
+	case in.open() && v.Ended == 0:
+		in.Borne = s.Now
+		return s.keepVigil(in, nil)
 	default:
 		if in.open() {
 			in.clear()
 		}
 		return s.Now.Sub(in.Borne) <= s.params.Linger
 	}
-	in.Borne, v.Ended = s.Now, 0
-	in.remember()
-	return true
+	in.Borne, in.Lost, v.Ended, v.EndUnseen = s.Now, false, 0, false
+	if in.remember(); len(f.found) > 0 || len(f.worries) == 0 {
+		return true
+	}
+	in.note(f.worries)
+	return len(f.trials) > 0 || !s.neglected(f.worries) || s.keepVigil(in, f.worries)
 }
 
 // clear ends the incident. Its last figures were measured partly after the repair, so it takes earlier ones.
 func (in *incident) clear() {
 	v := &in.Verdict
-	v.State, v.Reason, v.Ended = verdict.Cleared, "", cmp.Or(v.Ended, v.Measured)
+	v.State, v.Reason, in.Lost, in.Harms = verdict.Cleared, "", false, nil
 	v.Measured = min(v.Measured, v.Ended)
 	for _, was := range in.Earlier {
 		if v.Evidence.To > v.Ended {
@@ -160,7 +174,8 @@ func (in *incident) remember() {
 // resume starts another spell if the incident had cleared.
 func (s *Solver) resume(in *incident, began period) {
 	if !in.open() {
-		in.Began, in.Forward, in.Verdict.Since = began, s.Now, began.At
+		// The flows' past may reach into the last spell.
+		in.Began, in.Forward, in.Verdict.Since = began, s.Now, max(began.At, in.Verdict.Ended)
 	}
 }
 
@@ -168,6 +183,7 @@ func (in *incident) take(t *trial) {
 	f := &t.Finding
 	in.Holds, in.Links, in.Routers, in.Rate, in.Excess = f.Holds, f.Links, f.Routers, f.Rate, t.Excess
 	in.InNetwork, in.TwoWay, in.Bursts, in.Wide = f.Kind == inNetwork, f.TwoWay, f.Bursts, f.Kind == inNetwork
+	in.Harms = []harm{harmOf(t)}
 }
 
 // located takes the verdict from the findings, of which the first is the best.
@@ -193,11 +209,33 @@ func (s *Solver) located(in *incident, placed []*trial) {
 	if f.Doubt != "" {
 		in.doubt(f.Doubt, f.Place)
 	}
+	s.recount(in, placed)
 	reach := s.reach(t)
 	for _, o := range placed {
 		reach.Share = max(reach.Share, s.reach(o).Share)
 	}
 	in.size(f.Loss, reach, f.Measured, f.Evidence)
+}
+
+// recount has the first finding's census cover all findings, so that a flow which crosses several counts once.
+// It waits until they have stood for a while, since the answers to two censuses would be added up.
+func (s *Solver) recount(in *incident, found []*trial) {
+	if len(found) == 1 && in.Counted == nil {
+		return
+	}
+	var holds []place
+	for _, t := range found {
+		holds = append(holds, t.Finding.Holds...)
+	}
+	if !slices.Equal(holds, in.Counted) {
+		in.Counted, in.Recount = holds, s.Now.Add(s.params.Patience/2)
+	}
+	if t := found[0]; in.Recount != 0 && s.Now >= in.Recount && t.Finding.Kind == inNetwork {
+		t.Reach, t.order.Census, in.Recount = seam.Reach{}, nil, 0
+		for _, p := range holds {
+			t.order.Census = append(t.order.Census, s.atlas.selector(p).Through...)
+		}
+	}
 }
 
 // reach returns the traffic that a finding hurts. Until the census is back, that goes by its gauge and its panel.
@@ -252,8 +290,7 @@ func (s *Solver) worried(in *incident, worries []*worry) {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.Rate*b.Reach.Share, a.Rate*a.Reach.Share))
 	})
 	main := worries[0]
-	// Two worries may be the same flows, at two links of their paths, so their shares are not added.
-	reach, back, seen := seam.Reach{Share: main.Reach.Share}, verdict.Place{Scope: verdict.ScopeReturnPath}, clock.Time(0)
+	reach, back, seen := seam.Reach{Share: max(main.Reach.Share, s.sumApart(worries))}, verdict.Place{Scope: verdict.ScopeReturnPath}, clock.Time(0)
 	var replied []string
 	for _, w := range worries {
 		reach.Sites, reach.Prefixes, seen = append(reach.Sites, w.Reach.Sites...), append(reach.Prefixes, w.Reach.Prefixes...), max(seen, w.Seen)
@@ -292,6 +329,7 @@ func (s *Solver) worried(in *incident, worries []*worry) {
 			v.Reason = verdict.Rerouted
 		}
 	}
+	in.Why = v.Reason
 }
 
 // goesOn reports whether some harm is still there. Its trials end long before a way back may be named, and then its gauges tell.

@@ -450,7 +450,7 @@ func (v *view) giveUp(open []*rival) {
 	w := v.worryOf()
 	echo := v.echoes(w)
 	// Where only some of a flow's replies are late, a per-packet balancer spreads them over ways of unequal length.
-	if w.WayBack && !echo && (v.Symptom == loss || v.steadilyLate() >= v.Sure) {
+	if w.WayBack && !echo && !v.mayBeOnWayOut(open) && (v.Symptom == loss || v.steadilyLate() >= v.Sure) {
 		w.note(v.inside())
 	}
 	hopeless := w.WayBack && (v.why == onWayBack || v.why == noDirection && !isEven(v.cell))
@@ -477,7 +477,9 @@ func (v *view) giveUp(open []*rival) {
 		w.Reason, w.WayBack, w.Sites, w.Prefixes = mayBeLimit, false, nil, nil
 	}
 	if !w.WayBack {
-		w.Candidates = v.candidates(open)
+		if w.Candidates = v.candidates(open); len(open) > 0 && open[0].Kind == router && open[0].several {
+			w.Candidates = slices.Insert(w.Candidates, 0, v.shown(open[0]))
+		}
 	}
 	sufferers := v.hurt(v.panel)
 	v.worry, w.Evidence = w, v.proof(sufferers, keep(v.others, func(x *witness) bool { return x.gain[v.cell] < 0 }), v.p, nil)

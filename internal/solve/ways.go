@@ -21,6 +21,15 @@ func (c *court) oftenShown(addr netip.Addr) bool {
 	return shown > all/10
 }
 
+// waysThrough returns the chains of links that a step's holes may hide, as far as any trace tells.
+func (v *view) waysThrough(b bounds) [][]verdict.Link {
+	if ways := append(v.waysBetween(b.link()), v.finer(b)...); len(ways) > 0 {
+		return ways
+	}
+	ways := slices.DeleteFunc(v.glimpses(b.link()), func(way []verdict.Link) bool { return v.harmAt(b.path[b.to].Kin, way[1].Near) <= -v.Sure })
+	return ways[:min(len(ways), 1)]
+}
+
 // glimpses returns the ways over routers that are short of replies, and that a few traces show right before a link's far end.
 // Its last hole may be one of them, though no trace shows that router and the near end too.
 func (c *court) glimpses(l verdict.Link) (ways [][]verdict.Link) {
@@ -46,6 +55,30 @@ func (c *court) waysBetween(l verdict.Link) [][]verdict.Link {
 		return nil
 	}
 	return c.waysAcross(l, map[verdict.Link][][]verdict.Link{})
+}
+
+// mayHideRouters reports whether traces cross a gap that is too long to search by way of routers that answer, or are too many to tell.
+func (c *court) mayHideRouters(l verdict.Link) bool {
+	const mostVisits = 4096
+	if l.HiddenHops <= maxSearched {
+		return false
+	}
+	type position struct {
+		addr   netip.Addr
+		before int
+	}
+	near, queue, seen := c.router(l.Near).Kin, []position{{l.Far, 0}}, map[position]bool{}
+	for i := 0; i < len(queue); i++ {
+		for _, in := range c.gauges.into[queue[i].addr] {
+			switch p := (position{in.Step.Near, queue[i].before + int(in.Step.Gap) + 1}); {
+			case i > 0 && p.before == l.HiddenHops+1 && c.router(p.addr).Kin == near, len(queue) > mostVisits:
+				return true
+			case p.before <= l.HiddenHops && !seen[p]:
+				seen[p], queue = true, append(queue, p)
+			}
+		}
+	}
+	return false
 }
 
 // finer returns the chains of shorter steps by which the panel's own flows cross a step with holes.

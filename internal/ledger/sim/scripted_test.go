@@ -84,7 +84,8 @@ func forgottenAcknowledgement(forced bool) func(*World, *node, []*node) {
 		w.connectOnly([]*node{wiped, late}, []*node{wiped, rest[2]}, []*node{wiped, rest[3]})
 		wiped.wipeAndStart()
 		if forced {
-			wiped.life.core.ForceRecover()
+			leader.suspect = true // It holds an entry that the recovery drops.
+			wiped.acceptLoss(15 * time.Second)
 		}
 		w.runUntil(5*time.Second, func() bool { return !wiped.life.core.Status().Joining })
 
@@ -133,6 +134,48 @@ func TestScripted(t *testing.T) {
 			if err != nil {
 				t.Errorf("%s, seed %d: %v", script.name, seed, err)
 			}
+		}
+	}
+}
+
+func TestANodeCatchesUpThoughACheckpointIsOldWhenItArrives(t *testing.T) {
+	err := NewWorld(1, 3, 0, nil).Play(func(w *World) {
+		w.run(3 * time.Second)
+		slow := w.nodes[0]
+		slow.kill()
+		w.run(15 * time.Second)
+		w.net.copying = 17 * time.Second
+		w.heal()
+		w.run(time.Second)
+		target := w.acked + 1
+		if !w.runUntil(time.Minute, func() bool { return slow.life.machine.index >= max(target, w.acked) }) {
+			w.failf("it was sent %d checkpoints, and is still behind", w.Faults["catch-up from a checkpoint"])
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestUpheavalOfTwoWipedVotersAndOneThatMissedTheGrowth(t *testing.T) {
+	for seed := range uint64(2) {
+		err := NewWorld(seed, 3, 2, nil).Play(func(w *World) {
+			w.run(3 * time.Second)
+			w.nodes[2].kill()
+			for w.grow(true) {
+			}
+			w.run(time.Second)
+			for _, n := range w.nodes {
+				n.kill()
+			}
+			w.nodes[0].wipeAndStart()
+			w.nodes[1].wipeAndStart()
+			w.nodes[2].start()
+			w.run(5 * time.Second)
+			w.settle()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"hopscope/internal/client"
+	"hopscope/internal/ledger/state"
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/auth"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
+
+func importOf(records int) client.Request {
+	b := testBatch("ams", 0, 0)
+	b.ID, b.Hello, b.Recorded, b.Probes = evidence.BatchID{}, nil, true, slices.Repeat(b.Probes, records)
+	b.Flows[0].Agent, b.Flows[0].Site = "ams", "ams"
+	chunk := api.Chunk{Batch: evidence.Append(nil, b)}
+	for i := range records {
+		chunk.IDs = append(chunk.IDs, api.RecordID{byte(i)})
+	}
+	return client.Request{Method: http.MethodPost, Path: api.PathImports, Body: chunk.Append(nil)}
+}
+
+// twoHistories returns two clusters of one.
+func twoHistories(t *testing.T) (own, stray cluster) {
+	both := newCluster(t, 2, Config{Credential: must(auth.Parse(bytes.Repeat([]byte{1}, 32)))})
+	return both[:1].start(), both[1:].start()
+}
+
+// takeStray gives a node another's log as one that it has set aside, and returns the folder in which that ends up.
+func (m *member) takeStray(other *member) string {
+	m.stop()
+	other.stop()
+	if err := os.CopyFS(filepath.Join(m.settings.Ledger.Dir, "stray-1"), os.DirFS(other.settings.Ledger.Dir)); err != nil {
+		m.t.Fatal(err)
+	}
+	m.start()
+	folder := filepath.Join(m.settings.Ledger.Dir, "salvaged-1")
+	eventually(m.t, "the salvage", func() bool {
+		_, err := os.Stat(folder)
+		return err == nil
+	})
+	return folder
+}
+
+func (m *member) awaitCut() {
+	since := clock.Now()
+	eventually(m.t, "a cut", func() (cut bool) {
+		m.inspect(func(s *state.State) { cut = s.Time() > since })
+		return cut
+	})
+}
+
+func revocationOf(id string) client.Request {
+	return client.Request{Method: http.MethodPut, Path: api.PathRevocations + "/" + id}
+}
+
+func TestSalvageMergesRecordsAndRevocations(t *testing.T) {
+	own, stray := twoHistories(t)
+	leaked := must(own[0].settings.Credential.Issue(auth.Reader, "leaked"))
+	own.do(importOf(2), nil)
+	stray.do(importOf(5), nil)
+	stray.do(revocationOf(leaked.ID), nil)
+	own[0].takeStray(stray[0])
+	if counted := own.settle().ResultsCounted; counted != 50 || !own[0].revoked(leaked.ID) {
+		t.Errorf("%d of 50 results are counted; revoked: %v", counted, own[0].revoked(leaked.ID))
+	}
+}
+
+func TestAStrayListHoldsOnlyIfItIsTheLatestAndItsAuthorIsNotRevoked(t *testing.T) {
+	own, stray := twoHistories(t)
+	ex := must(own[0].settings.Credential.Issue(auth.Admin, "ex"))
+	own.do(revocationOf(ex.ID), nil)
+	put := func(list api.Setting, text string) client.Request {
+		return client.Request{Method: http.MethodPut, Path: api.PathSettings + string(list), Body: []byte(text)}
+	}
+	const older, newer, aliases = "192.0.2.1\n", "192.0.2.2\n", "192.0.2.1 192.0.2.2\n"
+	own.do(putForbidden(older), nil)
+	stray.do(put(api.Targets, older), nil)
+	stray[0].awaitCut()
+	stray.do(putForbidden(newer), nil)
+	own[0].awaitCut()
+	own.do(put(api.Targets, newer), nil)
+	asEx := must(client.New(stray.addrs(), ex))
+	defer asEx.Close()
+	if err := asEx.Call(t.Context(), put(api.Aliases, aliases), nil); err != nil {
+		t.Fatal(err)
+	}
+	folder := own[0].takeStray(stray[0])
+	for list, want := range map[api.Setting]struct{ inForce, kept string }{api.Forbidden: {newer, ""}, api.Targets: {newer, older}, api.Aliases: {"", aliases}} {
+		kept, _ := os.ReadFile(filepath.Join(folder, string(list)+".txt"))
+		if inForce := must(own[0].setting(list)); string(inForce) != want.inForce || string(kept) != want.kept {
+			t.Errorf("%s: %q is in force, and %q is kept", list, inForce, kept)
+		}
+	}
+}
