@@ -47,8 +47,9 @@ func (u *Uplink) deliver(ctx context.Context, l *lane, p *pending) {
 	if code == api.Throttled && !sender.Backlog {
 		u.throttled = time.Now()
 	}
+	u.stats.Cloned = u.stats.Cloned || code == api.Conflict && p.id.Incarnation == u.self.Incarnation
 	switch {
-	case err != nil && (code == api.Denied || data == nil):
+	case err != nil && (rejected || code == api.Denied || data == nil):
 		// The trouble may be this batch's alone, so it must not block the rest.
 		u.postpone(p)
 		return
@@ -57,7 +58,6 @@ func (u *Uplink) deliver(ctx context.Context, l *lane, p *pending) {
 		return
 	case rejected:
 		u.stats.SetAside++
-		u.stats.Cloned = u.stats.Cloned || code == api.Conflict && p.id.Incarnation == u.self.Incarnation
 	default:
 		u.stats.Batches++
 		u.stats.Results += p.results

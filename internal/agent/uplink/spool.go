@@ -237,7 +237,11 @@ func (s *Spool) SetAside(batch []byte) (string, error) {
 		return "", err
 	}
 	_, err = file.Write(batch)
-	return file.Name(), errors.Join(err, file.Sync(), file.Close())
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		// Each further try would leave one more part of a file.
+		return "", errors.Join(err, os.Remove(file.Name()))
+	}
+	return file.Name(), nil
 }
 
 // Sync makes every pending batch survive a power loss. It does not hold up Append.

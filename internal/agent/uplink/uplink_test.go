@@ -234,6 +234,30 @@ func TestRejectedBatchesAreSetAsideAndDeniedOnesBlockNothing(t *testing.T) {
 	}
 }
 
+func TestARejectedBatchThatCannotBeSetAsideIsKeptAndBlocksNothing(t *testing.T) {
+	c, dir := newCluster(t), t.TempDir()
+	c.with(func() {
+		c.judge = func(id evidence.BatchID, _ api.Sender) *api.Error {
+			return map[uint64]*api.Error{1: {Code: api.Conflict}}[id.Seq]
+		}
+	})
+	obstacle := filepath.Join(dir, asideFolder)
+	if err := os.WriteFile(obstacle, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	u := c.open(t, dir, 0)
+	submit(t, u, 1, 1, 1)
+	eventually(t, func() bool { return u.Stats().Cloned })
+	submit(t, u, 1, 2, 20)
+	eventually(t, func() bool { return u.Stats().Batches == 19 })
+	if err := os.Remove(obstacle); err != nil {
+		t.Fatal(err)
+	}
+	if stats := drain(t, u); stats.SetAside != 1 {
+		t.Errorf("%+v", stats)
+	}
+}
+
 func TestABrokenDiskPushesBackAndDropsNothing(t *testing.T) {
 	c, dir := newCluster(t), filepath.Join(t.TempDir(), "spool")
 	c.with(func() { c.judge = noQuorum })
