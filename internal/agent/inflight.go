@@ -93,6 +93,12 @@ func (in *inflight) full() bool { return in.next-in.judged >= uint64(len(in.ring
 // newest returns the last number that had an id.
 func (in *inflight) newest(id uint16) uint64 { return in.next - 1 - (in.next-uint64(id))%idCount }
 
+// seqOf is the sequence number of probe n, if that is a SYN of f. Its low half is the id,
+// and its high half holds the source port, which a NAT may change in the header.
+func seqOf(n uint64, f *evidence.Flow) uint32 {
+	return (uint32(n/idCount)+uint32(f.SrcPort))<<16 | uint32(n%idCount+1)
+}
+
 // find returns the newest probe with the given id that fits, or nil. Ids repeat
 // within the ring only at over 10,000 probes a second.
 func (in *inflight) find(id uint16, fits func(*flow) bool) *probe {

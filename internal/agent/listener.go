@@ -21,7 +21,7 @@ const (
 
 // buildSYN puts a probe of f in the buffer, and first ends any connection that the last one may have left.
 func (c *Core) buildSYN(f *flow, ttl uint8, id uint16) {
-	seq := uint32(c.inflight.next/idCount)<<16 | uint32(id)
+	seq := seqOf(c.inflight.next, &f.key)
 	if t := f.target; t.listens && int(ttl) >= t.length {
 		if f.halfOpen != 0 {
 			c.reset(f, f.halfOpen)

@@ -56,6 +56,7 @@ func (c *Core) gather(at clock.Time, ipPacket []byte, send Send) {
 	case packet.Datagram:
 		c.receiveDatagram(at, &p, send)
 	case packet.Segment, packet.EchoReply:
+		p.RestorePort()
 		if g.replies[g.n], g.n = (hostReply{p.Flow, at, p.Ack, p.ProbeID(), p.TTL, p.TCPFlags}), g.n+1; g.n == len(g.replies) {
 			c.matchGathered()
 		}
@@ -83,7 +84,9 @@ func (c *Core) matchGathered() {
 	}
 	for i := range replies {
 		h := &replies[i]
-		asked := c.inflight.find(h.id, func(f *flow) bool { return answers(&h.flow, &f.key) })
+		asked := c.inflight.find(h.id, func(f *flow) bool {
+			return answers(&h.flow, &f.key) || h.flow.Proto == evidence.TCP && c.isOwnSYN(h.flow.Mirror(), h.ack-1, &f.key)
+		})
 		if asked == nil {
 			continue
 		}
@@ -94,10 +97,18 @@ func (c *Core) matchGathered() {
 	}
 }
 
-// answers reports whether a host's own packet on the flow back is a reply on f. Its
-// source is not compared, since a host may answer from another of its addresses.
+// Packets are seen before this host's own NAT has turned them back, so a reply may be addressed to
+// another address or port than its probe left from. All else about it must then agree.
+
+// isOwnSYN reports whether a SYN with the number seq, which left this host as sent, is a probe of f.
+func (c *Core) isOwnSYN(sent evidence.Flow, seq uint32, f *evidence.Flow) bool {
+	return f.Proto == evidence.TCP && sent.Dst == f.Dst && sent.DstPort == f.DstPort && seq == seqOf(c.inflight.newest(uint16(seq)), f)
+}
+
+// answers reports whether a host's own packet on the flow back is a reply on f. One
+// address may differ, since a host may also answer from another of its own.
 func answers(back, f *evidence.Flow) bool {
-	if back.Proto != f.Proto || back.Dst != f.Src {
+	if back.Proto != f.Proto || back.Dst != f.Src && back.Src != f.Dst {
 		return false
 	}
 	if f.Proto == evidence.ICMP {
@@ -119,9 +130,14 @@ func (c *Core) matchError(p *packet.Packet, r *reply) *probe {
 	if q.ParseQuote(p.Payload) != nil {
 		return nil
 	}
-	fits := func(f *flow) bool { return p.Flow.Dst == f.key.Src && quotes(&q.Flow, &f.key) }
+	q.RestorePort()
+	fits := func(f *flow) bool {
+		return (p.Flow.Dst == f.key.Src || q.Flow.SrcPort == f.key.SrcPort) && quotes(&q.Flow, &f.key) ||
+			q.Kind == packet.Segment && c.isOwnSYN(q.Flow, q.Seq, &f.key)
+	}
 	asked := c.inflight.find(q.ProbeID(), fits)
-	if q.Kind == packet.Datagram && q.SpareID() != q.ProbeID() {
+	// A NAT changes a datagram's checksum, and some firewalls a SYN's sequence number.
+	if (q.Kind == packet.Datagram || q.Kind == packet.Segment) && q.SpareID() != q.ProbeID() {
 		if spare := c.inflight.find(q.SpareID(), fits); spare != nil {
 			if asked != nil {
 				// The two ids name different probes, and one of them was answered.

@@ -30,12 +30,15 @@ func appendUDP(dst []byte, f *evidence.Flow, ttl uint8, id uint16, payloadLen in
 }
 
 func appendTCP(dst []byte, f *evidence.Flow, ttl uint8, id uint16, seq, ack uint32, flags uint8) []byte {
-	const window = 1024
+	window := uint16(1024)
+	if f.Src.Is6() && id != 0 {
+		window = id // IPv6 has no other place for the spare copy.
+	}
 	start := len(dst)
 	dst = appendIP(dst, f, ttl, id)
 	dst = be.AppendUint64(dst, uint64(f.SrcPort)<<48|uint64(f.DstPort)<<32|uint64(seq))
 	dst = be.AppendUint32(dst, ack)
-	dst = append(dst, tcpLen/4<<4, flags, window>>8, window&0xff, 0, 0, 0, 0)
+	dst = append(dst, tcpLen/4<<4, flags, byte(window>>8), byte(window), 0, 0, 0, 0)
 	seal(dst[start:], evidence.TCP)
 	return dst
 }
@@ -49,14 +52,34 @@ func AppendProbe(dst []byte, f *evidence.Flow, ttl uint8, id uint16) []byte {
 	case evidence.TCP:
 		return AppendSYN(dst, f, ttl, id, uint32(id))
 	case evidence.UDP:
-		dst = be.AppendUint32(appendUDP(dst, f, ttl, id, 4), uint32(id)<<16)
+		dst = appendTail(be.AppendUint16(appendUDP(dst, f, ttl, id, udpPayload), id), f)
 		sealAs(dst[start:], f.Proto, id, len(dst)-start-2)
 	default:
 		dst = appendICMP(appendIP(dst, f, ttl, id), f.Src.Is6(), EchoRequest, uint32(f.SrcPort)<<16|uint32(id))
-		dst = append(dst, 0, 0)
+		dst = appendTail(dst, f)
 		sealAs(dst[start:], f.Proto, f.DstPort, len(dst)-start-2)
 	}
 	return dst
+}
+
+// A UDP probe's payload is its id and a tail. An echo's is only the tail.
+const (
+	tailLen    = 4
+	udpPayload = 2 + tailLen
+)
+
+// appendTail appends a spare copy of the source port, and two bytes that steer the checksum.
+func appendTail(dst []byte, f *evidence.Flow) []byte {
+	return be.AppendUint32(dst, uint32(f.SrcPort)<<16)
+}
+
+// RestorePort undoes a NAT's change to the source port of a quoted UDP probe, or to the
+// identifier of a quoted echo or its reply, if the spare copy is there.
+func (p *Packet) RestorePort() {
+	n := len(p.Payload)
+	if p.Kind == Datagram && n == udpPayload || (p.Kind == EchoRequest || p.Kind == EchoReply) && n == tailLen {
+		p.Flow.SrcPort = be.Uint16(p.Payload[n-tailLen:])
+	}
 }
 
 // AppendSYN is AppendProbe for TCP. ProbeID reads the low half of seq.
@@ -81,11 +104,14 @@ func (p *Packet) ProbeID() uint16 {
 	return 0
 }
 
-// SpareID returns a second copy of a quoted probe's id, for when a NAT has
+// SpareID returns a second copy of a quoted probe's id, for when a NAT or a firewall has
 // rewritten the first. It is 0 if the quote holds none.
 func (p *Packet) SpareID() uint16 {
-	if p.Flow.Src.Is6() && p.Kind == Datagram && len(p.Payload) == 4 {
+	if p.Flow.Src.Is6() && p.Kind == Datagram && len(p.Payload) == udpPayload {
 		return be.Uint16(p.Payload)
+	}
+	if transport := p.Raw[p.headerLen:]; p.Flow.Src.Is6() && p.Kind == Segment && len(transport) >= tcpLen {
+		return be.Uint16(transport[14:])
 	}
 	return p.IPID
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"hopscope/internal/agent/packet"
 	"hopscope/internal/agent/wire"
 	"hopscope/internal/model/clock"
 )
@@ -62,13 +63,14 @@ func (c *conn) open(out *int, family int, etherType uint16, o Options) error {
 }
 
 // Send makes one system call for each packet, so that a failure is known at once.
+// The kernel does not route by the header's source unless told it, and a host with two uplinks picks one by that.
 func (c *conn) Send(_ clock.Time, packet []byte) bool {
 	if packet[0]>>4 == 4 {
 		c.to4.Addr = [4]byte(packet[16:])
-		return unix.Sendto(c.out4, packet, 0, &c.to4) == nil
+		return unix.Sendmsg(c.out4, packet, unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: [4]byte(packet[12:])}), &c.to4, 0) == nil
 	}
 	c.to6.Addr = [16]byte(packet[24:])
-	return unix.Sendto(c.out6, packet, 0, &c.to6) == nil
+	return unix.Sendmsg(c.out6, packet, unix.PktInfo6(&unix.Inet6Pktinfo{Addr: [16]byte(packet[8:])}), &c.to6, 0) == nil
 }
 
 func (c *conn) Flush() {}
@@ -99,7 +101,8 @@ func (c *conn) Close() (err error) {
 	return err
 }
 
-// filter passes ICMP, and UDP and TCP to the agent's ports, if addressed to this host.
+// filter passes ICMP, and UDP and TCP to the agent's ports, if addressed to this host. It comes
+// before the host's own NAT has put a port back, so it also passes any answer to a SYN.
 func filter(v6 bool, o Options) []bpf.Instruction {
 	protoAt, icmp := uint32(9), uint32(unix.IPPROTO_ICMP)
 	var headerLen bpf.Instruction = bpf.LoadMemShift{Off: 0}
@@ -108,12 +111,15 @@ func filter(v6 bool, o Options) []bpf.Instruction {
 	}
 	return []bpf.Instruction{
 		bpf.LoadExtension{Num: bpf.ExtType},
-		bpf.JumpIf{Val: unix.PACKET_HOST, SkipFalse: 9},
-		bpf.LoadAbsolute{Off: protoAt, Size: 1},
-		bpf.JumpIf{Val: icmp, SkipTrue: 6},
-		bpf.JumpIf{Val: unix.IPPROTO_TCP, SkipTrue: 1},
-		bpf.JumpIf{Val: unix.IPPROTO_UDP, SkipFalse: 5},
+		bpf.JumpIf{Val: unix.PACKET_HOST, SkipFalse: 12},
 		headerLen,
+		bpf.LoadAbsolute{Off: protoAt, Size: 1},
+		bpf.JumpIf{Val: icmp, SkipTrue: 8},
+		bpf.JumpIf{Val: unix.IPPROTO_UDP, SkipTrue: 4},
+		bpf.JumpIf{Val: unix.IPPROTO_TCP, SkipFalse: 7},
+		bpf.LoadIndirect{Off: 13, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: packet.ACK, SkipFalse: 1},
+		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: packet.SYN | packet.RST, SkipTrue: 3},
 		bpf.LoadIndirect{Off: 2, Size: 2},
 		bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: uint32(o.FirstPort), SkipTrue: 1},
 		bpf.JumpIf{Val: uint32(o.ReflectPort), SkipFalse: 1},
