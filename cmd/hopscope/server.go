@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hopscope/internal/base/hugeheap"
+	"hopscope/internal/client/cli"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab/chaos"
 	"hopscope/internal/ledger"
@@ -30,8 +31,8 @@ type serverCommand struct {
 	SecretFile string   `placeholder:"FILE" help:"The cluster's secret, or a node's credential. Needed unless every address is loopback."`
 	ASNFile    string   `placeholder:"FILE" help:"A prefix, its AS number and an optional name on each line. It replaces the cluster's list."`
 
-	Alertmanager []string `placeholder:"URL" help:"Send alerts to these Alertmanagers. Give every node the same list."`
-	Webhook      []string `placeholder:"URL" help:"Post alerts as JSON to these addresses. Give every node the same list."`
+	Alertmanager cli.URLs `placeholder:"URL" help:"Send alerts to these Alertmanagers. Give every node the same list."`
+	Webhook      cli.URLs `placeholder:"URL" help:"Post alerts as JSON to these addresses. Give every node the same list."`
 	ClusterName  string   `default:"hopscope" help:"Starts every alert's key. Give every node the same name."`
 	PageURL      string   `placeholder:"URL" help:"The web view's address, for links in alerts. The default is this node's."`
 

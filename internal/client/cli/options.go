@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
+	"strconv"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -39,7 +41,7 @@ func commandOf(ctx *kong.Context) string {
 func takesOptions(ctx *kong.Context) bool { return commandOf(ctx) != "lab" && commandOf(ctx) != "demo" }
 
 // optionFile maps flags' names to their values, for every command that has them.
-type optionFile map[string]any
+type optionFile map[string]yaml.Node
 
 func readOptionFile(r io.Reader) (kong.Resolver, error) {
 	text, err := io.ReadAll(r)
@@ -67,18 +69,31 @@ func (f optionFile) Validate(app *kong.Application) error {
 	return err
 }
 
+// Resolve gives a value as it was written. YAML would take the name 010 for the number 8.
 func (f optionFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	value := f[flag.Name]
-	if value == nil || os.Getenv(variableOf(flag)) != "" || !takesOptions(ctx) {
+	node := f[flag.Name]
+	if node.ShortTag() == "!!null" || os.Getenv(variableOf(flag)) != "" || !takesOptions(ctx) {
 		return nil, nil
 	}
-	list, ok := value.([]any)
-	if !ok {
-		list = []any{value}
+	var text string
+	if node.Decode(&text) == nil {
+		return inDecimal(text, flag), nil
 	}
-	texts := make([]string, len(list))
-	for i, item := range list {
-		texts[i] = fmt.Sprint(item)
+	var list []string
+	if node.Decode(&list) != nil || len(list) > 1 && flag.Target.Kind() != reflect.Slice {
+		return nil, fmt.Errorf("line %d of the config file has a list or a map where one value belongs", node.Line)
 	}
-	return strings.Join(texts, ","), nil
+	if _, whole := flag.Target.Interface().(URLs); whole {
+		return list, nil
+	}
+	return strings.Join(list, ","), nil
+}
+
+// inDecimal lets a flag that takes a number be written 1e3 or 1_000, and reads no leading zero as octal.
+func inDecimal(text string, flag *kong.Flag) string {
+	number, err := strconv.ParseFloat(strings.ReplaceAll(text, "_", ""), 64)
+	if err != nil || !flag.Target.CanInt() && !flag.Target.CanUint() && !flag.Target.CanFloat() {
+		return text
+	}
+	return strconv.FormatFloat(number, 'f', -1, 64)
 }
