@@ -21,7 +21,7 @@ type clusterShardsCommand struct {
 func (c *clusterShardsCommand) Run(ctx context.Context) error {
 	var status api.Status
 	if err := c.get(ctx, api.PathStatus, &status); err != nil {
-		return err
+		return readFailure(err, c.JSON)
 	}
 	if c.JSON {
 		return printJSON(status.Shards)

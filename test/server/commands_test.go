@@ -50,6 +50,7 @@ func TestAnOperatorsFirstDay(t *testing.T) {
 		t.Errorf("asked to stop: %v", err)
 	}
 	c.expect("verdicts --json", 3, `"error":"no_quorum"`)
+	c.expect("cluster shards --json", 3, `"error":"no_quorum"`)
 	c.expect("cluster list --server "+c.addrs[2], 0, c.addrs[2])
 
 	token := strings.TrimSpace(c.expect("credential show --token reader", 0, "hs1."))

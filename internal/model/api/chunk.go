@@ -13,6 +13,9 @@ const (
 	chunkHeaderSize = 1 + 2
 )
 
+// PathImported takes a Chunk that has only IDs, and answers with a ChunkAck. It saves nothing.
+const PathImported = PathImports + "/known"
+
 // RecordID is a hash that stands for one imported record.
 type RecordID [10]byte
 

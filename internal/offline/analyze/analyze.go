@@ -34,7 +34,7 @@ func Run(ctx context.Context, paths []string, engine Engine, meter *progress.Met
 	}
 	defer records.Close()
 	r := startReplay(engine, meter)
-	err = records.Each(ctx, "analyzing", func(_ api.RecordID, packed []byte) error { return r.add(packed) })
+	err = records.Each(ctx, "analyzing", func(_ []api.RecordID, packed []byte) error { return r.add(packed) })
 	history := r.end()
 	if err != nil {
 		return nil, err

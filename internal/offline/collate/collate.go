@@ -47,9 +47,9 @@ func read(ctx context.Context, paths []string, meter *progress.Meter, sorted *so
 // Close frees the scratch space.
 func (r *Records) Close() error { return r.sorted.store.Close() }
 
-// Each visits the records, packed, and works once. The bytes hold until visit returns.
+// Each visits the records, packed and with their PackedIDs, and works once. The bytes hold until visit returns.
 // It starts a stage of the meter, on which the caller counts the records that it has finished.
-func (r *Records) Each(ctx context.Context, stage string, visit func(id api.RecordID, packed []byte) error) error {
+func (r *Records) Each(ctx context.Context, stage string, visit func(ids []api.RecordID, packed []byte) error) error {
 	total := recording.Sum(r.Files)
 	r.meter.Stage(stage, int64(total.Records()))
 	var seen repeats
@@ -62,7 +62,7 @@ func (r *Records) Each(ctx context.Context, stage string, visit func(id api.Reco
 			r.meter.Add(1)
 			return nil
 		}
-		return visit(recording.PackedID(c.packed, seen.counted-1), c.packed)
+		return visit(recording.PackedIDs(c.packed, seen.counted-1), c.packed)
 	})
 }
 

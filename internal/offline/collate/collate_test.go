@@ -33,7 +33,8 @@ func idsOf(t *testing.T, files ...[]string) (ids []api.RecordID) {
 		t.Fatal(err)
 	}
 	defer records.Close()
-	if err := records.Each(t.Context(), "", func(id api.RecordID, _ []byte) error {
+	if err := records.Each(t.Context(), "", func(own []api.RecordID, _ []byte) error {
+		id := own[0]
 		ids = append(ids, id)
 		return nil
 	}); err != nil {

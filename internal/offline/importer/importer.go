@@ -20,11 +20,7 @@ import (
 	"hopscope/internal/offline/recording"
 )
 
-const (
-	inFlight = 16
-	// A cluster that has never answered is more likely a wrong address than an outage.
-	firstContact = 10 * time.Second
-)
+const inFlight = 16
 
 // Result describes a finished import.
 type Result struct {
@@ -60,7 +56,6 @@ type sender struct {
 	client   *client.Client
 	patience time.Duration
 	meter    *progress.Meter
-	reached  atomic.Bool
 	added    atomic.Uint64
 }
 
@@ -68,16 +63,23 @@ func (s *sender) sendAll(ctx context.Context, records *collate.Records) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	var open offer
+	formers := formerIDs{}
 	flush := func() {
-		full := open
-		open = offer{}
-		group.Go(func() error { return s.send(ctx, &full) })
+		full, theirs := open, formers
+		open, formers = offer{}, formerIDs{}
+		group.Go(func() error {
+			if err := s.dropFormer(ctx, &full, theirs); err != nil {
+				return err
+			}
+			return s.send(ctx, &full)
+		})
 	}
-	err := records.Each(ctx, "sending", func(id api.RecordID, packed []byte) error {
+	err := records.Each(ctx, "sending", func(ids []api.RecordID, packed []byte) error {
 		if !open.fits(packed) {
 			flush()
 		}
-		open.add(id, packed)
+		open.add(ids[0], packed)
+		formers.note(ids)
 		return nil
 	})
 	flush()
@@ -112,9 +114,6 @@ func (s *sender) call(ctx context.Context, path string, body []byte, out any) er
 	lastHope := time.Now()
 	for failure := 1; ; failure++ {
 		err := s.client.Do(ctx, http.MethodPost, path, body, out)
-		if !errors.Is(err, client.ErrUnreachable) {
-			s.reached.Store(true)
-		}
 		refused, isRefusal := errors.AsType[*api.Error](err)
 		switch {
 		case err == nil || ctx.Err() != nil:
@@ -123,7 +122,7 @@ func (s *sender) call(ctx context.Context, path string, body []byte, out any) er
 			lastHope = time.Now()
 		case isRefusal && refused.Code != api.NoQuorum && refused.Code != api.Stale:
 			return err
-		case time.Since(lastHope) > s.patience, !s.reached.Load() && time.Since(lastHope) > firstContact:
+		case time.Since(lastHope) > s.patience:
 			return err
 		}
 		s.meter.Stalled(err)

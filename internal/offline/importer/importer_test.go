@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -9,13 +11,16 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/base/progress"
 	"hopscope/internal/client"
 	"hopscope/internal/ledger/state"
@@ -69,6 +74,9 @@ func (c *cluster) answer(path string, body []byte) any {
 	}
 	var b evidence.Batch
 	chunk, err := api.ParseChunk(body)
+	if path == api.PathImported {
+		return api.ChunkAck{Known: c.state.Known(&chunk)}
+	}
 	if err == nil {
 		err = evidence.Decode(chunk.Batch, &b)
 	}
@@ -162,4 +170,81 @@ func TestABadLineInAnyFileImportsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.expect(t, 0, "")
+}
+
+// downFor is a network on which no node answers until a time.
+type downFor struct {
+	until time.Time
+	then  http.Handler
+}
+
+func (d downFor) RoundTrip(r *http.Request) (*http.Response, error) {
+	if time.Now().Before(d.until) {
+		return nil, errors.New("connection refused")
+	}
+	w := httptest.NewRecorder()
+	d.then.ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+func TestPatienceCoversAnOutageAtTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := downFor{time.Now().Add(100 * time.Second), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") })}
+		c, err := client.New([]string{"127.0.0.1:1"}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Intercept(func(http.RoundTripper) http.RoundTripper { return network })
+		s := sender{client: c, patience: 30 * time.Second, meter: progress.New(io.Discard)}
+		if err := s.call(t.Context(), api.PathSettle, nil, nil); !errors.Is(err, client.ErrUnreachable) {
+			t.Errorf("past its patience: %v", err)
+		}
+		s.patience = 2 * time.Minute
+		if err := s.call(t.Context(), api.PathSettle, nil, nil); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The ids are those that each release's own code gave to the file's records.
+func TestWhatAnEarlierReleaseImportedIsNotCountedAgain(t *testing.T) {
+	for _, release := range []string{"c4e8eda", "14f837d"} {
+		t.Run(release, func(t *testing.T) {
+			c := newCluster(t, true)
+			file, err := os.ReadFile("testdata/reread.jsonl")
+			listed, listErr := os.ReadFile("testdata/reread." + release + ".ids")
+			ids, hexErr := hex.DecodeString(strings.ReplaceAll(string(listed), "\n", ""))
+			if err := errors.Join(err, listErr, hexErr); err != nil {
+				t.Fatal(err)
+			}
+			var saved api.Chunk
+			for id := range slices.Chunk(ids, len(api.RecordID{})) {
+				saved.IDs = append(saved.IDs, api.RecordID(id))
+			}
+			c.state.Apply(state.ChunkEntry(0, &saved, new(evidence.Batch), 0))
+			c.expect(t, 0, string(file))
+			c.expect(t, 2, string(file)+records(2, "a", 1))
+		})
+	}
+	t.Run("neither", func(t *testing.T) {
+		// These two reports were once read alike.
+		const report = `{"report":{"mtr":{"src":"h","dst":"192.0.2.9"},"hubs":[{"count":1,"host":"10.0.0.1","Snt":10,"Drop":%d,"Avg":2}]}}`
+		c := newCluster(t, false)
+		c.expect(t, 11, fmt.Sprintf(report, 1))
+		c.expect(t, 22, fmt.Sprintf(report, 2))
+	})
+}
+
+// Each file is byte for byte a renamed copy of the other, which must count once. No rule can tell the two cases apart.
+func TestEqualMeasurementsInTwoFilesBothCount(t *testing.T) {
+	c := newCluster(t, false)
+	c.expect(t, 1, records(1, "a", 1))
+	result, err := c.run(t, time.Minute, records(1, "a", 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if counted := result.Status.ResultsCounted; counted != 2 {
+		err = fmt.Errorf("two measurements count as %d", counted)
+	}
+	knownbug.Shows(t, err)
 }

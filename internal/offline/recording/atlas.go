@@ -46,6 +46,7 @@ type atlasPacket struct {
 	Unreachable json.RawMessage `json:"err"`
 	TCPFlags    json.RawMessage `json:"flags"`
 	Rewritten   json.RawMessage `json:"edst"`
+	TooBig      json.RawMessage `json:"mtu"`
 	Extensions  struct {
 		Objects []icmpExtension `json:"obj"`
 	} `json:"icmpext"`
@@ -67,7 +68,7 @@ func (p *parser) atlas(value *fastjson.Value, text []byte) error {
 		return nil
 	}
 	var result atlasResult
-	if err := decode(text, &result); err != nil {
+	if err := decodeQuoted(text, &result); err != nil {
 		return err
 	}
 	if result.Timestamp == nil {
@@ -91,8 +92,10 @@ func (p *parser) atlas(value *fastjson.Value, text []byte) error {
 	if kind == "ping" {
 		return p.atlasPing(def, &result)
 	}
-	p.atlasTrace(def, &result)
-	return nil
+	return p.inEachReading(func(p *parser) error {
+		p.atlasTrace(def, &result)
+		return nil
+	})
 }
 
 // measured reports whether a packet is one probe's outcome, and counts it as skipped if not.
@@ -156,6 +159,10 @@ func (p *parser) atlasTrace(def evidence.FlowDef, result *atlasResult) {
 			packet := &entry.Packets[i]
 			if packet.Late != nil {
 				hops.add(evidence.Hop{TTL: entry.Hop})
+			}
+			if packet.TooBig != nil && addrOf(packet.From) != def.Flow.Dst && p.reading < tooBigIsAHop {
+				hops.add(p.refusedHop(entry.Hop))
+				continue
 			}
 			if !p.measured(packet) {
 				continue

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -84,9 +85,25 @@ func (p *parser) mtr(text []byte) error {
 	if err := decode(text, &output); err != nil {
 		return err
 	}
-	run, hubs := output.Report.Run, make([]mtrHub, len(output.Report.Hubs))
+	return p.inEachReading(func(p *parser) error { return p.mtrReport(&output) })
+}
+
+// usual keeps mtr's default columns, and takes a missing one for 0.
+func (c *mtrColumns) usual() mtrColumns {
+	zero := new(mtrNumber)
+	return mtrColumns{TTL: c.TTL, Host: c.Host, LossPercent: cmp.Or(c.LossPercent, zero), Snt: cmp.Or(c.Snt, zero), Avg: cmp.Or(c.Avg, zero)}
+}
+
+func (p *parser) mtrReport(output *mtrOutput) error {
+	run, columns := output.Report.Run, slices.Clone(output.Report.Hubs)
+	hubs := make([]mtrHub, len(columns))
 	for i := range hubs {
-		hubs[i] = output.Report.Hubs[i].hub(run.Tests)
+		if p.reading < byAddress {
+			hubs[i] = columns[i].hub(run.Tests)
+			continue
+		}
+		c := columns[i].usual()
+		columns[i], hubs[i] = c, mtrHub{c.TTL, c.Host, *c.LossPercent, *c.Snt, *c.Avg}
 	}
 	hops := path{}
 	var anyAddr netip.Addr
@@ -114,7 +131,7 @@ func (p *parser) mtr(text []byte) error {
 		}
 		replies := uint32(math.Round(sent * float64(100-hub.LossPercent) / 100))
 		probes := evidence.Probes{Time: noTime, TTL: uint8(hub.TTL), Sent: uint32(sent)}
-		if err := p.addTotals(def, probes, replies, rttTotals{Avg: (*float64)(output.Report.Hubs[i].rtt())}); err != nil {
+		if err := p.addTotals(def, probes, replies, rttTotals{Avg: (*float64)(columns[i].rtt())}); err != nil {
 			return err
 		}
 	}

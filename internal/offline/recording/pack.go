@@ -10,7 +10,7 @@ import (
 	"hopscope/internal/model/evidence"
 )
 
-// A packed record is its length, a batch of one, and its digest. It is for scratch space.
+// A packed record is its length, a batch of one, its digest, its former ones, and their count. It is for scratch space.
 const (
 	packedHeader = 4
 	digestSize   = len(api.RecordID{})
@@ -26,6 +26,10 @@ func Pack(dst []byte, r *Record) []byte {
 	}
 	start := len(dst)
 	dst = append(evidence.Append(append(dst, make([]byte, packedHeader)...), &one), r.digest[:]...)
+	for _, digest := range r.former {
+		dst = append(dst, digest[:]...)
+	}
+	dst = append(dst, byte(len(r.former)))
 	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start-packedHeader))
 	return dst
 }
@@ -42,9 +46,18 @@ func ReadPacked(r *bufio.Reader, buf []byte) ([]byte, error) {
 	return buf, err
 }
 
-// PackedID identifies a packed record, given how many equal ones its file has had.
-func PackedID(packed []byte, earlierCopies int) api.RecordID {
-	return idOfCopy(api.RecordID(packed[len(packed)-digestSize:]), earlierCopies)
+// PackedIDs identifies a packed record, given how many equal ones its file has had.
+// Its id comes first, and then any others that earlier releases gave it.
+func PackedIDs(packed []byte, earlierCopies int) (ids []api.RecordID) {
+	for digest := range slices.Chunk(packed[digestsAt(packed):len(packed)-1], digestSize) {
+		ids = append(ids, idOfCopy(api.RecordID(digest), earlierCopies))
+	}
+	return ids
+}
+
+func digestsAt(packed []byte) int {
+	last := len(packed) - 1
+	return last - (1+int(packed[last]))*digestSize
 }
 
 // Unpacker reverses Pack. The zero value is ready.
@@ -55,7 +68,7 @@ type Unpacker struct {
 
 // Unpack returns a record that holds until the next call.
 func (u *Unpacker) Unpack(packed []byte) (*Record, error) {
-	if err := evidence.Decode(packed[packedHeader:len(packed)-digestSize], &u.one); err != nil {
+	if err := evidence.Decode(packed[packedHeader:digestsAt(packed)], &u.one); err != nil {
 		return nil, err
 	}
 	r := &u.record

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"strings"
 	"time"
 
@@ -24,6 +25,9 @@ type parser struct {
 	rtts    []time.Duration
 	content []byte
 	names   map[string]string
+	reading reading
+	// earlier reads a value again as past releases did.
+	earlier *parser
 }
 
 func (p *parser) reset() {
@@ -49,7 +53,7 @@ func (p *parser) parse(text []byte) error {
 		err = p.atlas(value, text)
 	case value.Exists("report"):
 		err = p.mtr(text)
-	case value.Exists("list_name") || value.Exists("start") && value.Exists("version"):
+	case isScamper(value):
 		err = p.scamper(value, text)
 	case value.Exists("TracerouteCallerVersion"):
 		p.skip("M-Lab metadata line")
@@ -64,8 +68,7 @@ func (p *parser) parse(text []byte) error {
 		if err := record.validate(); err != nil {
 			return err
 		}
-		p.content = record.appendContent(p.content[:0])
-		record.digest = hash(p.content)
+		record.digest = p.digestOf(record)
 		p.summary.count(record)
 	}
 	return nil
@@ -101,6 +104,17 @@ func decode(text []byte, into any) error {
 	}
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		return at(wrong.Offset, fmt.Errorf("%s cannot be the %.80s", wrong.Field, wrong.Value))
+	}
+	return err
+}
+
+var quotedNumber = regexp.MustCompile(`(:\s*)"(-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][-+]?\d+)?)"`)
+
+// decodeQuoted is decode for tools of which some versions write numbers in quotes.
+func decodeQuoted(text []byte, into any) error {
+	err := decode(text, into)
+	if err != nil && quotedNumber.Match(text) {
+		return decode(quotedNumber.ReplaceAll(text, []byte("$1 $2 ")), into)
 	}
 	return err
 }

@@ -57,6 +57,10 @@ func (p *parser) addPath(def evidence.FlowDef, hops path, when clock.Time) {
 	end, routerFollows := len(ttls), false
 	for i, ttl := range slices.Backward(ttls) {
 		switch r := hops[ttl]; {
+		case p.reading >= byAddress:
+			if r.Addr == def.Flow.Dst {
+				end, trace.Reached = i+1, true
+			}
 		case r.kind == arrived, r.kind == untold && r.Addr == def.Flow.Dst && !routerFollows:
 			end, trace.Reached = i+1, true
 		case r.Addr.IsValid():

@@ -24,6 +24,8 @@ type Record struct {
 	Probes  evidence.Probes
 
 	digest api.RecordID
+	// former is the other digests that earlier releases gave it.
+	former []api.RecordID
 }
 
 // Time is when the record was measured.

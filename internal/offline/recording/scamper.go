@@ -77,6 +77,12 @@ type scamperNode struct {
 	} `json:"links"`
 }
 
+// isScamper knows scamper's records of any type, some of which have no version or no start.
+func isScamper(value *fastjson.Value) bool {
+	return value.Exists("list_name") || value.Exists("start") && value.Exists("version") ||
+		value.Exists("type") && (value.Exists("userid") || value.Exists("start", "sec"))
+}
+
 func (p *parser) scamper(value *fastjson.Value, text []byte) error {
 	kind := string(value.GetStringBytes("type"))
 	switch {
@@ -89,7 +95,7 @@ func (p *parser) scamper(value *fastjson.Value, text []byte) error {
 		return nil
 	}
 	var result scamperResult
-	if err := decode(text, &result); err != nil {
+	if err := decodeQuoted(text, &result); err != nil {
 		return err
 	}
 	dst := addrOf(result.Dst)
@@ -104,15 +110,17 @@ func (p *parser) scamper(value *fastjson.Value, text []byte) error {
 		Src: src, Dst: dst, Proto: cmp.Or(protoOf(proto), evidence.ICMP), Class: result.Class,
 		SrcPort: result.SrcPort, DstPort: cmp.Or(result.DstPort, result.Checksum),
 	}}
-	switch kind {
-	case "trace":
-		p.scamperTrace(def, &result)
-	case "tracelb":
-		p.scamperMultipath(def, &result)
-	default:
-		return p.scamperPing(def, &result)
-	}
-	return nil
+	return p.inEachReading(func(p *parser) error {
+		switch kind {
+		case "trace":
+			p.scamperTrace(def, &result)
+		case "tracelb":
+			p.scamperMultipath(def, &result)
+		default:
+			return p.scamperPing(def, &result)
+		}
+		return nil
+	})
 }
 
 // The ICMP types that matter, as IPv4 numbers them.
@@ -121,9 +129,11 @@ const (
 	echoReply    = 0
 	unreachable  = 3
 	timeExceeded = 11
+	// tooBig is IPv6's own. In IPv4 it is a kind of unreachable.
+	tooBig = 2
 )
 
-var typeInIPv4 = map[int]int{129: echoReply, 1: unreachable, 3: timeExceeded}
+var typeInIPv4 = map[int]int{129: echoReply, 1: unreachable, 2: tooBig, 3: timeExceeded}
 
 func (r *scamperReply) icmp(dst netip.Addr) int {
 	if r.ICMPType == nil {
@@ -144,7 +154,7 @@ func (p *parser) scamperHop(dst netip.Addr, addr string, ttl uint8, heard *scamp
 	case !r.Addr.IsValid():
 		p.skip("reply with no address, read as a silent hop")
 		return r
-	case icmp == unreachable && r.Addr != dst:
+	case r.Addr != dst && (icmp == unreachable || icmp == tooBig && p.reading < tooBigIsAHop):
 		return reply{Hop: p.refusedHop(ttl)}
 	case icmp == timeExceeded:
 		r.kind = expired
@@ -177,13 +187,13 @@ func (p *parser) scamperPing(def evidence.FlowDef, result *scamperResult) error 
 		p.summary.skip("probe whose reply was still awaited", int(pending))
 		probes.Sent -= pending
 	}
-	if result.Responses == nil && result.Statistics.Replies > 0 {
+	if result.Responses == nil && result.Statistics.Replies > 0 && p.reading < byAddress {
 		return p.addTotals(def, probes, result.Statistics.Replies, result.Statistics.rttTotals)
 	}
 	answered := map[int]bool{}
 	for _, reply := range result.Responses {
 		switch {
-		case addrOf(reply.From) != def.Flow.Dst || reply.icmp(def.Flow.Dst) == timeExceeded:
+		case addrOf(reply.From) != def.Flow.Dst || reply.icmp(def.Flow.Dst) == timeExceeded && p.reading < byAddress:
 			p.skip("reply that is not from the destination")
 		case answered[reply.Seq]:
 			p.skip("duplicate reply")

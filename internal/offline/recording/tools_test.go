@@ -132,3 +132,28 @@ func TestAMissingColumnIsNeverZero(t *testing.T) {
 	expectRecords(t, ping+`"sent":3,"avg":2}`)
 	expectRecords(t, scamperHead+`"type":"ping","method":"icmp-echo","ping_sent":3,"statistics":{"replies":1,"avg":2}}`, "loose=true ttl=0 sent=3 [2ms]")
 }
+
+func TestNumbersInQuotesAreRead(t *testing.T) {
+	expectRecords(t, atlasHead+`"type":"ping","sent":"3","rcvd":"2","dup":"0","min":"11.5","avg":"12.0","max" : "12.5"}`, "loose=true ttl=0 sent=3 [11.5ms 12.5ms]")
+	expectRecords(t, atlasHead+`"type":"traceroute","paris_id":"3","result":[{"hop":"1","result":[{"from":"10.0.0.1","rtt":"1e0","ttl":"64"}]}]}`,
+		"loose=false reached=false 1=10.0.0.1/0")
+	expectRecords(t, strings.Replace(scamperPing, `"ping_sent":3`, `"ping_sent":"3"`, 1), "loose=true ttl=0 sent=3 [4ms]")
+	if _, _, err := read(atlasHead + `"type":"ping","sent":"3","rcvd":"two"}`); err == nil || !strings.Contains(err.Error(), "rcvd") {
+		t.Error(err)
+	}
+}
+
+func TestScampersOtherRecordsAreSkippedAndCounted(t *testing.T) {
+	b, summary, err := read(`{"type":"tbit","tbit_type":"null","src":"192.0.2.1","start":{"sec":1,"usec":2},"pkts":[]}` + "\n" +
+		`{"type":"host","userid":0,"qname":"example"}` + "\n" + scamperPing)
+	if err != nil || len(b.Probes) != 1 || summary.Skipped["scamper record that is not a trace, tracelb or ping"] != 2 {
+		t.Errorf("%v, %v", err, &summary)
+	}
+}
+
+func TestPacketTooBigIsNoAnswerFromTheHop(t *testing.T) {
+	expectRecords(t, atlasHead+`"type":"traceroute","paris_id":3,"result":[{"hop":2,"result":[{"from":"10.0.0.1","rtt":1,"mtu":1400},`+
+		`{"from":"10.0.0.2","rtt":2}]},{"hop":3,"result":[{"from":"10.0.0.2","rtt":2,"mtu":1280}]}]}`, "loose=false reached=false 2=10.0.0.2/0 3=*/0")
+	expectRecords(t, strings.ReplaceAll(scamperHead+`"type":"trace","method":"udp-paris","hops":[{"addr":"192.0.2.5","probe_ttl":2,"icmp_type":2},`+
+		`{"addr":"192.0.2.6","probe_ttl":2,"icmp_type":3}]}`, "192.0.2.", "2001:db8::"), "loose=false reached=false 2=2001:db8::6/0")
+}

@@ -35,6 +35,7 @@ func (n *Node) route() {
 	n.Handle("POST "+api.PathBatches, auth.Agent, n.postBatch)
 	n.Handle("GET "+api.PathPlan, auth.Agent, n.getPlan)
 	n.Handle("POST "+api.PathImports, auth.Admin, n.postChunk)
+	n.Handle("POST "+api.PathImported, auth.Admin, n.postImported)
 	n.Handle("POST "+api.PathSettle, auth.Reader, n.settle)
 
 	n.HandleRead("GET "+api.PathVerdicts, n.getVerdicts)

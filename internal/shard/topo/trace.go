@@ -107,7 +107,11 @@ func (m *Map) readTrace(site SiteID, t *evidence.Trace, at clock.Time) route {
 	var r route
 	hops := t.Hops
 	if last := len(hops) - 1; t.Reached && last >= 0 {
-		if ttl := int(hops[last].TTL); ttl >= 1 && ttl <= maxTTL {
+		ttl := int(hops[last].TTL)
+		if ttl > maxTTL {
+			ttl = leastDistance(hops[:last])
+		}
+		if ttl >= 1 && ttl <= maxTTL {
 			r.reached, r.n, r.destBack = true, ttl-1, hopsBack(hops[last].ReplyTTL)
 		}
 		hops = hops[:last]
@@ -135,6 +139,18 @@ func (m *Map) readTrace(site SiteID, t *evidence.Trace, at clock.Time) route {
 		}
 	}
 	return r
+}
+
+// leastDistance places a destination that answered only a last try with a huge TTL, as Atlas
+// makes. It lies past the hops that were tried, and behind at least one unknown router.
+func leastDistance(tried []evidence.Hop) int {
+	ttl := 2
+	for _, h := range tried {
+		if ttl = max(ttl, min(int(h.TTL)+1, maxTTL)); h.Addr.IsValid() {
+			ttl = max(ttl, int(h.TTL)+2)
+		}
+	}
+	return ttl
 }
 
 func (m *Map) readHop(site SiteID, h *evidence.Hop) stop {

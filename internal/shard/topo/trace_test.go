@@ -83,6 +83,17 @@ func TestRetraces(t *testing.T) {
 	}
 }
 
+func TestAnAnswerToALastTryAtTTL255Arrives(t *testing.T) {
+	for hops, want := range map[string]string{"ab*****D": "ab*****D", "abD": "ab*D", "D": "*D"} {
+		m, tried := topo.New(), trace(hops)
+		tried.Hops[len(hops)-1].TTL = 255
+		id := define(m, "s", 1)
+		if m.Trace(id, tried, 1); spell(m, id) != want {
+			t.Errorf("%s gives %s, want %s", hops, spell(m, id), want)
+		}
+	}
+}
+
 func TestALateTraceChangesNothing(t *testing.T) {
 	m := topo.New()
 	id := define(m, "s", 1)
