@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"io"
@@ -13,10 +14,7 @@ import (
 )
 
 const (
-	// Large bodies share this much memory. Small ones do not draw on it, so slow
-	// or heavy uploads cannot shut out ordinary batches.
-	bodyBudget = 384 << 20
-	smallBody  = 16 << 10
+	smallBody = 16 << 10
 
 	// A client has this long to move a body, plus a second for each slowestRate bytes.
 	transferTimeout = 15 * time.Second
@@ -54,24 +52,55 @@ func (n *Node) withBody(w http.ResponseWriter, r *http.Request, limit bodyLimit,
 	default:
 		buf.Grow(int(min(size, smallBody)) + bytes.MinRead)
 	}
+	body := &paidBody{budget: &n.evidenceBodies, claim: claim{cut: func() {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // It fails only on a dead connection.
+	}}}
+	if limit == settingBody {
+		body.budget = &n.listBodies
+	}
 	if size > smallBody {
-		if !n.bodies.TryAcquire(size * limit.expansion) {
-			return throttled(0, "too many large requests are in progress")
-		}
-		defer n.bodies.Release(size * limit.expansion)
+		defer body.budget.release(&body.claim)
 		extend(w, transferDeadline(size))
 	}
-	if err := readBody(w, r, limit, buf); err != nil {
-		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-			return tooLarge(limit)
-		}
+	err := readBody(w, r, limit, body, buf)
+	if err == nil {
+		err = body.pay(limit.expansion, true)
+	}
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return tooLarge(limit)
+	}
+	if err != nil {
 		return unreadable(err)
 	}
 	return use(buf.Bytes())
 }
 
+var errNoRoom = errors.New("too many large requests are in progress")
+
+// paidBody draws on a budget as it is read.
+type paidBody struct {
+	io.Reader
+	budget *budget
+	claim  claim
+	size   int64
+}
+
+func (b *paidBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	b.size += int64(n)
+	const bufferGrowth = 2
+	return n, cmp.Or(b.pay(bufferGrowth, false), err)
+}
+
+func (b *paidBody) pay(expansion int64, whole bool) error {
+	if b.size > smallBody && !b.budget.hold(&b.claim, b.size*expansion, whole, time.Now()) {
+		return errNoRoom
+	}
+	return nil
+}
+
 // readBody applies the limit both before and after gzip, which stops a bomb.
-func readBody(w http.ResponseWriter, r *http.Request, limit bodyLimit, buf *bytes.Buffer) error {
+func readBody(w http.ResponseWriter, r *http.Request, limit bodyLimit, paid *paidBody, buf *bytes.Buffer) error {
 	body := http.MaxBytesReader(w, r.Body, limit.bytes)
 	if r.Header.Get("Content-Encoding") != "" {
 		unzipped, err := gzip.NewReader(body)
@@ -80,13 +109,17 @@ func readBody(w http.ResponseWriter, r *http.Request, limit bodyLimit, buf *byte
 		}
 		body = http.MaxBytesReader(w, unzipped, limit.bytes)
 	}
-	_, err := buf.ReadFrom(body)
+	paid.Reader = body
+	_, err := buf.ReadFrom(paid)
 	return err
 }
 
 // unreadable must not call a body invalid because the network failed: an agent
 // never sends an invalid batch again.
 func unreadable(err error) error {
+	if errors.Is(err, errNoRoom) {
+		return throttled(0, "%v", err)
+	}
 	if _, ok := errors.AsType[net.Error](err); ok || errors.Is(err, io.ErrUnexpectedEOF) {
 		return throttled(0, "the body did not arrive whole: %v", err)
 	}

@@ -2,11 +2,18 @@ package server
 
 import (
 	"container/list"
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
+
+	"hopscope/internal/ledger"
+	"hopscope/internal/model/api"
+	"hopscope/internal/tier/host"
 )
 
 const (
@@ -15,15 +22,19 @@ const (
 	spareFiles = 256
 )
 
-// connections bounds the open connections. At the limit it closes the one that
-// has waited longest for a request, so silent clients cannot shut out the rest.
+// uninterrupted are the paths of other nodes' streams, and of orders that take long.
+var uninterrupted = []string{ledger.PathPrefix, host.PathPrefix, api.PathNodes, api.PathShards, api.PathDrain, api.PathRecover}
+
+// connections bounds the open connections. At the limit it closes the one that has waited
+// longest for a request, or the oldest request if those are more. So neither silent
+// clients nor ones that watch, or stall, can shut out the rest.
 type connections struct {
 	limit int
 
 	mu sync.Mutex
-	// open holds each connection's place in idle, or nil while it has a request.
-	open map[net.Conn]*list.Element
-	idle list.List
+	// open holds each connection's place in idle or in busy, or nil if it may not be closed.
+	open       map[net.Conn]*list.Element
+	idle, busy list.List
 }
 
 func newConnections() *connections {
@@ -35,7 +46,39 @@ func newConnections() *connections {
 	return c
 }
 
-// track is an http.Server's ConnState hook.
+type connKey struct{}
+
+// bound applies the limit to a server that has its handler.
+func (c *connections) bound(web *http.Server) {
+	serve := web.Handler
+	web.ConnState = c.track
+	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.ContainsFunc(uninterrupted, func(path string) bool { return strings.HasPrefix(r.URL.Path, path) }) {
+			c.spare(r.Context().Value(connKey{}).(net.Conn))
+		}
+		serve.ServeHTTP(w, r)
+	})
+}
+
+// spare keeps a connection open until its request has ended.
+func (c *connections) spare(conn net.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.delist(conn)
+}
+
+func (c *connections) delist(conn net.Conn) {
+	if place := c.open[conn]; place != nil {
+		// A list ignores a place that is in another.
+		c.idle.Remove(place)
+		c.busy.Remove(place)
+		c.open[conn] = nil
+	}
+}
+
 func (c *connections) track(conn net.Conn, state http.ConnState) {
 	evicted := c.note(conn, state)
 	// Closing the TLS layer would wait to say goodbye.
@@ -50,19 +93,21 @@ func (c *connections) track(conn net.Conn, state http.ConnState) {
 func (c *connections) note(conn net.Conn, state http.ConnState) (evicted net.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if place := c.open[conn]; place != nil {
-		c.idle.Remove(place)
-	}
+	c.delist(conn)
 	switch state {
 	case http.StateNew, http.StateIdle:
 		c.open[conn] = c.idle.PushBack(conn)
 	case http.StateActive:
-		c.open[conn] = nil
+		c.open[conn] = c.busy.PushBack(conn)
 	default:
 		delete(c.open, conn)
 	}
 	if state == http.StateNew && len(c.open) > c.limit {
-		evicted = c.idle.Remove(c.idle.Front()).(net.Conn)
+		crowd := &c.idle
+		if c.busy.Len() >= c.idle.Len() {
+			crowd = &c.busy
+		}
+		evicted = crowd.Remove(crowd.Front()).(net.Conn)
 		delete(c.open, evicted)
 	}
 	return evicted

@@ -9,13 +9,15 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"hopscope/internal/model/api"
 )
 
 func TestSlowClientsMakeWayAtTheLimit(t *testing.T) {
 	tracker := newConnections()
 	tracker.limit = 8
 	web := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	web.Config.ConnState = tracker.track
+	tracker.bound(web.Config)
 	web.Start()
 	defer web.Close()
 	var slow []net.Conn
@@ -34,6 +36,45 @@ func TestSlowClientsMakeWayAtTheLimit(t *testing.T) {
 		_ = conn.SetDeadline(time.Now().Add(time.Minute))
 		if _, err := io.Copy(io.Discard, conn); os.IsTimeout(err) {
 			t.Fatalf("slow client %d is still connected", i)
+		}
+	}
+}
+
+func TestWatchersMakeWayAtTheLimitAndADrainDoesNot(t *testing.T) {
+	tracker := newConnections()
+	tracker.limit = 8
+	begun, ended := make(chan struct{}), make(chan string, 100)
+	web := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/" {
+			begun <- struct{}{}
+			<-r.Context().Done()
+			ended <- r.URL.Path
+		}
+	}))
+	tracker.bound(web.Config)
+	web.Start()
+	defer web.Close()
+	for i := range 3 * tracker.limit {
+		conn, path := must(net.Dial("tcp", web.Listener.Addr().String())), api.PathWatch
+		defer conn.Close()
+		if i == 0 {
+			path = api.PathDrain
+		}
+		must(fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: a\r\n\r\n", path))
+		select {
+		case <-begun:
+		case <-time.After(10 * time.Second):
+			t.Fatalf("client %d is shut out", i)
+		}
+	}
+	response, err := web.Client().Get(web.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	for range 2*tracker.limit + 1 {
+		if path := <-ended; path != api.PathWatch {
+			t.Errorf("%s was cut off", path)
 		}
 	}
 }
