@@ -11,6 +11,8 @@ At the limit of connections, the oldest request makes way if requests outnumber 
 
 **Considered.** A share for each address or credential. Agents behind one NAT, or on one secret, would share it with the client that stalls.
 
+**Failure.** The first version lost its mark on each connection, as `rounds.Serve` replaced the hook that set it, and every request from a peer failed. Its own test and runs on one node passed. The tests of clusters caught it.
+
 **Tests.** `TestOpenUploadsLeaveRoomForLargeBatches`, `TestBodiesKeepToTheirBudgetAndListsHaveTheirOwn`, `TestStalledBodiesMakeWayOldestFirst` and `TestWatchersMakeWayAtTheLimitAndADrainDoesNot`.
 
 **Cost.** Large bodies may take 768 MiB a node, where they took 384. One may now be refused after it has been sent. At the limit a healthy watcher may be cut off, and must connect again.

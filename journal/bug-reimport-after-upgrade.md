@@ -10,7 +10,7 @@
 
 **Wrong guess.** Listing the old ids in the chunk would need no new request. But it would save them, and two mtr reports that differ can share an old id, so the second would be lost.
 
-**Test.** `TestWhatAnEarlierReleaseImportedIsNotCountedAgain`. Its ids came from the code of c4e8eda and of 14f837d.
+**Test.** `TestWhatAnEarlierReleaseImportedIsNotCountedAgain`. Its ids came from the code of c4e8eda and of 14f837d. With the programs themselves, that file imported under c4e8eda and again after an upgrade counted 52 results before, and 28 now.
 
 **Cost.** Other tools' traces and reports are built three times. There is one more request, `POST /v1/imports/known`, and a file that needs it cannot be imported through a node that is not upgraded.
 What was counted under an old reading stays as it was read. An old `import` program that is run after a new one still counts such a record again.

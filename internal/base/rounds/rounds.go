@@ -39,8 +39,11 @@ func (l Listener) Accept() (net.Conn, error) {
 
 // Serve is server.Serve for a listener whose connections may be enrolled.
 func Serve(server *http.Server, l net.Listener) error {
-	track := server.ConnState
+	track, mark := server.ConnState, server.ConnContext
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		if mark != nil {
+			ctx = mark(ctx, c)
+		}
 		return context.WithValue(ctx, connKey{}, unwrap(c))
 	}
 	server.ConnState = func(c net.Conn, state http.ConnState) {
