@@ -111,10 +111,13 @@ func (s *sheet) hops(f api.MapFlow, hops map[netip.Addr]api.Hop) {
 	for i, addr := range f.Path {
 		s.line("  %2d  %s\t%s", i+1, Hop(addr), HopNotes(addr, hops[addr]))
 	}
-	if f.Reached {
-		s.line("  %2d  %s\t%.1f ms", len(f.Path)+1, f.Dst.Addr(), f.RTTMs)
-	} else {
+	switch {
+	case !f.Reached:
 		s.line("      %s\tnot reached", f.Dst.Addr())
+	case f.RTTMs == 0:
+		s.line("  %2d  %s\treached, round trip not measured", len(f.Path)+1, f.Dst.Addr())
+	default:
+		s.line("  %2d  %s\t%.1f ms", len(f.Path)+1, f.Dst.Addr(), f.RTTMs)
 	}
 }
 

@@ -33,3 +33,11 @@ func TestATicketAgreesWithItself(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+func TestAPathWithNoTimedProbesShowsNoRoundTrip(t *testing.T) {
+	for rtt, want := range map[float64]string{0: "round trip not measured", 9: "9.0 ms"} {
+		if text := Paths(&api.Paths{Flows: []api.MapFlow{{Reached: true, RTTMs: rtt}}}); !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+}

@@ -24,8 +24,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/engine"
@@ -78,7 +76,6 @@ type Node struct {
 	guard      *auth.Guard
 	sameOrigin http.CrossOriginProtection
 	rates      requestRates
-	bodies     *semaphore.Weighted
 	admission  admission
 	seen       seen
 	proposals  proposals
@@ -86,6 +83,8 @@ type Node struct {
 	encoded    atomic.Pointer[encodedAnswer]
 	auditing   sync.Mutex
 	draining   atomic.Bool
+
+	listBodies, evidenceBodies budget
 	// reading counts the reads that wait for a quorum.
 	reading atomic.Int32
 
@@ -117,7 +116,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, log: config.Log, mux: http.NewServeMux(), bodies: semaphore.NewWeighted(bodyBudget),
+		config: config, log: config.Log, mux: http.NewServeMux(),
 		peers: &http.Transport{DialContext: (&net.Dialer{Timeout: 3 * time.Second}).DialContext, TLSHandshakeTimeout: 3 * time.Second, WriteBufferSize: ledger.WriteBuffer, MaxIdleConnsPerHost: 8},
 		meek:  &http.Transport{DialContext: dialMeekly, TLSHandshakeTimeout: 3 * time.Second},
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
