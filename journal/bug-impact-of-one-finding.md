@@ -10,4 +10,4 @@
 
 **Limit.** Only the places that were found count. In small fleets a router on every path read 75 to 83% once named, and 43 to 59% while undetermined.
 
-**Test.** `TestImpactCoversAllOfAVerdictsFlows`.
+**Test.** `TestImpactCoversAllOfAVerdictsFlows`. `TestImpactOfAnUnplacedRouterOnEveryPath` is expected to fail.

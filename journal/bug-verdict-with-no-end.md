@@ -7,10 +7,10 @@
 **Cause.** Agents retired dead flows after 10 minutes, even those that a trial was probing, and no new flow can be traced across a dead link.
 The solver did not know which sites reported, so it took any lack of counts for silent agents, and waited for them.
 
-**Fix.** An agent keeps a dead flow while orders name it. The solver is told which sites are silent or retired, and gives the reason that is true.
-A verdict that is out of sight for 10 minutes while its sites report goes, uncleared, and its page ends as `unconfirmed`. With all its sites retired that takes a minute.
+**Fix.** An agent keeps a dead flow while orders name it. The solver is told which sites are silent and expected back, and gives the reason that is true.
+A verdict that is out of sight for 10 minutes while its sites report goes, uncleared, and its page ends as `unconfirmed`. A retired site is not waited for.
 
-**Wrong guess.** Dropping the incident was not enough: its finding was filed again under a new id.
+**Wrong guess.** Ending a retired site's verdict within a minute was tried and dropped: the solver cannot tell that site from one that is back and has no flows across the place.
 
 **Tests.** `TestADeadFlowIsKeptWhileOrdersNameIt`, `TestAVerdictThatNothingProbesGoesUncleared`, `TestTheVerdictOfRetiredSitesGoesUncleared`.
 

@@ -107,17 +107,12 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 	for _, r := range reports {
 		cut.Reports = append(cut.Reports, r.Report)
 		for _, site := range r.Sites {
-			switch {
-			case h.Now.Sub(site.Newest) <= silentAfter:
-			case h.retired != nil && h.retired(site.Name):
-				cut.Retired = append(cut.Retired, site.Name)
-			default:
+			if h.Now.Sub(site.Newest) > silentAfter && (h.retired == nil || !h.retired(site.Name)) {
 				cut.Silent = append(cut.Silent, site.Name)
 			}
 		}
 	}
 	slices.Sort(cut.Silent)
-	slices.Sort(cut.Retired)
 	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
 	answer.Verdicts = h.name(answer.Verdicts)
 	if !h.Health.trust(h.Now, failure, func() { h.solver, d.Retell = h.newSolver(), true }) {

@@ -15,9 +15,6 @@ import (
 // longestCut is the most time between two cuts of a cluster that is up.
 const longestCut = 11 * time.Second
 
-// retiredFor takes the place of verdict.UnprobedFor once all of its sites have been retired.
-const retiredFor = time.Minute
-
 // mostHarms bounds the vigils of one incident.
 const mostHarms = 4
 
@@ -120,8 +117,10 @@ func outOfSight(reason string) bool {
 // age says why an open incident is out of sight, if it is, and reports whether it is still listed. Time that nobody watched ages nothing.
 func (s *Solver) age(in *incident, passed time.Duration) bool {
 	v := &in.Verdict
-	retired := allAmong(v.Evidence, s.retired)
-	silent := !retired && allAmong(v.Evidence, s.silent, s.retired)
+	silent := v.Evidence != nil && len(v.Evidence.Sites) > 0 && !slices.ContainsFunc(v.Evidence.Sites, func(site string) bool {
+		_, found := slices.BinarySearch(s.silent, site)
+		return !found
+	})
 	if silent || passed > longestCut || outOfSight(v.Reason) && v.Reason != unproven {
 		in.Blinked = s.Now
 	}
@@ -139,14 +138,7 @@ func (s *Solver) age(in *incident, passed time.Duration) bool {
 			v.Reason = unprobed
 		}
 	}
-	return in.Idle <= retiredFor || in.Idle <= verdict.UnprobedFor && !retired
-}
-
-// allAmong reports whether every site that sees a verdict's harm is on one of some sorted lists.
-func allAmong(e *verdict.Evidence, lists ...[]string) bool {
-	return e != nil && len(e.Sites) > 0 && !slices.ContainsFunc(e.Sites, func(site string) bool {
-		return !slices.ContainsFunc(lists, func(list []string) bool { _, found := slices.BinarySearch(list, site); return found })
-	})
+	return in.Idle <= verdict.UnprobedFor
 }
 
 // abandon drops what is left of an incident that has gone out of sight, which would be filed anew.

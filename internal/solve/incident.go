@@ -101,7 +101,7 @@ func (s *Solver) publish(passed time.Duration) []verdict.Verdict {
 				v.Ended = 0
 			}
 			verdicts, listed = append(verdicts, v), append(listed, in)
-		} else if in.Idle > retiredFor {
+		} else if in.Idle > verdict.UnprobedFor {
 			s.abandon(in)
 		}
 	}

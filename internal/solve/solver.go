@@ -26,8 +26,8 @@ type Solver struct {
 	atlas   *atlas
 	shards  int
 	streaks map[seam.FlowID]streak
-	// These sites are those of this cut.
-	silent, retired []string
+	// silent is that of this cut.
+	silent []string
 	// alarms is kept for its memory.
 	alarms []alarm
 	// found indexes the places whose flows a finding explains.
@@ -60,7 +60,7 @@ func New(params Params) *Solver {
 // Step implements seam.Solver.
 func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	before := cmp.Or(s.Now, cut.Now)
-	s.Now, s.shards, s.silent, s.retired = max(s.Now, cut.Now), len(cut.Reports), cut.Silent, cut.Retired
+	s.Now, s.shards, s.silent = max(s.Now, cut.Now), len(cut.Reports), cut.Silent
 	g := cmp.Or(cut.Globals, &seam.Globals{})
 	if s.atlas == nil || s.atlas.Version != g.Version {
 		s.atlas = newAtlas(g)

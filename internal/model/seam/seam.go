@@ -26,8 +26,8 @@ type Cut struct {
 	// Reports rise by shard.
 	Reports []Report
 	Globals *Globals
-	// Silent lists, in order, the sites that have stopped reporting and are expected back, and Retired those that are not.
-	Silent, Retired []string
+	// Silent lists, in order, the sites that have stopped reporting and are expected back.
+	Silent []string
 	// Inherited are the verdicts that an earlier engine left open. Step adds to its own those that it proves cleared.
 	Inherited []verdict.Verdict
 }

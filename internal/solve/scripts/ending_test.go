@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
@@ -227,21 +228,33 @@ func TestImpactCoversAllOfAVerdictsFlows(t *testing.T) {
 	}
 }
 
-// A closer is a solver that is told that every silent site has been retired.
+func TestImpactOfAnUnplacedRouterOnEveryPath(t *testing.T) {
+	t.Parallel()
+	sick := between(20, 1e4, object{"kind": "router_loss", "router": "out", "loss": 0.1})
+	var wrong error
+	if v := (day{links: diamond, events: []object{sick}, seconds: 60}).run(t).only(t, 60); v.Impact.TrafficShare < 0.7 {
+		wrong = fmt.Errorf("all traffic suffers, and the %s verdict says %.2f", v.State, v.Impact.TrafficShare)
+	}
+	knownbug.Shows(t, wrong)
+}
+
+// A closer is a solver that is told of no silent site after 70 s, as if they had been retired.
 type closer struct{ *solving.Solver }
 
 func (c closer) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
-	cut.Silent, cut.Retired = nil, cut.Silent
+	if second(cut.Now) > 70 {
+		cut.Silent = nil
+	}
 	return c.Solver.Step(cut)
 }
 
 func TestTheVerdictOfRetiredSitesGoesUncleared(t *testing.T) {
 	t.Parallel()
 	answers := day{
-		links: diamond, events: []object{between(20, 1e4, loss("a2-out", "a2", 0.1))}, seconds: 130, paused: [2]float64{40, 1e4},
+		links: diamond, events: []object{between(20, 1e4, loss("a2-out", "a2", 0.1))}, seconds: 680, paused: [2]float64{40, 1e4},
 		solver: func() engine.Solver { return closer{solving.New(solving.Defaults())} },
 	}.run(t)
-	if answers.staysOpen(t, 39, 105, [2]float64{}); len(answers[130]) > 0 {
-		t.Errorf("it is still listed, as %s", answers[130][0].State)
+	if answers.staysOpen(t, 39, 665, [2]float64{}); len(answers[680]) > 0 {
+		t.Errorf("it is still listed, as %s", answers[680][0].State)
 	}
 }
