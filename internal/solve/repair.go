@@ -27,7 +27,7 @@ const (
 const (
 	// leastLate is the least delay that is harm.
 	leastLate = 4 * time.Millisecond
-	// Where probes are scarce, being as good as before for wellFor stands in for ruling out a lesser fault.
+	// Probes may be scarce, so less is asked against a lesser fault once flows have been well for wellFor.
 	wellFor = 25 * time.Second
 )
 
@@ -42,7 +42,7 @@ func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 		switch lesser := v.lesser(rate, since); {
 		case lesser >= v.Margin:
 			return lessened, since
-		case lesser > -1.5*v.Witness*max(0, 1-v.watched(since).Seconds()/wellFor.Seconds()):
+		case lesser > -max(v.Bracket*oneIf(v.Live), 1.5*v.Witness*(1-v.watched(since).Seconds()/wellFor.Seconds())):
 			return eased, since
 		}
 	}

@@ -119,11 +119,27 @@ func (g *vigil) look(c *court) {
 	} else if t.Symptom == delay {
 		g.lendUsual()
 	}
+	g.keepPaths()
 	v := t.view(c)
 	defer v.scratch.release()
 	g.weigh(v)
 	g.prescribe(v)
 	c.log(v)
+}
+
+// keepPaths has the harm's flows go on crossing its place until they move. A hole that has been filled is no move.
+func (g *vigil) keepPaths() {
+	for _, f := range g.Harm.Flows {
+		if m := g.Trial.members[f.ID]; m != nil && m.Flow.Since == f.Since && !sameHops(m.Flow, f) {
+			kept := *m.Flow
+			kept.Hops, kept.Reached = f.Hops, f.Reached
+			m.update(g.Trial, &kept)
+		}
+	}
+}
+
+func sameHops(a, b *seam.Flow) bool {
+	return slices.EqualFunc(a.Hops, b.Hops, func(a, b seam.Hop) bool { return a.Addr == b.Addr })
 }
 
 // lendUsual gives a flow that is younger than the delay the round trip of an older one between the same ends, by the same hops if there is one.
@@ -132,9 +148,7 @@ func (g *vigil) lendUsual() {
 		kin := func(f *seam.Flow) bool {
 			return f.Site == m.Flow.Site && f.Tuple.Dst == m.Flow.Tuple.Dst && f.Usual > 0 && f.Since < g.Harm.Onset
 		}
-		twin := func(f *seam.Flow) bool {
-			return kin(f) && slices.EqualFunc(f.Hops, m.Flow.Hops, func(a, b seam.Hop) bool { return a.Addr == b.Addr })
-		}
+		twin := func(f *seam.Flow) bool { return kin(f) && sameHops(f, m.Flow) }
 		if m.Usual != nil {
 			continue
 		}
