@@ -8,9 +8,9 @@
 The solver did not know which sites reported, so it took any lack of counts for silent agents, and waited for them.
 
 **Fix.** An agent keeps a dead flow while orders name it. The solver is told which sites are silent and expected back, and gives the reason that is true.
-A verdict that is out of sight for 10 minutes while its sites report goes, uncleared, and its page ends as `unconfirmed`. A retired site is not waited for.
+A verdict that is out of sight for 10 minutes while its sites report goes, uncleared, and its page ends as `unconfirmed`. With all its sites retired, it goes after a minute, once their rates of probing have run down.
 
-**Wrong guess.** Ending a retired site's verdict within a minute was tried and dropped: the solver cannot tell that site from one that is back and has no flows across the place.
+**Wrong guesses.** Dropping the incident was not enough: its finding was filed again under a new id. Shards do not report retired sites, so such a site is known as one that is no longer awaited and does not probe.
 
 **Tests.** `TestADeadFlowIsKeptWhileOrdersNameIt`, `TestAVerdictThatNothingProbesGoesUncleared`, `TestTheVerdictOfRetiredSitesGoesUncleared`.
 

@@ -15,6 +15,9 @@ import (
 // longestCut is the most time between two cuts of a cluster that is up.
 const longestCut = 11 * time.Second
 
+// retiredFor takes the place of verdict.UnprobedFor once all of its sites have been retired.
+const retiredFor = time.Minute
+
 // mostHarms bounds the vigils of one incident.
 const mostHarms = 4
 
@@ -121,6 +124,7 @@ func (s *Solver) age(in *incident, passed time.Duration) bool {
 		_, found := slices.BinarySearch(s.silent, site)
 		return !found
 	})
+	in.Deserted = silent || in.Deserted && outOfSight(v.Reason)
 	if silent || passed > longestCut || outOfSight(v.Reason) && v.Reason != unproven {
 		in.Blinked = s.Now
 	}
@@ -138,7 +142,15 @@ func (s *Solver) age(in *incident, passed time.Duration) bool {
 			v.Reason = unprobed
 		}
 	}
-	return in.Idle <= verdict.UnprobedFor
+	// Sites that are no longer awaited, and have not come back, have been retired.
+	return in.Idle <= retiredFor || in.Idle <= verdict.UnprobedFor && (!in.Deserted || s.stillProbing(v.Evidence))
+}
+
+// stillProbing reports whether any agent whose flows suffered has steady probes.
+func (s *Solver) stillProbing(e *verdict.Evidence) bool {
+	return e == nil || slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool {
+		return f.Crosses && slices.ContainsFunc(s.Gauges.from[f.Src.Addr()], func(l *lane) bool { return len(l.Rates) > 0 })
+	})
 }
 
 // abandon drops what is left of an incident that has gone out of sight, which would be filed anew.

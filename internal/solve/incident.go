@@ -42,6 +42,8 @@ type incident struct {
 	// Counted holds the places of its findings, once it has had several, and Recount is when their census is due.
 	Counted []place
 	Recount clock.Time
+	// Deserted is set if all its sites have been silent since it was last in sight.
+	Deserted bool
 	// Harms are what its vigils test, and Guarded is when it last needed them.
 	Harms   []harm
 	Guarded clock.Time
@@ -101,7 +103,7 @@ func (s *Solver) publish(passed time.Duration) []verdict.Verdict {
 				v.Ended = 0
 			}
 			verdicts, listed = append(verdicts, v), append(listed, in)
-		} else if in.Idle > verdict.UnprobedFor {
+		} else if in.Idle > retiredFor {
 			s.abandon(in)
 		}
 	}

@@ -36,9 +36,10 @@ func TestDays(t *testing.T) {
 	}
 }
 
-// Loss on an eighth of the flows, or in bursts, can pass for a repair. Any change to the solver's probing moves which days show it.
-func TestDaysThatClearTooSoon(t *testing.T) {
-	for _, seed := range []uint64{30, 31} {
+// Loss in bursts can pass for a repair, and a dead router can leave a verdict open for over a minute.
+// Any change to the solver's probing moves which days show it.
+func TestDaysThatEndWrongly(t *testing.T) {
+	for _, seed := range []uint64{10, 20, 31} {
 		runDay(t, seed, knownbug.MayShow)
 	}
 }

@@ -251,10 +251,10 @@ func (c closer) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 func TestTheVerdictOfRetiredSitesGoesUncleared(t *testing.T) {
 	t.Parallel()
 	answers := day{
-		links: diamond, events: []object{between(20, 1e4, loss("a2-out", "a2", 0.1))}, seconds: 680, paused: [2]float64{40, 1e4},
+		links: diamond, events: []object{between(20, 1e4, loss("a2-out", "a2", 0.1))}, seconds: 250, paused: [2]float64{40, 1e4},
 		solver: func() engine.Solver { return closer{solving.New(solving.Defaults())} },
 	}.run(t)
-	if answers.staysOpen(t, 39, 665, [2]float64{}); len(answers[680]) > 0 {
-		t.Errorf("it is still listed, as %s", answers[680][0].State)
+	if answers.staysOpen(t, 39, 125, [2]float64{}); len(answers[250]) > 0 {
+		t.Errorf("it is still listed, as %s", answers[250][0].State)
 	}
 }
