@@ -14,4 +14,5 @@
 The two kinds of batch now take a node to 58 and 709 MiB, where they passed 2 GiB.
 
 **Cost.** Waiting results past the bound are counted, but on no link, as were those past the old one.
-Each node remembers refs for itself, so an agent that gives two nodes different flows for one ref is bounded only by the map's 800,000 flows for an agent.
+Each node remembers refs for itself, so an agent that gives two nodes different flows for one ref is bounded only by the map's 800,000 flows for an agent
+(`TestARefThatTwoNodesKnowAsDifferentFlowsIsCharged`, expected to fail).

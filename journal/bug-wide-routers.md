@@ -11,5 +11,6 @@ With no agents, a map of over 1,500 steps is resolved again once it has changed 
 **Tests.** `TestARouterWithManyNextHopsTakesTimeInProportion`, `TestALargeMapFromFilesIsResolvedAgainOnceItHasChanged`.
 
 **Cost.** A very wide router may stay in pieces. On a large recording a new alias is known later.
+Sparse traces still cost `analyze` 8 times what dense ones do; most of that is the fixed work of each cut.
 
 **Wrong guess.** Remembering alone mended the script, and left one wide router beside many narrow ones 45 times too slow at 3,000 hops.

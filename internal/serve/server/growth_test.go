@@ -1,9 +1,11 @@
 package server
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
@@ -30,6 +32,18 @@ func TestAFlowUnderAUsedRefIsNew(t *testing.T) {
 			t.Errorf("batch %d has %d new flows, not %d", i, growth.Flows, c.want)
 		}
 	}
+}
+
+func TestARefThatTwoNodesKnowAsDifferentFlowsIsCharged(t *testing.T) {
+	var nodes [2]seen
+	var wrong error
+	for turn := range 4 {
+		news, growth := nodes[turn%2].news(flowsTo(byte(turn % 2)))
+		if nodes[turn%2].add(news, clock.Now()); growth.Flows == 0 {
+			wrong = errors.New("the map gets a new flow, and the agent is not charged")
+		}
+	}
+	knownbug.Shows(t, wrong)
 }
 
 // useUpImports leaves imports room for one flow.
