@@ -94,7 +94,7 @@ func (v *view) testDose() {
 	}
 	switch {
 	case v.Suspect.Kind == target:
-		unseen, least = unseenAtHost, leastAnswered
+		unseen, least = unseenAtHost, max(leastAnswered, float64(v.Limits[v.Suspect.Far])*oneIf(v.silenced() && !v.shortOfReplies(v.Suspect.Far)))
 	case v.Chronic && v.Swing.Doubted == nil:
 		unseen, carried, needed = unseenChronic, 0, max(needed, v.Margin)
 	case v.Swing.Doubted != nil || v.earlier().versus(2*heavy, v.base) > v.Hurt:
@@ -429,8 +429,7 @@ func withoutBursts(doses []dose) []dose {
 
 // swing pushes the load on the tested flows up, or holds all of the trial's down, while the dose test is open.
 func (v *view) swing(p prescription) {
-	// The planner may find a target's limit before the swing does. Its loss is then shown only if it proves to be a fault.
-	v.Chronic = v.Chronic || v.Suspect.Kind == target && v.waited(v.Patience) && v.shortOfReplies(v.Suspect.Far)
+	v.heedRation()
 	if v.testing() && !v.Dosed && v.gain >= v.Hurt && v.widely() && v.lasting() {
 		v.dosed() // A full limit makes holes, and may never be placed.
 	}

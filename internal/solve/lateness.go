@@ -126,9 +126,20 @@ func (t *trial) refigure(now clock.Time) {
 	if slices.Sort(lates); len(lates) < fewest {
 		return
 	}
-	if late := lates[len(lates)/2]; late > min(t.Excess/3, leastWayBack) && (late-t.Excess).Abs() > time.Duration(notable*float64(t.Excess)) {
-		t.Excess = late
+	late := lates[len(lates)/2]
+	if late <= min(t.Excess/3, leastWayBack) || (late-t.Excess).Abs() <= time.Duration(notable*float64(t.Excess)) {
+		return
 	}
+	if late <= t.Excess/3 {
+		// The last replies passed for timely, and would make a calm of the change.
+		from := slotOf(now.Add(-t.stretched(6 * slotLength)))
+		for _, m := range t.Members {
+			for _, a := range m.Arms {
+				a.Slots = slices.DeleteFunc(a.Slots, func(s slot) bool { return s.At >= from })
+			}
+		}
+	}
+	t.Excess = late
 }
 
 // detour returns the most lasting delay that flows may take for normal: any after routes were seen to change, but never an open verdict's.

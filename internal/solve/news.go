@@ -36,6 +36,19 @@ func (v *view) shortOfReplies(target netip.Addr) bool {
 	return limit > 0 && (!v.silenced() || limit*v.Heard.Sub(slotTime(v.began)).Seconds() < v.Hurt)
 }
 
+// heedRation keeps a trial in step with its target's limit, which the planner may find at any time.
+// Its loss is then shown only if it proves to be a fault. A silence that was put down to the limit is tried again once it is long.
+func (v *view) heedRation() {
+	switch f := &v.Finding; {
+	case v.Suspect.Kind != target || v.Limits[v.Suspect.Far] == 0:
+	case v.shortOfReplies(v.Suspect.Far):
+		v.Chronic, v.Rationed = v.Chronic || v.waited(v.Patience), true
+	case v.Rationed && f.Quiet:
+		v.Rationed = false
+		v.reopen()
+	}
+}
+
 // darkens reports whether an agent loses most of its probes, and no other shows that its site is well. The site is then hurt or blind.
 func (v *view) darkens(end *rival) bool {
 	const most = 0.5

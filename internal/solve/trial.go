@@ -49,7 +49,9 @@ type trial struct {
 	Dosed, Sudden bool
 	// Chronic is set if the suspect has never been seen well, or is known to be short of replies.
 	Chronic bool
-	Swing   swing
+	// Rationed is set while a limit on its target's replies may explain the loss.
+	Rationed bool
+	Swing    swing
 	// Cured are the faults that its flows have lately had. Their loss is no part of what is normal there.
 	Cured []cure
 	Wants []want

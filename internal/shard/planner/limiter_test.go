@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/plan"
 )
 
@@ -192,4 +193,20 @@ func TestALimitThatComesLaterIsLearnt(t *testing.T) {
 	if w.run(100*time.Second, nil); h.offered > 20 || w.Limited(target(0)) < 15 {
 		t.Errorf("the target gets %.0f/s, with limits %+v", h.offered, w.Limits())
 	}
+}
+
+func TestAnOutageIsNoLimitAtARouter(t *testing.T) {
+	var wrong error
+	for seconds := range time.Duration(12) {
+		w := newWorld(4, 4, 0)
+		w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }
+		w.run(30*time.Second, nil)
+		w.host(hop).loss = 0.5
+		w.run(seconds*time.Second, nil)
+		w.host(hop).loss = 0
+		if w.run(30*time.Second, nil); w.Limits() != nil {
+			wrong = fmt.Errorf("an outage of %d s taught %+v", seconds, w.Limits())
+		}
+	}
+	knownbug.Shows(t, wrong)
 }

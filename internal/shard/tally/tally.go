@@ -75,12 +75,23 @@ func (t *Tally) Cut(now clock.Time) {
 	t.m.Retrace(t.applyTraces)
 	t.Grow()
 	t.countResults()
+	t.excuse(SecondOf(before))
 	t.m.Retrace(func() { t.expire(SecondOf(t.Now) - SecondOf(before)) })
 }
 
 // dated returns the time to count evidence under, and whether it can be used.
 func (t *Tally) dated(at clock.Time) (clock.Time, bool) {
 	return min(at, t.Now), at > 0 && at <= t.Now.Add(maxAhead)
+}
+
+// excuse keeps the time in which the cluster was away from ageing live flows. Their backlog has yet to come.
+func (t *Tally) excuse(lastCut Second) {
+	away := SecondOf(t.Now) - lastCut
+	for id := 0; away > Horizon && id < len(t.Flows); id++ {
+		if f, flow := &t.Flows[id], &t.m.Flows[id]; f.Active != 0 && !flow.Recorded {
+			f.Active = uint32(min(max(Second(f.Active), f.Newest)+away, SecondOf(t.Now)))
+		}
+	}
 }
 
 // expire visits a share of the flows for each second that has passed.
