@@ -1,0 +1,32 @@
+# Outages were learnt as limits
+
+**Found by** an independent check of the verdicts, made by a model. A later check of the clients saw 50% loss at a router get no verdict.
+
+**How it showed.** A link that was dead for 10 s in every 40 was named three times, and then never. Probes across it fell from 354 to 8 a second.
+A steady 30% loss there, and hosts that were switched off, then got no verdict.
+
+**Cause.** Three tests took the end of an outage for the cure of a limit.
+
+- The planner asked a target less, the outage ended, and that was a limit. Each outage lowered it, and made it trusted four times longer.
+- The solver took loss that came and went for a policer. It could not count a total loss against one, since rates are capped at 0.995 before they are compared. It then capped the link at 15 probes a second.
+- A link that had lost heavily in the last 100 s counted as one that "has been full", even if that loss had been named as a fault.
+
+A target with any limit was also never news, even when it stopped answering.
+
+**Fix.** A target's limit must be shown twice, with free probing between, and the two tests measure for different times. Loss at a rate that was answered before must first last 60 s.
+A test ends if the loss stops before the load falls. In the solver, a spell in which nothing gets through is proof of a fault. A cap is never below what the place has carried,
+it stays a guess until shown twice, and the loss of a named fault is left out of a flow's past. A long silence is news at a limited target too.
+
+**Tests.** `TestOutagesAreNoLimit` and `TestOneOutageIsNoLimitWhereNoCalmIsKnown` in the planner, and the first three scripts of `internal/solve/testdata/normal.txt`.
+
+**Cost.** A true limit at a target is overrun once more, for about 10 s. One that appears later is overrun for over a minute. A policer is filled once more before its cap is fixed.
+
+**What went wrong on the way.**
+
+- Two tests alone were not enough: outages of 6 to 30 s still taught limits in 23 of 78 patterns. The calm before the loss is the better witness, and left 2.
+- Slow targets cannot be tested twice in two minutes. Resting and then freeing them let a hundred overrun together, which showed as a fault. They now get a short-lived limit after one test.
+- Counting 98% loss as an outage named a policer that a burst of traces had filled, in 1 of 24 runs. Only a total loss counts now.
+- With the probes no longer slowed, a fault's echo outlived it as a second verdict. Its onset had been dated to the present, since the calm after it outweighed it.
+
+**Left.** An outage can still teach a limit at a router, which slows only the probes to that router: `TestAnOutageIsNoLimitAtARouter` is expected to fail.
+Large fleets must settle below a router's limit in 30 s, which leaves no time for a second test, and none was tried. Targets probed 4 times a second got a false limit in 7 of 300 cases of one pattern, before the last change.
