@@ -94,7 +94,7 @@ func (v *view) testDose() {
 	}
 	switch {
 	case v.Suspect.Kind == target:
-		unseen, least = unseenAtHost, max(leastAnswered, float64(v.Limits[v.Suspect.Far])*oneIf(v.silenced() && !v.shortOfReplies(v.Suspect.Far)))
+		unseen, least = unseenAtHost, v.leastAnswered()
 	case v.Chronic && v.Swing.Doubted == nil:
 		unseen, carried, needed = unseenChronic, 0, max(needed, v.Margin)
 	case v.Swing.Doubted != nil || v.earlier().versus(2*heavy, v.base) > v.Hurt:
@@ -146,6 +146,14 @@ func (v *view) testDose() {
 	if v.isLimit(all, fresh, mapping) || trickle && len(v.Swing.Turns) > 1 {
 		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
 	}
+}
+
+// leastAnswered is the fewest replies a second that a limit would leave the suspect. A known limit counts only against a long silence.
+func (v *view) leastAnswered() float64 {
+	if v.shortOfReplies(v.Suspect.Far) {
+		return leastAnswered
+	}
+	return max(leastAnswered, float64(v.Limits[v.Suspect.Far]))
 }
 
 // contrastSpells sums the evidence of each spell and the next, for a fault and for a limit.
