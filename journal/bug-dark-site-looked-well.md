@@ -8,6 +8,7 @@
 
 **Fix.** An agent that loses half of its probes or more is passed over only if another agent of its site is seen to be well. Otherwise the verdict is `undetermined`.
 
-**Test.** The script "a site whose only agent loses every probe". On Linux routers, a gateway that drops everything and one whose port goes down both page within 25 s, and clear after the repair.
+**Test.** `TestASiteWhoseOnlyAgentLosesEveryProbeStaysShown`. It began as a script, which passed without the fix: scripts do not see a verdict vanish.
+On Linux routers, a gateway that drops everything and one whose port goes down both page within 25 s, and clear after the repair.
 
 **Cost.** A lone agent whose own host is that sick now pages. Under 50% loss it is still taken for sick, so that such agents stay quiet.
