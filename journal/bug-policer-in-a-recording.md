@@ -7,12 +7,14 @@
 **Cause.** A recording cannot change its load, so it has two other tests: the link was once calm, and the load did not grow as the loss began. Both were applied only to heavy loss.
 A policer that is just full loses a few percent.
 
-**Fix.** Both tests apply to any loss. The calm must rule out half of the loss, where it had to rule out a third, so that slight loss needs no longer a calm than a recording has.
+**Fix.** Slight loss needs a calm before it too, though only 2 nats of one. That mends a policer which is full from the start.
 
-**Test.** The script "a policer that the recording fills as its flows start", which gave false blame on 2 seeds of 2 before.
+**Test.** The script "a policer that the recording soon fills", which gave false blame before.
 
-**Cost.** `analyze` no longer names loss that is there from the start of a recording, or that begins while its flows are still starting. It is `undetermined`, with its candidates.
+**Cost.** `analyze` no longer names loss that is there from the start of a recording. It is `undetermined`, with its candidates.
 
-**What did not work.** Asking for a calm alone mended three written policers of four. The fourth had been calm while its flows were starting.
+**What did not work.** We first applied both tests in full to any loss, which mended four written policers of four. But a true fault that began 30 s into a recording, while flows were still starting, then lost its name.
+Six tests of the engine showed that, and we took it back.
 
-**Left.** Loss over 98% skips both tests, so that a dead link is named. A policer that is offered 50 times its rate passes for one. With live agents about one full policer in 250 is still named.
+**Left.** A policer that bears a recording's first flows and fills later is still named: the script "a policer that bears the first flows of a recording" is an expected failure.
+Loss over 98% skips both tests, so that a dead link is named. With live agents about one full policer in 250 is still named.

@@ -93,6 +93,9 @@ func (t *trial) lateness(m *member, c *seam.Count) count {
 	if m.Usual == nil && c.RTT > 0 && c.TTL == 0 && c.At >= m.Flow.Since {
 		m.Usual = t.inherited(m.Flow, c.RTT)
 	}
+	if c.TTL == 1 && c.Lost < c.Sent && c.RTT <= t.Excess/3 {
+		return count{1, 0} // A gateway is seldom timed beforehand, but this is too quick to hold the delay.
+	}
 	if c.RTT == 0 || int(c.TTL) >= len(m.Usual) || m.Usual[c.TTL] == 0 {
 		return count{}
 	}

@@ -71,7 +71,11 @@ func (v *view) runsOn(c *claim) bool {
 		return false
 	}
 	// Only flows that take the very same step count. A tunnel's branches look like one router to whatever joins addresses.
-	next := c.along.legs[c.along.to+1].section
+	ttl := c.along.to + 1
+	if slices.ContainsFunc(v.weighed, func(r *rival) bool { return r.Kind == fan && r.apart && r.Near == c.along.path[c.along.to].Kin }) {
+		ttl++ // The flows that suffer plainly part there, but may meet again.
+	}
+	next := c.along.legs[ttl].section
 	same := keep(v.others, func(w *witness) bool {
 		return slices.ContainsFunc(w.legs[1:], func(l leg) bool { return l.section == next })
 	})

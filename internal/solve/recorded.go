@@ -22,11 +22,11 @@ func (t *trial) room() float64 {
 	return 1.0 / recordedPatience
 }
 
-// grewAtOnset reports whether loss set in while flows were still joining, as it would at a limit.
+// grewAtOnset reports whether heavy loss set in while flows were still joining, as it would at a limit.
 func (v *view) grewAtOnset() bool {
 	young := len(keep(v.panel, func(w *witness) bool { return !w.Flow.Moved && w.Flow.Since > v.Onset.Add(-2*v.Patience) }))
 	early := slices.ContainsFunc(v.panel, func(w *witness) bool { return w.Flow.Since < v.Onset.Add(-v.Patience) })
-	return early && 5*young > len(v.panel)
+	return early && v.p > heavy && 5*young > len(v.panel)
 }
 
 // alwaysFull reports whether a link's loss has no calm before it. A recording has no other way to tell it from a policer.
@@ -35,7 +35,11 @@ func (v *view) alwaysFull() bool {
 	for _, w := range v.hurt(v.panel) {
 		before.add(w.Before, 1)
 	}
-	return !v.Suspect.isEnd() && before.versus(v.base, v.over(v.p/2)) < v.Margin
+	if v.p > 0.75*heavy {
+		return !v.Suspect.isEnd() && before.versus(v.base, v.over(v.p/3)) < v.Margin
+	}
+	// A short recording holds too few probes to prove as much of slight loss.
+	return !v.Suspect.isEnd() && before.versus(v.base, v.over(v.p)) < v.Bracket
 }
 
 // replyBurst is how many replies a limited target may give beyond its rate.

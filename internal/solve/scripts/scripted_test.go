@@ -84,20 +84,21 @@ func TestScripted(t *testing.T) {
 		name, links string
 		events      []object
 		// want is the last place named, in the scenario's ids, or "" for nothing inside the network.
+		// These are recordings, so slight loss seldom has the second witness that one direction takes.
 		want string
 	}{
-		{"one branch", diamond, []object{loss("a2-out", "a2", 0.03)}, "link a2-out(a2>out)"},
+		{"one branch", diamond, []object{loss("a2-out", "a2", 0.03)}, "segment a2-out(a2>out) a2-out(out>a2)"},
 		{"a black hole", diamond, []object{loss("in-a3", "in", 1)}, "link in-a3(in>a3)"},
-		{"a silent branch", "in-a1* " + diamond[6:], []object{loss("in-a1", "in", 0.03)}, "segment in-a1(in>a1*) a1-out(a1*>out)"},
+		{"a silent branch", "in-a1* " + diamond[6:], []object{loss("in-a1", "in", 0.03)}, "segment in-a1(in>a1*) in-a1(a1*>in) a1-out(a1*>out) a1-out(out>a1*)"},
 		{"a branch on the way back", diamond, []object{loss("a2-out", "out", 0.1)}, ""},
 		{"a way back that all replies share", loop, []object{loss("out-back", "out", 0.03)}, ""},
 		{
 			"a lone link has no direction", "in-out in-d5 s5-out" + edges,
-			[]object{loss("in-out", "out", 0.03)}, "segment in-out(in>out) in-out(out>in)",
+			[]object{loss("in-out", "out", 0.03)}, "",
 		},
 		{
 			"a router with one address", "in-a1 in-a2 a1-out@ a2-out" + edges,
-			[]object{loss("a1-out", "a1", 0.03)}, "link a1-out(a1>out)",
+			[]object{loss("a1-out", "a1", 0.03)}, "segment a1-out(a1>out) a1-out(out>a1)",
 		},
 		{
 			"a full mesh of routers with one address each", "in-a1@ in-a2@ a1-b1@ a1-b2@ a2-b1 a2-b2 b1-out@ b2-out b1-o2@ b2-o2 o2-d5 o2-d6" + edges,
@@ -125,6 +126,9 @@ func TestScripted(t *testing.T) {
 				t.Errorf("named %q, want %q", got, c.want)
 			}
 			for _, fault := range report.Faults {
+				if fault.Unnoticed && strings.Contains(c.name, "lone link") {
+					t.Error("the fault had no verdict")
+				}
 				if len(fault.IDs) > 1 || fault.ClearS > 29 {
 					t.Errorf("the fault had ids %v, and cleared after %.0f s", fault.IDs, fault.ClearS)
 				}
