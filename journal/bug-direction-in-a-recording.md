@@ -10,4 +10,5 @@
 
 **Test.** The recorded script "a way back, where a flow and its reply hash alike", which gave false blame on both of its first two seeds before.
 
-**Cost.** Far fewer verdicts of `analyze` list just one link. They name the same routers as soon as before.
+**Cost.** On 32 faults in recordings, the share named by one link, where one is possible, fell from 45% to 6%. As many faults were named.
+Three scripted tests that wanted one direction now want both.
