@@ -25,5 +25,4 @@ webhook took 59 ms, so the leader had sent before it died; had it not, an electi
 The link and AS are not labels. In the nested-diamond run one verdict went through three places in 2 s, and two sets of networks.
 As labels they would have paged three times and resolved twice.
 
-A webhook that never heard of an alert is not sent "resolved" when a node starts, so a node that dies while it has no quorum
-leaves its alert to lapse by `expires_at`.
+At first a node that started sent no end for what it had not fired itself. [That left alerts standing](bug-blindness-alerts-rest-on-memory.md).

@@ -27,12 +27,13 @@ import (
 type pager struct {
 	*httptest.Server
 	mu sync.Mutex
-	// first holds when each "STATUS KEY" was first heard.
+	// first holds when each "STATUS KEY" was first heard, and last each key's latest status.
 	first map[string]time.Time
+	last  map[string]string
 }
 
 func newPager(t *testing.T) *pager {
-	p := &pager{first: map[string]time.Time{}}
+	p := &pager{first: map[string]time.Time{}, last: map[string]string{}}
 	p.Server = httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var body struct {
 			Alerts []struct {
@@ -46,6 +47,7 @@ func newPager(t *testing.T) *pager {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for _, a := range body.Alerts {
+			p.last[a.Key+a.Labels.Key] = a.Status
 			if news := a.Status + " " + a.Key + a.Labels.Key; p.first[news].IsZero() {
 				p.first[news] = time.Now()
 			}
@@ -59,6 +61,12 @@ func (p *pager) heard(news string) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.first[news]
+}
+
+func (p *pager) shows(key string) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last[key]
 }
 
 func (r *rig) awaitPage(p *pager, news string) time.Time {

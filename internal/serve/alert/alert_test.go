@@ -130,6 +130,15 @@ func TestANamedVerdictIsMergedOnlyIntoAnother(t *testing.T) {
 	s.expect("Fault/v-1 ended merged; Fault/v-2 firing")
 }
 
+func TestAMergedFaultStaysMergedWhenTheOtherIsLost(t *testing.T) {
+	s := newStory(t).become(verdict.Named)
+	s.become(verdict.Named, func(v *verdict.Verdict) { v.ID = "v-2" }).wait(3 * time.Hour).drop()
+	s.Last = func(id string) (verdict.Verdict, bool) {
+		return map[string]verdict.Verdict{"v-2": s.last}[id], id == "v-2"
+	}
+	s.expect("Fault/v-1 ended merged; RepairUnconfirmed/v-2 firing; Fault/v-2 ended unconfirmed")
+}
+
 func TestUnnamedHarmIsNotMergedIntoAFaultThatHasNothingToDoWithIt(t *testing.T) {
 	s := newStory(t)
 	began, link := s.Now, verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{{Far: netip.MustParseAddr("10.9.9.9")}}}
@@ -173,8 +182,8 @@ func TestOutboxSendsNewsAndRenewals(t *testing.T) {
 	send := func(want string) {
 		t.Helper()
 		hook.heard = nil
-		if node.tell(); describe(hook.about(Fault)) != want {
-			t.Errorf("sent %q, want %q", describe(hook.about(Fault)), want)
+		if node.tell(); describe(hook.faults()) != want {
+			t.Errorf("sent %q, want %q", describe(hook.faults()), want)
 		}
 	}
 	s.become(verdict.Named)
@@ -296,7 +305,7 @@ func TestAFaultThatGrowsOrChangesHandsPagesAnew(t *testing.T) {
 	}
 	hook := newListener(s, webhook)
 	hook.sender().tell()
-	if got := describe(hook.about(Fault)); got != "Fault/v-1 firing" {
+	if got := describe(hook.faults()); got != "Fault/v-1 firing" {
 		t.Errorf("the webhook hears %q", got)
 	}
 }
@@ -314,7 +323,7 @@ func TestTroubleInEachMinuteIsOnePage(t *testing.T) {
 		pass(39)
 	}
 	pass(60)
-	if sent := hook.about(Fault); describe(sent) != "Fault/v-1 firing; Fault/v-1 ended cleared" || !strings.Contains(sent[1].Summary, "5 spells") {
+	if sent := hook.faults(); describe(sent) != "Fault/v-1 firing; Fault/v-1 ended cleared" || !strings.Contains(sent[1].Summary, "5 spells") {
 		t.Errorf("sent %s, the last saying %q", describe(sent), sent[len(sent)-1].Summary)
 	}
 }

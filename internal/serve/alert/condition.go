@@ -28,7 +28,7 @@ func (c *condition) observe(holds bool, now clock.Time, a Alert, over string) []
 	case !holds:
 		c.since = 0
 		if c.last.Starts == 0 {
-			a.Starts, a.Summary, a.news, a.presumed = now, over, fmt.Sprint(now), true
+			a.Starts, a.Summary, a.presumed = now, over, true
 			c.last = a
 		}
 		if c.last.Ends == 0 {

@@ -50,8 +50,8 @@ func eitherReceiver(t *testing.T, test func(*story, *listener)) {
 	}
 }
 
-func (l *listener) about(name string) []Alert {
-	return slices.DeleteFunc(slices.Clone(l.heard), func(a Alert) bool { return a.Name != name })
+func (l *listener) faults() []Alert {
+	return slices.DeleteFunc(slices.Clone(l.heard), func(a Alert) bool { return a.Name != Fault })
 }
 
 func (l *listener) shows(want string) {
@@ -81,7 +81,7 @@ func (n *sender) prepare() func() bool {
 	r.Leads, r.Outside = !n.follows, n.outside
 	firing, ended := n.due(n.tracker.Observe(r), r)
 	return func() bool {
-		alerts := append(firing, ended...)
+		alerts := slices.Concat(firing, ended)
 		if n.posted(alerts, r.Now, !n.to.down); n.to.down {
 			return false
 		}
@@ -135,7 +135,7 @@ func TestAReceiverHearsOfAFaultThatCameAndWentWhileItWasAway(t *testing.T) {
 		s.become(verdict.Cleared).wait(3 * time.Hour)
 		l.down = false
 		node.pass(6 * time.Minute)
-		if heard := l.about(Fault); len(heard) != []int{alertmanager: 11, webhook: 1}[l.kind] || heard[0].Outcome != outcomeCleared {
+		if heard := l.faults(); len(heard) != []int{alertmanager: 11, webhook: 1}[l.kind] || heard[0].Outcome != outcomeCleared {
 			s.Errorf("it heard %q", describe(heard))
 		}
 	})
@@ -215,7 +215,7 @@ func TestAnAlertThatTheHistoryNoLongerGivesIsEnded(t *testing.T) {
 		l.shows("Fault/v-1 firing")
 		s.become(verdict.Cleared).Changes = nil
 		node.tell()
-		if l.shows(""); !strings.HasSuffix(describe(l.about(Fault)), "ended cleared") {
+		if l.shows(""); !strings.HasSuffix(describe(l.faults()), "ended cleared") {
 			s.Errorf("it heard %q", describe(l.heard))
 		}
 	})

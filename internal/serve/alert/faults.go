@@ -24,7 +24,9 @@ type episode struct {
 	// claim is the last named version, or else the last open one.
 	claim, latest *verdict.Verdict
 	// ends is 0 unless it has cleared, and may lie ahead.
-	ends   clock.Time
+	ends clock.Time
+	// gone is when it was last listed, if it left without clearing.
+	gone   clock.Time
 	listed bool
 	// earlier counts the verdict's episodes before this one.
 	earlier int
@@ -92,6 +94,12 @@ func faults(r Reading) (alerts []Alert) {
 		}
 	}
 	for _, e := range episodes {
+		if e.ends == 0 && !e.listed {
+			last, _ := r.Last(e.claim.ID)
+			e.gone = max(last.Watermark, e.latest.Watermark)
+		}
+	}
+	for _, e := range episodes {
 		alerts = append(alerts, e.alerts(r, episodes)...)
 	}
 	return slices.DeleteFunc(alerts, func(a Alert) bool { return a.Ends != 0 && r.Now.Sub(a.Ends) > remember })
@@ -101,7 +109,7 @@ func faults(r Reading) (alerts []Alert) {
 // If none was, a verdict that vanished then cannot have been merged: the engine lost it.
 func (e *episode) outlived(episodes []*episode, then clock.Time) bool {
 	for _, o := range episodes {
-		if mayAbsorb(o.claim, e.claim) && o.starts() <= then.Add(patience) && (o.ends > then.Add(quietFor) || o.ends == 0 && o.listed) {
+		if mayAbsorb(o.claim, e.claim) && o.starts() <= then.Add(patience) && (max(o.ends, o.gone) > then.Add(quietFor) || o.ends == 0 && o.listed) {
 			return true
 		}
 	}
@@ -120,13 +128,10 @@ func mayAbsorb(other, v *verdict.Verdict) bool {
 }
 
 func (e *episode) alerts(r Reading, all []*episode) (alerts []Alert) {
-	a := Alert{Name: Fault, Subject: e.claim.ID, Verdict: e.latest}
+	a := Alert{Name: Fault, Subject: e.claim.ID, Verdict: e.latest, Ends: e.gone}
 	// It ends by the watermark and not by the clock, since a cluster that is behind would not have seen it return.
 	if e.ends != 0 && r.Answer.Watermark >= e.ends {
 		a.Ends = e.ends
-	} else if e.ends == 0 && !e.listed {
-		last, _ := r.Last(a.Subject)
-		a.Ends = max(last.Watermark, e.latest.Watermark)
 	}
 	if a.Ends != 0 && r.Now.Sub(a.Ends) > remember+unconfirmedFor {
 		return nil
@@ -139,7 +144,9 @@ func (e *episode) alerts(r Reading, all []*episode) (alerts []Alert) {
 		}
 	}
 	a.Summary, a.Outcome = e.summary(a.Ends, all)
-	a.news = fmt.Sprint(e.earlier, len(e.stages), e.claim.Place, e.claim.ASNs, e.latest.State == verdict.Undetermined && e.claim.State == verdict.Named)
+	if a.Ends == 0 {
+		a.news = fmt.Sprint(e.earlier, len(e.stages), e.claim.Place, e.claim.ASNs, e.latest.State == verdict.Undetermined && e.claim.State == verdict.Named)
+	}
 	if a.Outcome == outcomeUnconfirmed {
 		warning := a
 		warning.Name, warning.Starts, warning.Ends, warning.Outcome = Unconfirmed, a.Ends, 0, ""

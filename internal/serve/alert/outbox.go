@@ -1,8 +1,7 @@
 package alert
 
 import (
-	"fmt"
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,11 +32,9 @@ type receipt struct {
 	settled bool
 }
 
-func (a *Alert) version() string {
-	if a.Ends != 0 && a.Verdict != nil {
-		return fmt.Sprint(a.Ends, a.Outcome)
-	}
-	return fmt.Sprint(a.Ends != 0, a.news)
+// saysTheSame reports whether a receiver that has one of them need not hear the other.
+func (a *Alert) saysTheSame(b *Alert) bool {
+	return a.Ends == b.Ends && a.Outcome == b.Outcome && a.news == b.news
 }
 
 // due returns what the receiver needs to hear, given the alerts of a fresh reading.
@@ -46,9 +43,9 @@ func (o *outbox) due(alerts []Alert, r Reading) (firing, ended []Alert) {
 		o.forgetLastTerm()
 	}
 	o.term = r.Term
-	for _, a := range o.present(alerts, r) {
-		told := o.receipts[o.identify(&a)]
-		knows := told != nil && told.last != 0 && told.alert.version() == a.version()
+	for id, a := range o.present(alerts, r) {
+		told := o.receipts[id]
+		knows := told != nil && told.last != 0 && told.alert.saysTheSame(a)
 		if knows {
 			told.settled = true
 		}
@@ -56,11 +53,14 @@ func (o *outbox) due(alerts []Alert, r Reading) (firing, ended []Alert) {
 		case o.leaderOnly && !r.Leads && a.Name != NoQuorum && (told == nil || told.settled):
 		case knows && r.Now.Sub(told.last) < o.repeat:
 		case a.Ends == 0:
-			firing = append(firing, a)
+			firing = append(firing, *a)
 		case !knows || told.last.Sub(told.first) < o.repeatEndsFor:
-			ended = append(ended, a)
+			ended = append(ended, *a)
 		}
 	}
+	byStart := func(a, b Alert) int { return cmp.Or(cmp.Compare(a.Starts, b.Starts), cmp.Compare(a.key(), b.key())) }
+	slices.SortFunc(firing, byStart)
+	slices.SortFunc(ended, byStart)
 	return firing, ended
 }
 
@@ -79,22 +79,20 @@ func (o *outbox) forgetLastTerm() {
 
 // present returns one alert for each that the receiver can tell apart: the one that
 // fires, or else the last to end. So no end goes out in the name of a firing alert.
-func (o *outbox) present(alerts []Alert, r Reading) (present []Alert) {
-	index := map[string]int{}
-	for _, a := range alerts {
-		id := o.identify(&a)
-		if i, seen := index[id]; !seen {
-			index[id], present = len(present), append(present, a)
-		} else if other := present[i].Ends; a.Ends == 0 || other != 0 && a.Ends >= other {
-			present[i] = a
+func (o *outbox) present(alerts []Alert, r Reading) map[string]*Alert {
+	present := make(map[string]*Alert, len(alerts))
+	for i := range alerts {
+		a := &alerts[i]
+		id := o.identify(a)
+		if other := present[id]; other == nil || a.Ends == 0 || other.Ends != 0 && a.Ends >= other.Ends {
+			present[id] = a
 		}
 	}
 	if r.cutOff() {
 		return present
 	}
-	for _, id := range slices.Sorted(maps.Keys(o.receipts)) {
-		told := o.receipts[id]
-		if _, seen := index[id]; seen || told.alert.Verdict == nil {
+	for id, told := range o.receipts {
+		if present[id] != nil || told.alert.Verdict == nil {
 			continue
 		}
 		if told.alert.Ends == 0 {
@@ -103,7 +101,7 @@ func (o *outbox) present(alerts []Alert, r Reading) (present []Alert) {
 		if r.Now.Sub(told.alert.Ends) > remember {
 			delete(o.receipts, id)
 		} else {
-			present = append(present, told.alert)
+			present[id] = &told.alert
 		}
 	}
 	return present
@@ -132,7 +130,7 @@ func (o *outbox) posted(alerts []Alert, now clock.Time, taken bool) {
 		if taken {
 			told.first, told.last = now, now
 		}
-		if old := o.receipts[id]; old != nil && old.first != 0 && old.alert.version() == a.version() {
+		if old := o.receipts[id]; old != nil && old.first != 0 && old.alert.saysTheSame(&a) {
 			told.first = old.first
 		}
 		o.receipts[id] = told
