@@ -14,7 +14,8 @@ That leaves a request that waits unread in a paused node's socket, since it look
 
 - Hopscope's commands send `Hopscope-After`, with the count from the status that they have just read. This is exact, however long the request is held.
 - Without the header, a node refuses a command that it reads within a second of waking from a pause of 2 s.
-- It drops a command whose sender has hung up. Go's server notices that only after the body is read, so the node makes one more quorum read first.
+- It drops a command whose sender has hung up. Go's server notices that only after the body is read, so the node waits 20 ms first.
+  At first it made one more quorum read instead. On a busy machine that ran out during an election, and refused a command that used to wait for the next leader.
 
 **Considered.** Answering 200 to an overtaken command is linearizable, as it can be ordered just before the one that overtook it. But the operator would read "Saved" of a list that is not in force.
 Retrying with a fresh count would bring the bug back for a client that asks several nodes.
@@ -23,4 +24,4 @@ Retrying with a fresh count would bring the bug back for a client that asks seve
 
 **Tests.** `TestNoCommandTakesEffectAfterALaterOne`, `TestASiteThatReturnsIsNotRetiredByALateRepeat`, `TestAnUploadThatIsHeldUpUndoesNothing` and `TestACommandThatArrivesLateUndoesNothing` fail with the check taken out. The first script passes both ways of showing it.
 
-**Cost.** A new kind of log entry. Of two uploads of one list that overlap, the second to finish gets 429. Setting an unchanged list is now a write. One more quorum read for each 512 KiB of a list.
+**Cost.** A new kind of log entry. Of two uploads of one list that overlap, the second to finish gets 429. Setting an unchanged list is now a write. Each command takes 20 ms longer.

@@ -4,12 +4,17 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 )
+
+// The server looks for a closed connection only once the body is read, and is given this long to see it.
+const hangUpNotice = 20 * time.Millisecond
 
 var errHeld = api.Errorf(api.NoQuorum, "this node has just been paused, so it cannot tell how old the command is; it is safe to repeat")
 
@@ -39,8 +44,7 @@ func (n *Node) commandCount() (count uint64) {
 
 // commitCommand drops a command whose sender has hung up, and so may have given later ones.
 func (n *Node) commitCommand(ctx context.Context, command state.Command, ticket state.Ticket, entry []byte) error {
-	// The server notices a closed connection only once the body is read, and this gives it time to.
-	if _, err := n.Read(ctx); err != nil || ctx.Err() != nil {
+	if !command.Partial && !wait.Sleep(ctx, hangUpNotice) {
 		return errUnconfirmed
 	}
 	_, err := n.commit(ctx, commandPatience, ticket, command.Entry(entry))
