@@ -16,6 +16,12 @@ a small trial that follows the flows that suffered, or others between the same e
 - A worry that was taken for a limit on a guess still vanished when the agents died. The original script showed that, and the first tests did not.
 - Behind a per-packet balancer a fifth of the replies are always late, so no vigil could clear such a delay. It now goes, uncleared, once the gauges accept it.
 
+**Measured** on 44 random days with 6 agents, each with an outage of 20 to 120 s or a fault that eases. The scorer and `lab bench` now fail on a false all-clear.
+Before: 14 false all-clears, and 6 verdicts still open 60 s after the repair. After, with the other changes to the solver of the same time: 2 and 1.
+These days were also used to find the mistakes above, so they are no fresh sample.
+
+**Still open.** Loss in bursts can pass for a repair, and a dead router can leave an `undetermined` verdict open for over a minute. `TestDaysThatEndWrongly` shows both.
+
 **Tests.** `TestOnlyProbesEndAVerdict`, and `TestDays` in `test/accuracy`, which takes `-days` and `-first-day`.
 
 **Cost.** A vigil sends up to 360 probes a second while a repair may be about to show, and 60 while the harm goes on. Small fleets send a quarter of that.

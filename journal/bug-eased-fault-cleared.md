@@ -11,7 +11,7 @@ A delay must be within 4 ms, or a tenth of its size. The flows are probed harder
 
 **Wrong guess.** Summing over all flows cleared a fault that had eased on 2 flows of 64. For an uneven fault only the flows that suffered are weighed.
 
-**Limit.** What is left of a fault passes for background below about 0.5%. Where probes are scarce, 25 s as good as before is enough.
+**Limit.** What is left of a fault passes for background below about 0.5%. In a recording, 25 s as good as before is enough.
 
 **Test.** `TestOnlyProbesEndAVerdict`: heavy loss eases, and a long delay eases.
 

@@ -238,12 +238,20 @@ func TestImpactOfAnUnplacedRouterOnEveryPath(t *testing.T) {
 	knownbug.Shows(t, wrong)
 }
 
-// A closer is a solver that is told of no silent site after 70 s, as if they had been retired.
-type closer struct{ *solving.Solver }
+// A closer is a solver that is told, from 70 s on, what it would be of retired sites: they are not awaited, and their rates have ended.
+type closer struct {
+	*solving.Solver
+	ended map[int][]seam.Rate
+}
 
 func (c closer) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
-	if second(cut.Now) > 70 {
-		cut.Silent = nil
+	for i := range cut.Reports {
+		for _, r := range cut.Reports[i].Rates {
+			c.ended[i] = append(c.ended[i], seam.Rate{Step: r.Step})
+		}
+		if second(cut.Now) > 70 {
+			cut.Silent, cut.Reports[i].Rates, c.ended[i] = nil, c.ended[i], nil
+		}
 	}
 	return c.Solver.Step(cut)
 }
@@ -251,10 +259,10 @@ func (c closer) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 func TestTheVerdictOfRetiredSitesGoesUncleared(t *testing.T) {
 	t.Parallel()
 	answers := day{
-		links: diamond, events: []object{between(20, 1e4, loss("a2-out", "a2", 0.1))}, seconds: 250, paused: [2]float64{40, 1e4},
-		solver: func() engine.Solver { return closer{solving.New(solving.Defaults())} },
+		links: diamond, events: []object{between(20, 1e4, loss("a2-out", "a2", 0.1))}, seconds: 140, paused: [2]float64{40, 1e4},
+		solver: func() engine.Solver { return closer{solving.New(solving.Defaults()), map[int][]seam.Rate{}} },
 	}.run(t)
-	if answers.staysOpen(t, 39, 125, [2]float64{}); len(answers[250]) > 0 {
-		t.Errorf("it is still listed, as %s", answers[250][0].State)
+	if answers.staysOpen(t, 39, 125, [2]float64{}); len(answers[140]) > 0 {
+		t.Errorf("it is still listed, as %s", answers[140][0].State)
 	}
 }
