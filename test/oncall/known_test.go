@@ -32,11 +32,11 @@ func TestHarmThatBeginsWithNamedFaultsPages(t *testing.T) {
 	knownbug.Shows(t, wrong)
 }
 
-// Few networks show it. This one did when the test was written.
+// Few networks show it, and which do turns on small things in the solver.
 func TestARouterPagesOnce(t *testing.T) {
 	t.Parallel()
-	sc, d := must(gen.Quirks{}.New("internet", "small", 9)).Scenario, newDesk(lab.VirtualStart)
-	sc.DurationS, sc.Events = 100, []scenario.Event{{AtS: 70, Kind: scenario.RouterLoss, Router: "r0", Loss: 0.1}}
+	sc, d := must(gen.Quirks{}.New("mesh", "tiny", 7)).Scenario, newDesk(lab.VirtualStart)
+	sc.DurationS, sc.Events = 90, []scenario.Event{{AtS: 60, Kind: scenario.RouterLoss, Router: "r19", Loss: 0.1}}
 	must(lab.Virtual{Scenario: sc, Answered: d.hear}.Run(t.Context()))
 	if len(d.pages) == 0 {
 		t.Fatal("nothing paged")
