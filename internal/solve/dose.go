@@ -94,7 +94,7 @@ func (v *view) testDose() {
 	}
 	switch {
 	case v.Suspect.Kind == target:
-		unseen, least = unseenAtHost, leastAnswered
+		unseen, least = unseenAtHost, v.leastAnswered()
 	case v.Chronic && v.Swing.Doubted == nil:
 		unseen, carried, needed = unseenChronic, 0, max(needed, v.Margin)
 	case v.Swing.Doubted != nil || v.earlier().versus(2*heavy, v.base) > v.Hurt:
@@ -146,6 +146,14 @@ func (v *view) testDose() {
 	if v.isLimit(all, fresh, mapping) || trickle && len(v.Swing.Turns) > 1 {
 		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
 	}
+}
+
+// leastAnswered is the fewest replies a second that a limit would leave the suspect. A known limit counts only against a long silence.
+func (v *view) leastAnswered() float64 {
+	if v.shortOfReplies(v.Suspect.Far) {
+		return leastAnswered
+	}
+	return max(leastAnswered, float64(v.Limits[v.Suspect.Far]))
 }
 
 // contrastSpells sums the evidence of each spell and the next, for a fault and for a limit.
@@ -429,8 +437,7 @@ func withoutBursts(doses []dose) []dose {
 
 // swing pushes the load on the tested flows up, or holds all of the trial's down, while the dose test is open.
 func (v *view) swing(p prescription) {
-	// The planner may find a target's limit before the swing does. Its loss is then shown only if it proves to be a fault.
-	v.Chronic = v.Chronic || v.Suspect.Kind == target && v.waited(v.Patience) && v.shortOfReplies(v.Suspect.Far)
+	v.heedRation()
 	if v.testing() && !v.Dosed && v.gain >= v.Hurt && v.widely() && v.lasting() {
 		v.dosed() // A full limit makes holes, and may never be placed.
 	}
