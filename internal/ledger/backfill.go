@@ -21,11 +21,11 @@ const (
 func (r *run) backfill(ctx context.Context) error {
 	pace := func(bytes int64) {
 		wait.Sleep(ctx, time.Duration(bytes)*time.Second/backfillBytesPerS)
-		for !r.current() && wait.Sleep(ctx, trimEvery) {
+		for !r.Current() && wait.Sleep(ctx, trimEvery) {
 		}
 	}
 	for rest := trimEvery; wait.Sleep(ctx, rest); {
-		if !r.current() || r.fillGaps(ctx, r.disk, pace) {
+		if !r.Current() || r.fillGaps(ctx, r.disk, pace) {
 			rest = trimEvery
 		} else {
 			rest = min(2*rest, mostBackfillRest)
@@ -34,8 +34,8 @@ func (r *run) backfill(ctx context.Context) error {
 	return nil
 }
 
-// current reports that the node has all that the leader had a moment ago. Until then, new entries need the link more than old ones.
-func (l *Ledger) current() bool {
+// Current reports that the node has all that the leader had a moment ago. Until then, new entries need the link more than old ones.
+func (l *Ledger) Current() bool {
 	s := l.status.Load()
 	last := map[string]uint64{}
 	for _, m := range s.Members {

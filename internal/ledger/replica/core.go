@@ -300,7 +300,7 @@ func (c *Core) write(m *pb.Message) {
 	w := Write{Update: store.Update{State: c.state, Entries: m.GetEntries()}}
 	if snap := m.GetSnapshot(); !raft.IsEmptySnap(snap) {
 		w.Install = store.Position{Term: snap.GetMetadata().GetTerm(), Index: snap.GetMetadata().GetIndex()}
-		c.last = w.Install
+		c.last, c.election.keptUp = w.Install, false
 		c.members = c.membersIn(snap)
 		c.loggedVersion, c.latest = c.members.Version, c.members
 		c.learn(c.members)

@@ -44,6 +44,8 @@ type election struct {
 	// The node last had a leader at ledTick, and last saw the log move, or rest, at commitTick.
 	ledTick, commitTick int
 	commit              uint64
+	// keptUp is set once the node has had all that a leader had, and cleared when it is sent a checkpoint.
+	keptUp bool
 }
 
 // SetLagging says whether the state machine is far behind, so that another node should lead.

@@ -72,6 +72,11 @@ func (c *Core) stalled() bool {
 func (c *Core) watchLeader() {
 	e, leader := &c.election, c.peerByID(c.leader)
 	waiting := c.last.Index > c.state.Commit || leader != nil && leader.hello != nil && leader.hello.Last.Index > c.state.Commit
+	// A node that is catching up fills its own link. To desert then would only waste all that is on the way.
+	if leader != nil && leader.hello != nil && !e.keptUp {
+		e.keptUp = c.last.Index >= leader.hello.Last.Index
+		waiting = waiting && leader.hello.Committed.Index <= c.last.Index
+	}
 	if c.state.Commit > e.commit || !waiting && (c.isLeader() || leader != nil && c.soundLink(leader)) {
 		e.commit, e.commitTick = c.state.Commit, c.ticks
 	}
