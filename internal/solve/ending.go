@@ -141,6 +141,12 @@ func (s *Solver) age(in *incident, passed time.Duration) bool {
 	return in.Idle <= verdict.UnprobedFor
 }
 
+// abandon drops what is left of an incident that has gone out of sight, which would be filed anew.
+func (s *Solver) abandon(in *incident) {
+	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool { return t.Incident == in.ID })
+	s.Worries = slices.DeleteFunc(s.Worries, func(w *worry) bool { return w.Incident == in.ID })
+}
+
 // release drops the vigils that are no longer needed, and the findings that have long been out of sight and hold no verdict open.
 func (s *Solver) release() {
 	s.Vigils = slices.DeleteFunc(s.Vigils, func(g *vigil) bool {

@@ -137,8 +137,12 @@ func (s *Solver) weigh(cut *seam.Cut) {
 		byID[t.ID] = t
 	}
 	parallel.Each(runtime.GOMAXPROCS(0), len(all), func(_, i int) {
-		for _, p := range panels[all[i].ID] {
-			all[i].absorb(p)
+		t, excess := all[i], all[i].Excess
+		for _, p := range panels[t.ID] {
+			t.absorb(p)
+		}
+		if 3*t.Excess < excess {
+			t.forget(s.Now) // Until the figure fell, late replies passed for timely ones, which would look like a lull.
 		}
 	})
 	for i := range cut.Reports {

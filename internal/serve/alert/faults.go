@@ -3,7 +3,6 @@ package alert
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -25,8 +24,12 @@ type episode struct {
 	// claim is the last named version, or else the last open one.
 	claim, latest *verdict.Verdict
 	// ends is 0 unless it has cleared, and may lie ahead.
-	ends   clock.Time
+	ends clock.Time
+	// gone is when it was last listed, if it left without clearing.
+	gone   clock.Time
 	listed bool
+	// earlier counts the verdict's episodes before this one.
+	earlier int
 }
 
 func (e *episode) starts() clock.Time { return e.stages[0].Watermark }
@@ -66,15 +69,19 @@ func parties(v *verdict.Verdict) (asns []uint32) {
 }
 
 func faults(r Reading) (alerts []Alert) {
-	episodes := map[string]*episode{}
+	var episodes []*episode
+	latest := map[string]*episode{}
 	step := func(v *verdict.Verdict) *episode {
-		e := episodes[v.ID]
+		e := latest[v.ID]
 		switch {
 		case e != nil && (e.ends == 0 || v.Watermark < e.ends || v.State == verdict.Cleared):
 			e.follow(v)
 		case v.State != verdict.Cleared && v.Graded() != verdict.Info:
-			e = &episode{stages: []*verdict.Verdict{v}, claim: v, latest: v}
-			episodes[v.ID] = e
+			previous := e
+			if e = (&episode{stages: []*verdict.Verdict{v}, claim: v, latest: v}); previous != nil {
+				e.earlier = previous.earlier + 1
+			}
+			episodes, latest[v.ID] = append(episodes, e), e
 		}
 		return e
 	}
@@ -86,9 +93,13 @@ func faults(r Reading) (alerts []Alert) {
 			e.listed = true
 		}
 	}
-	for _, e := range slices.SortedFunc(maps.Values(episodes), func(a, b *episode) int {
-		return cmp.Or(cmp.Compare(a.starts(), b.starts()), cmp.Compare(a.claim.ID, b.claim.ID))
-	}) {
+	for _, e := range episodes {
+		if e.ends == 0 && !e.listed {
+			last, _ := r.Last(e.claim.ID)
+			e.gone = max(last.Watermark, e.latest.Watermark)
+		}
+	}
+	for _, e := range episodes {
 		alerts = append(alerts, e.alerts(r, episodes)...)
 	}
 	return slices.DeleteFunc(alerts, func(a Alert) bool { return a.Ends != 0 && r.Now.Sub(a.Ends) > remember })
@@ -96,9 +107,9 @@ func faults(r Reading) (alerts []Alert) {
 
 // outlived reports whether some other fault that could have taken it in was alerted by about then, and went on.
 // If none was, a verdict that vanished then cannot have been merged: the engine lost it.
-func (e *episode) outlived(episodes map[string]*episode, then clock.Time) bool {
+func (e *episode) outlived(episodes []*episode, then clock.Time) bool {
 	for _, o := range episodes {
-		if mayAbsorb(o.claim, e.claim) && o.starts() <= then.Add(patience) && (o.ends > then.Add(quietFor) || o.ends == 0 && o.listed) {
+		if mayAbsorb(o.claim, e.claim) && o.starts() <= then.Add(patience) && (max(o.ends, o.gone) > then.Add(quietFor) || o.ends == 0 && o.listed) {
 			return true
 		}
 	}
@@ -116,27 +127,26 @@ func mayAbsorb(other, v *verdict.Verdict) bool {
 		(v.State == verdict.Named || other.Since.Sub(v.Since).Abs() <= patience || slices.ContainsFunc(other.Links, suspected))
 }
 
-func (e *episode) alerts(r Reading, all map[string]*episode) (alerts []Alert) {
-	a := Alert{Name: Fault, Subject: e.claim.ID, Verdict: e.latest}
+func (e *episode) alerts(r Reading, all []*episode) (alerts []Alert) {
+	a := Alert{Name: Fault, Subject: e.claim.ID, Verdict: e.latest, Ends: e.gone}
 	// It ends by the watermark and not by the clock, since a cluster that is behind would not have seen it return.
 	if e.ends != 0 && r.Answer.Watermark >= e.ends {
 		a.Ends = e.ends
-	} else if e.ends == 0 && !e.listed {
-		last, _ := r.Last(a.Subject)
-		a.Ends = max(last.Watermark, e.latest.Watermark)
 	}
 	if a.Ends != 0 && r.Now.Sub(a.Ends) > remember+unconfirmedFor {
 		return nil
 	}
-	for a.Stage, a.Labelled = range e.stages {
-		if a.Starts = a.Labelled.Watermark; a.Stage+1 < len(e.stages) {
+	for i, stage := range e.stages {
+		if a.Labelled, a.Starts = stage, stage.Watermark; i+1 < len(e.stages) {
 			old := a
-			old.Ends, old.Outcome, old.Summary = e.stages[a.Stage+1].Watermark, outcomeReplaced, "Goes on under other labels: "+report.Trouble(e.claim)
+			old.Ends, old.Outcome, old.Summary = e.stages[i+1].Watermark, outcomeReplaced, "Goes on under other labels: "+report.Trouble(e.claim)
 			alerts = append(alerts, old)
 		}
 	}
 	a.Summary, a.Outcome = e.summary(a.Ends, all)
-	a.news = fmt.Sprint(e.claim.Place, e.claim.ASNs, e.latest.State == verdict.Undetermined && e.claim.State == verdict.Named)
+	if a.Ends == 0 {
+		a.news = fmt.Sprint(e.earlier, len(e.stages), e.claim.Place, e.claim.ASNs, e.latest.State == verdict.Undetermined && e.claim.State == verdict.Named)
+	}
 	if a.Outcome == outcomeUnconfirmed {
 		warning := a
 		warning.Name, warning.Starts, warning.Ends, warning.Outcome = Unconfirmed, a.Ends, 0, ""
@@ -148,7 +158,7 @@ func (e *episode) alerts(r Reading, all map[string]*episode) (alerts []Alert) {
 	return append(alerts, a)
 }
 
-func (e *episode) summary(ended clock.Time, all map[string]*episode) (summary, outcome string) {
+func (e *episode) summary(ended clock.Time, all []*episode) (summary, outcome string) {
 	what := report.Trouble(e.claim)
 	switch {
 	case e.ends != 0 && ended != 0:

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,8 +27,10 @@ type State struct {
 	// Spills holds the counts that do not fit their flows. Entry 0 is unused.
 	Spills     []Spill
 	FreeSpills []uint32
-	Queue      Queue
-	Sweep      int
+	// Pasts holds the earlier paths of flows that have lately moved.
+	Pasts map[topo.FlowID]Past
+	Queue Queue
+	Sweep int
 	// Detour is as in the solver's last orders.
 	Detour time.Duration
 }
@@ -37,6 +40,7 @@ func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
+	c.Pasts = maps.Clone(s.Pasts)
 	return c
 }
 
@@ -44,7 +48,9 @@ func (s *State) Clone() State {
 type Tally struct {
 	State
 	News News
-	m    *topo.Map
+	// KeepRecorded spares recorded flows from being forgotten.
+	KeepRecorded bool
+	m            *topo.Map
 }
 
 // New returns a tally that takes over s, which may be empty.
@@ -69,12 +75,23 @@ func (t *Tally) Cut(now clock.Time) {
 	t.m.Retrace(t.applyTraces)
 	t.Grow()
 	t.countResults()
+	t.excuse(SecondOf(before))
 	t.m.Retrace(func() { t.expire(SecondOf(t.Now) - SecondOf(before)) })
 }
 
 // dated returns the time to count evidence under, and whether it can be used.
 func (t *Tally) dated(at clock.Time) (clock.Time, bool) {
 	return min(at, t.Now), at > 0 && at <= t.Now.Add(maxAhead)
+}
+
+// excuse keeps the time in which the cluster was away from ageing live flows. Their backlog has yet to come.
+func (t *Tally) excuse(lastCut Second) {
+	away := SecondOf(t.Now) - lastCut
+	for id := 0; away > Horizon && id < len(t.Flows); id++ {
+		if f, flow := &t.Flows[id], &t.m.Flows[id]; f.Active != 0 && !flow.Recorded {
+			f.Active = uint32(min(max(Second(f.Active), f.Newest)+away, SecondOf(t.Now)))
+		}
+	}
 }
 
 // expire visits a share of the flows for each second that has passed.
@@ -84,8 +101,9 @@ func (t *Tally) expire(seconds Second) {
 		t.Sweep = (t.Sweep + 1) % len(t.Flows)
 		id, flow, f := topo.FlowID(t.Sweep), &t.m.Flows[t.Sweep], &t.Flows[t.Sweep]
 		t.tidySpill(f)
+		t.tidyPast(id, false)
 		switch idle := now - max(Second(f.Active), f.Newest); {
-		case flow.Agent == 0:
+		case flow.Agent == 0, flow.Recorded && t.KeepRecorded:
 		case f.Active == 0:
 			f.Active = uint32(now)
 		case flow.Retired && !f.Retired && idle <= keepRetired:
@@ -94,6 +112,7 @@ func (t *Tally) expire(seconds Second) {
 			t.pay(id, &flow.Path)
 			t.m.Remove(id)
 			t.freeSpill(f)
+			t.tidyPast(id, true)
 			*f, t.News.Expired = Flow{}, append(t.News.Expired, id)
 		}
 	}

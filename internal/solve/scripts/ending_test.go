@@ -6,12 +6,15 @@ import (
 	"strings"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/plan"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
+	solving "hopscope/internal/solve"
 )
 
 // A day is a run with real agents, in which the cluster or the fleet may stop, and targets may be unlisted.
@@ -222,5 +225,36 @@ func TestImpactCoversAllOfAVerdictsFlows(t *testing.T) {
 				t.Errorf("the verdicts' shares add up to %.2f", share)
 			}
 		})
+	}
+}
+
+func TestImpactOfAnUnplacedRouterOnEveryPath(t *testing.T) {
+	t.Parallel()
+	sick := between(20, 1e4, object{"kind": "router_loss", "router": "out", "loss": 0.1})
+	var wrong error
+	if v := (day{links: diamond, events: []object{sick}, seconds: 60}).run(t).only(t, 60); v.Impact.TrafficShare < 0.7 {
+		wrong = fmt.Errorf("all traffic suffers, and the %s verdict says %.2f", v.State, v.Impact.TrafficShare)
+	}
+	knownbug.Shows(t, wrong)
+}
+
+// A closer is a solver that is told of no silent site after 70 s, as if they had been retired.
+type closer struct{ *solving.Solver }
+
+func (c closer) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
+	if second(cut.Now) > 70 {
+		cut.Silent = nil
+	}
+	return c.Solver.Step(cut)
+}
+
+func TestTheVerdictOfRetiredSitesGoesUncleared(t *testing.T) {
+	t.Parallel()
+	answers := day{
+		links: diamond, events: []object{between(20, 1e4, loss("a2-out", "a2", 0.1))}, seconds: 680, paused: [2]float64{40, 1e4},
+		solver: func() engine.Solver { return closer{solving.New(solving.Defaults())} },
+	}.run(t)
+	if answers.staysOpen(t, 39, 665, [2]float64{}); len(answers[680]) > 0 {
+		t.Errorf("it is still listed, as %s", answers[680][0].State)
 	}
 }
