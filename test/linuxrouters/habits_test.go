@@ -3,6 +3,7 @@
 package linuxrouters
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/netns"
 	"hopscope/internal/lab/scenario"
@@ -21,7 +23,6 @@ import (
 
 var (
 	calm  = flag.Duration("calm", 0, "add this much calm before each fault on Linux routers")
-	every = flag.Bool("marginal", false, "play the marginal habits on Linux too")
 	seeds = flag.Uint64("seeds", 1, "run each habit with this many seeds in virtual time")
 )
 
@@ -53,24 +54,30 @@ var habits = []habit{
 	{file: "policer", play: playWithPolicer, marginal: true},
 }
 
-func (h habit) judge(t *testing.T, sc *scenario.Scenario, history []verdict.Line) {
+// judge returns what is wrong with the verdicts.
+func (h habit) judge(t *testing.T, sc *scenario.Scenario, history []verdict.Line) error {
+	var wrong []error
 	report := score.NewJudge(sc).Score(history)
 	for _, c := range report.Claims {
 		if t.Logf("seed %d: at %.1f s, %s: %s", sc.Seed, c.AtS, c.Outcome, c.Names); c.Outcome == score.FalseBlame {
-			t.Errorf("false blame: %s", c.Why)
+			wrong = append(wrong, fmt.Errorf("false blame: %s", c.Why))
 		}
 	}
 	last := history[len(history)-1]
 	open := slices.DeleteFunc(slices.Clone(last.Verdicts), func(v verdict.Verdict) bool { return v.State == verdict.Cleared })
-	if last.ResultsCounted == 0 || (len(open) == 0) != (len(report.Faults) == 0) {
-		t.Errorf("seed %d: with %d faults and %d results, the last answer has %+v", sc.Seed, len(report.Faults), last.ResultsCounted, open)
+	if last.ResultsCounted == 0 {
+		t.Errorf("seed %d: nothing was counted", sc.Seed)
+	}
+	if (len(open) == 0) != (len(report.Faults) == 0) {
+		wrong = append(wrong, fmt.Errorf("seed %d: with %d faults, the last answer has %+v", sc.Seed, len(report.Faults), open))
 	}
 	t.Logf("seed %d: %d false claims, %d open verdicts, %s", sc.Seed, report.Summary().FalseBlame, len(open), naming(report.Faults))
 	for _, f := range report.Faults {
 		if h.withinS > 0 && (!f.Found || f.TimeS > h.withinS) {
-			t.Errorf("seed %d: %s was not named within %v s", sc.Seed, f.What, h.withinS)
+			wrong = append(wrong, fmt.Errorf("seed %d: %s was not named within %v s", sc.Seed, f.What, h.withinS))
 		}
 	}
+	return errors.Join(wrong...)
 }
 
 func naming(faults []score.Fault) string {
@@ -87,7 +94,9 @@ func TestHabitsInVirtualTime(t *testing.T) {
 				t.Parallel()
 				sc := load(h.file)
 				sc.Seed = n + 1
-				h.judge(t, sc, must(lab.Virtual{Scenario: sc, Cores: 1}.Run(t.Context())).History.Lines)
+				if err := h.judge(t, sc, must(lab.Virtual{Scenario: sc, Cores: 1}.Run(t.Context())).History.Lines); err != nil {
+					t.Error(err)
+				}
 			})
 		}
 	}
@@ -98,7 +107,7 @@ func TestHabitsOnLinux(t *testing.T) {
 	t.Parallel()
 	var group errgroup.Group
 	group.SetLimit(4 * runtime.GOMAXPROCS(0))
-	for _, h := range slices.DeleteFunc(slices.Clone(habits), func(h habit) bool { return h.emulated || h.marginal && !*every }) {
+	for _, h := range slices.DeleteFunc(slices.Clone(habits), func(h habit) bool { return h.emulated }) {
 		group.Go(func() error { t.Run(h.file, h.onLinux); return nil })
 	}
 	must(0, group.Wait())
@@ -113,5 +122,12 @@ func (h habit) onLinux(t *testing.T) {
 	if h.play == nil {
 		h.play = (*rig).play
 	}
-	h.judge(t, sc, h.play(startRig(t, netns.Options{Defaults: h.defaults}, sc)))
+	r := startRig(t, netns.Options{Defaults: h.defaults}, sc)
+	history := h.play(r)
+	err := errors.Join(h.judge(t, sc, history), r.wrong)
+	if h.marginal {
+		knownbug.MayShow(t, err)
+	} else if err != nil {
+		t.Error(err)
+	}
 }

@@ -41,6 +41,8 @@ type rig struct {
 	sc      *scenario.Scenario
 	watcher lab.Watcher
 	agents  []*exec.Cmd
+	// wrong is what a habit's own play found, to be judged with the verdicts.
+	wrong error
 }
 
 func startRig(t *testing.T, o netns.Options, sc *scenario.Scenario, serverEnv ...string) *rig {

@@ -3,6 +3,7 @@
 package linuxrouters
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -43,7 +44,7 @@ func playWithPolicer(r *rig) []verdict.Line {
 	r.watchUntil(half)
 	before, history := r.counters(r.Router(link.B))[0], r.play()
 	if dropped := r.counters(r.Router(link.B))[0] - before; float64(dropped) > 0.02*link.PolicePPS*half {
-		r.t.Errorf("the policer dropped %d probes in the last %v s", dropped, half)
+		r.wrong = fmt.Errorf("the policer dropped %d probes in the last %v s", dropped, half)
 	}
 	return history
 }
