@@ -7,7 +7,7 @@ abandoned history won. Voters restored to before a worker joined could not be re
 
 **Cause.** A fork was seen only at an entry that Raft still indexed, and histories were ranked by membership alone.
 
-**Fix.** Checkpoints carry where each of the last 2,048 terms began. A recovery moves terms on to the next million, and a later million outranks. That also shows a
+**Fix.** Checkpoints carry where each of the last 2,048 terms began. A recovery moves terms on to a new era, and a later era outranks. That also shows a
 returning log whose last entries were dropped before it knew them to be committed. Between equals, the side with a majority of disks wins even with no leader. An order
 overrules workers, since no voter holds their history.
 
@@ -17,3 +17,7 @@ overrules workers, since no voter holds their history.
 
 **Wrong turns and limits.** Checkpoints of earlier versions hold no terms. A fork from before the upgrade is then found only by the scrub, if another node still has the
 entries.
+
+A model's attack on this fix found two more ways. Two recoveries by different survivors reached the same era, so eras now follow the clock
+(`TestASecondRecoveryOutranksTheFirst`). And empty survivors founded a cluster that the returning voter ignored, so that cluster now says how it was founded
+(`TestAVoterHandsOverToEmptyOnesThatAcceptedItsLoss`).

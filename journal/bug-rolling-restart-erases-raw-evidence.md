@@ -17,3 +17,6 @@ restarts under load with each node away for 20 s and a checkpoint every 5 s, `au
 
 **Wrong turns and limits.** Having Raft send every retained entry was rejected: a node would replay up to a day before it served. Entries that have rotted on every node,
 or on a lone one, cannot be mended.
+
+A model's attack on this fix replaced each voter in turn, faster than the new ones fetched. `remove` and `replace` now wait while a running node has the last copy
+(`TestTheLastCopyOfOldEntriesIsNotRemoved`). Wiping each voter in turn that fast still loses raw evidence: wait until `disk.filling` in `/v1/replica` is false.

@@ -15,3 +15,6 @@ importer now orders a chunk's ids by the rounded times.
 
 **Wrong turns and limits.** In a chunk from an earlier importer, a probe and a later trace within one millisecond can be taken for each other. That matters only if the
 cluster has just one of the two.
+
+A model's attack also showed that salvage logged the whole retained history again: 12 MB became 49 MB for one lost batch. It now asks the state first
+(`TestWhatAnotherLogAcknowledgedIsAlwaysCounted`).

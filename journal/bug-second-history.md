@@ -13,8 +13,12 @@ folder.
 **Test.** `TestAClusterOfOneGrowsOnlyOnceItsCommandNamesTheOthers`, `TestAFounderThatGrewWaitsForTheOthersWhateverItsDisk`,
 `TestAStrayListHoldsOnlyIfItIsTheLatestAndItsAuthorIsNotRevoked`.
 
-**Cost.** Growing from one takes a restart, and a script that grows without it now fails. Two histories' lists are ordered by their cuts' times.
+**Cost.** Growing from one takes a restart, and a script that grows without it now fails. Two histories' lists are ordered by their clocks.
 
 **Wrong turns and limits.** A rolled-back majority of a past membership still serves its old history until it hears of the later one. Its disks and commands equal those
 of an ordinary restart, so no rule can tell (`TestTheLimitsAreReal`). `TestARolledBackMajorityServesNoOldHistory` is expected to fail. The same holds for a founder that
 grew under an earlier version and still has no `--peers`.
+
+The first salvage of lists made two new bugs, which a model's attack found. It dated a list by the last cut, which is stale just after a recovery, and so undid a later list.
+And it dated a salvaged list by the salvage, so that an older stray beat a newer one. A command now carries the time at which it was given
+(`TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet`).

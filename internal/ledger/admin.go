@@ -30,13 +30,18 @@ func (l *Ledger) AddWorker(ctx context.Context, by, addr string) error {
 	return l.reduce(ctx, by, addr, replica.Worker)
 }
 
-// Remove takes a node out of the cluster, unless that would leave it without a quorum.
+// Remove takes a node out of the cluster, unless that would leave it without a quorum. It waits for the last copy of old entries to be fetched.
 func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
 	if _, err := l.ReadBarrier(ctx); err != nil {
 		return err
 	}
 	if l.roleOf(addr) == replica.Outside {
 		return fmt.Errorf("%s is not a member", addr)
+	}
+	var needed bool
+	if err := l.until(ctx, func(c *replica.Core) { needed = c.HoldsLastCopy(addr) },
+		addr+" is unchanged: the other voters are still fetching its raw evidence", func(Status) bool { return !needed }); err != nil {
+		return err
 	}
 	return l.reduce(ctx, by, addr, replica.Outside)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"hopscope/internal/ledger"
 )
@@ -123,7 +124,7 @@ func TestAnOperatorOverrulesAWorkerThatKnowsMore(t *testing.T) {
 			}
 			eventually(t, "a refusal", func() bool { return strings.Contains(nodes[0].Status().Waiting, worker.cfg.Listen+" holds") })
 			check(t, nodes[0].ForceRecover(t.Context(), ""))
-			eventually(t, "the worker to set its log aside", func() bool { return errors.Is(worker.Err(), ledger.ErrStray) })
+			worker.expectStray()
 			worker.stop()
 			worker.start()
 			worker.commit("c")
@@ -148,8 +149,74 @@ func TestAVoterThatReturnsWithALaterMembershipGivesWayToARecovery(t *testing.T) 
 	check(t, behind.ForceRecover(t.Context(), ""))
 	behind.commit("a")
 	away.start()
-	eventually(t, "the old log to be set aside", func() bool { return errors.Is(away.Err(), ledger.ErrStray) })
+	away.expectStray()
 	away.stop()
 	away.start()
 	away.expect("a")
+}
+
+func (n *node) expectStray() {
+	eventually(n.t, "the log to be set aside", func() bool { return errors.Is(n.Err(), ledger.ErrStray) })
+}
+
+func TestAVoterHandsOverToEmptyOnesThatAcceptedItsLoss(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	nodes[2].commit("a")
+	nodes[2].stop()
+	for _, step := range []func(*node){(*node).wipe, (*node).start} {
+		step(nodes[0])
+		step(nodes[1])
+	}
+	check(t, nodes[0].ForceRecover(t.Context(), ""))
+	nodes[2].start()
+	nodes[2].expectStray()
+}
+
+func TestASecondRecoveryOutranksTheFirst(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	for _, n := range nodes {
+		n.stop()
+	}
+	var terms []uint64
+	for _, survivor := range []*node{nodes[0], nodes[2]} {
+		nodes[1].wipe()
+		nodes[1].start()
+		survivor.start()
+		check(t, survivor.ForceRecover(t.Context(), ""))
+		terms = append(terms, survivor.Status().Term)
+		survivor.stop()
+		time.Sleep(time.Second)
+	}
+	if terms[1]/1e6 <= terms[0]/1e6 {
+		t.Errorf("the terms %v are of one era", terms)
+	}
+}
+
+func TestTheLastCopyOfOldEntriesIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	nodes := newCluster(t, 2)
+	for _, n := range nodes {
+		n.cfg.Retain = time.Hour
+		n.start()
+	}
+	holder, wiped := nodes[0], nodes[1]
+	for _, entry := range numbered(3) {
+		holder.commit(entry)
+		holder.checkpoint()
+		holder.stop()
+		holder.start()
+	}
+	holder.expect()
+	holder.stop()
+	holder.corrupt("entry 0") // so that it cannot be fetched
+	wiped.wipe()
+	holder.start()
+	wiped.start()
+	wiped.expect()
+	eventually(t, "a gap", func() bool { return wiped.Status().Disk.Filling })
+	if err := wiped.Remove(briefly(t), "", holder.cfg.Listen); err == nil || !strings.Contains(err.Error(), "raw evidence") {
+		t.Errorf("the removal gave %v", err)
+	}
 }

@@ -20,8 +20,9 @@ const (
 // backfill fetches the entries that this node skipped by catching up from a checkpoint.
 func (r *run) backfill(ctx context.Context) error {
 	pace := func(bytes int64) {
-		wait.Sleep(ctx, time.Duration(bytes)*time.Second/backfillBytesPerS)
-		for !r.Current() && wait.Sleep(ctx, trimEvery) {
+		rest := time.Duration(bytes) * time.Second / backfillBytesPerS
+		for wait.Sleep(ctx, rest) && !r.Current() {
+			rest = trimEvery
 		}
 	}
 	for rest := trimEvery; wait.Sleep(ctx, rest); {

@@ -18,11 +18,23 @@ const eraTerms = 1_000_000
 
 func era(term uint64) uint64 { return term / eraTerms }
 
+// nextEra also counts the seconds since 2026, so that it passes the era of a recovery that these voters never heard of.
+func (c *Core) nextEra(term uint64) uint64 {
+	const start = 1_767_225_600
+	return max(era(term)+1, uint64(max(c.now.Add(c.skew).Seconds()-start, 0)))
+}
+
+// refoundedBy reports that the other voters, all empty, accepted the loss of this node's whole cluster.
+func (c *Core) refoundedBy(p *peer, h *Hello) bool {
+	return h.Members.Refounded && c.members.Version > 0 && h.Members.Cluster != c.members.Cluster && c.members.IsVoter(p.addr) &&
+		h.Members.Has(c.addr) && era(h.Committed.Term) > era(c.last.Term)
+}
+
 // noteFork judges a hello from another node, whatever its cluster.
 func (c *Core) noteFork(p *peer, env Envelope) {
 	h := env.Hello
 	sameCluster := env.Cluster == c.known.Cluster
-	claimed := c.ranAlone() && h.Members.IsVoter(c.addr) && c.supersededBy(h.Members)
+	claimed := c.ranAlone() && h.Members.IsVoter(c.addr) && c.supersededBy(h.Members) || c.refoundedBy(p, h)
 	if !p.forked && (claimed || h.Forked && env.ToBoot == c.boot || sameCluster && (c.contradicts(h.Committed) || c.leftBehind(p, h))) {
 		p.forked = true
 		c.log.Error("this node and another hold different histories of the cluster", "peer", p.addr)

@@ -39,3 +39,24 @@ func (c *Core) isLeaving(addr string) bool {
 	p := c.peer(addr)
 	return p.hello != nil && p.hello.Leaving
 }
+
+// HoldsLastCopy reports that a running node has old entries which every other running voter has yet to fetch.
+func (c *Core) HoldsLastCopy(addr string) bool {
+	account := func(addr string) *Hello {
+		if addr == c.addr {
+			return new(c.hello())
+		} else if p := c.peer(addr); c.recent(p) {
+			return p.hello
+		}
+		return nil
+	}
+	holder, others := account(addr), 0
+	for _, voter := range c.known.Voters {
+		if h := account(voter); h != nil && holder != nil && voter != addr {
+			if others++; !h.Filling || h.First <= holder.First {
+				return false
+			}
+		}
+	}
+	return others > 0
+}

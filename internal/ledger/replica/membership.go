@@ -23,6 +23,8 @@ type Membership struct {
 	Workers []string `json:"workers,omitempty"`
 	// Changed is set once an operator has added or removed a node.
 	Changed bool `json:"changed,omitempty"`
+	// Refounded is set if empty voters founded it on an accepted loss, without hearing from the rest.
+	Refounded bool `json:"refounded,omitempty"`
 }
 
 // IsVoter reports whether addr votes.
@@ -62,7 +64,7 @@ func (m Membership) with(addr string, role Role) Membership {
 		}
 		return list
 	}
-	return Membership{m.Cluster, m.Version + 1, edit(m.Voters, role == Voter), edit(m.Workers, role == Worker), true}
+	return Membership{m.Cluster, m.Version + 1, edit(m.Voters, role == Voter), edit(m.Workers, role == Worker), true, m.Refounded}
 }
 
 func (m Membership) quorum() int { return len(m.Voters)/2 + 1 }
@@ -210,10 +212,11 @@ func (c *Core) proposeMembership(m Membership) {
 func (c *Core) recordMembership() {
 	if m := c.members; m.Version == 0 {
 		// A founder whose disk has no trace of the cluster would later pass for a wiped one.
-		if t := c.count(0); t.Silent+t.Blank > 0 && !c.forced() {
+		t := c.count(0)
+		if t.Silent+t.Blank > 0 && !c.forced() {
 			return
 		}
-		m.Cluster, m.Version = c.rand.Uint64()|1, 1
+		m.Cluster, m.Version, m.Refounded = c.rand.Uint64()|1, 1, t.Silent > 0
 		c.proposeMembership(m)
 	} else if m.Version > c.loggedVersion {
 		c.proposeMembership(m)

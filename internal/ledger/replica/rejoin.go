@@ -183,7 +183,7 @@ func (c *Core) survey() {
 // fenceBeyond starts a new era if the roll call accepts a loss.
 func (c *Core) fenceBeyond(t tally) uint64 {
 	if !t.Whole() && !c.recovery.alone {
-		t.term = max(t.term, (era(t.last.Term)+1)*eraTerms)
+		t.term = max(t.term, c.nextEra(t.last.Term)*eraTerms)
 	}
 	return t.term + 2 + c.rand.Uint64N(fenceSpread)
 }

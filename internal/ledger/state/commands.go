@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"hopscope/internal/model/api"
@@ -16,6 +17,8 @@ type Command struct {
 	Subject string
 	// After is the count of commands that had taken effect when it was given.
 	After uint64
+	// Given is the cluster time at which it was sent to the log. A command from another history keeps its own.
+	Given clock.Time
 	// Partial entries only prepare for a later one, which overwrites.
 	Partial bool
 }
@@ -28,7 +31,7 @@ type overwrite struct {
 	Number uint64
 	Ticket Ticket
 	Author string
-	// Time is that of the cut before it.
+	// Time is when it was given.
 	Time clock.Time
 }
 
@@ -39,7 +42,7 @@ func (c Command) Entry(inner []byte) []byte {
 		partial = 1
 	}
 	entry := newEntry(kindCommand, ticketOf(inner), len(inner))
-	entry = appendNumbers(appendText(appendText(entry, c.Author), c.Subject), int64(c.After), partial)
+	entry = appendNumbers(appendText(appendText(entry, c.Author), c.Subject), int64(c.After), int64(c.Given), partial)
 	return append(entry, inner...)
 }
 
@@ -48,7 +51,7 @@ func ticketOf(entry []byte) Ticket { return Ticket(binary.LittleEndian.Uint64(en
 // readCommand undoes Entry, given its body.
 func readCommand(body []byte) (c Command, inner []byte, err error) {
 	in := readEntry(body)
-	c = Command{Author: in.text(), Subject: in.text(), After: uint64(in.Varint()), Partial: in.Varint() != 0}
+	c = Command{Author: in.text(), Subject: in.text(), After: uint64(in.Varint()), Given: clock.Time(in.Varint()), Partial: in.Varint() != 0}
 	if inner = in.Rest(); len(inner) < entryHeaderSize || kind(inner[1]) == kindCommand {
 		in.Fail(errShortEntry)
 	}
@@ -75,7 +78,7 @@ func (s *State) applyCommand(body []byte) Outcome {
 	// One that changed nothing counts too: an earlier one must not undo it.
 	if out.Err == nil && !c.Partial {
 		s.Commands++
-		s.Overwrites[c.Subject] = overwrite{s.Commands, ticketOf(inner), c.Author, s.LastCut}
+		s.Overwrites[c.Subject] = overwrite{s.Commands, ticketOf(inner), c.Author, cmp.Or(c.Given, s.LastCut)}
 	}
 	return out
 }

@@ -36,15 +36,29 @@ func EvidenceEntry(ticket Ticket, entry []byte) []byte {
 	return nil
 }
 
-// ChunkWithout returns a chunk's entry less the records at the given rising places, or nil if that leaves none.
-func ChunkWithout(ticket Ticket, entry []byte, known []int, now clock.Time) ([]byte, error) {
+// Holds reports whether all of an EvidenceEntry is counted, so that it need not be logged again.
+func (s *State) Holds(entry []byte) bool {
+	if kind(entry[1]) == kindChunk {
+		chunk, err := chunkOf(entry)
+		return err == nil && len(s.Known(&chunk)) == len(chunk.IDs)
+	}
+	r, _ := readEntry(entry[entryHeaderSize:]).receipt()
+	return s.Counted(r.ID)
+}
+
+func chunkOf(entry []byte) (api.Chunk, error) {
 	in := readEntry(entry[entryHeaderSize:])
 	in.Varint()
 	for range in.count() {
 		in.text()
 		in.Varint()
 	}
-	chunk, err := api.ParseChunk(in.Rest())
+	return api.ParseChunk(in.Rest())
+}
+
+// ChunkWithout returns a chunk's entry less the records at the given rising places, or nil if that leaves none.
+func ChunkWithout(ticket Ticket, entry []byte, known []int, now clock.Time) ([]byte, error) {
+	chunk, err := chunkOf(entry)
 	if err != nil || len(known) == len(chunk.IDs) {
 		return nil, err
 	}
@@ -112,5 +126,5 @@ func (s *State) StrayList(stray *State, name api.Setting, node string) (*Command
 	case own.Time > theirs.Time || own.Time == theirs.Time && own.Number >= theirs.Number:
 		return nil, errors.New("the cluster has changed that list since")
 	}
-	return &Command{Author: theirs.Author, Subject: subject, After: s.Commands}, nil
+	return &Command{Author: theirs.Author, Subject: subject, After: s.Commands, Given: theirs.Time}, nil
 }

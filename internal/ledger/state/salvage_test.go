@@ -29,10 +29,13 @@ func TestWhatAnotherLogAcknowledgedIsAlwaysCounted(t *testing.T) {
 		"a batch of version 1":           old,
 		"a chunk of version 1":           oldChunk,
 	} {
+		if s.Holds(EvidenceEntry(9, stray)) {
+			t.Errorf("%s is held before it is counted", name)
+		}
 		if out := s.Apply(EvidenceEntry(9, stray)); !out.Took || out.Ticket != 9 {
 			t.Errorf("%s: %+v", name, out)
 		}
-		if out := s.Apply(EvidenceEntry(9, stray)); out.Took || out.Err != nil {
+		if out := s.Apply(EvidenceEntry(9, stray)); out.Took || out.Err != nil || !s.Holds(EvidenceEntry(9, stray)) {
 			t.Errorf("%s, again: %+v", name, out)
 		}
 	}
@@ -59,6 +62,32 @@ func TestAChunkLosesOnlyTheRecordsThatAreKnown(t *testing.T) {
 		}
 		if got := s.Totals.Results; err != nil || got != 15-known || len(s.Apply(entry).Known) != len(ids) {
 			t.Errorf("with %04b known, %d more results were counted: %v", known, got, err)
+		}
+	}
+}
+
+func TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet(t *testing.T) {
+	set := func(s *State, c Command, text string) {
+		c.Subject = ListSubject(api.Forbidden)
+		s.Apply(c.Entry(NewUpload(uint64(c.Given), api.Forbidden, []byte(text)).Entry(Ticket(c.Given), 0)))
+	}
+	histories := []*State{New(), New(), New()}
+	texts := []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"}
+	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {2, 0, 1}} {
+		for i := range histories {
+			histories[i] = New()
+			histories[i].Apply(CutEntry(at(float64(-i)))) // The later it was given, the staler its cut.
+			set(histories[i], Command{Given: at(float64(1 + i))}, texts[i])
+		}
+		own := histories[order[0]]
+		own.Apply(CutEntry(at(100)))
+		for _, i := range order[1:] {
+			if c, _ := own.StrayList(histories[i], api.Forbidden, ""); c != nil {
+				set(own, *c, texts[i])
+			}
+		}
+		if got := string(must(own.Setting(api.Forbidden).Text())); got != texts[2] {
+			t.Errorf("in the order %v, the list is %s", order, got)
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"hopscope/internal/base/knownbug"
 )
 
 func TestANewVotersClockDoesNotMoveClusterTime(t *testing.T) {
@@ -17,4 +20,18 @@ func TestANewVotersClockDoesNotMoveClusterTime(t *testing.T) {
 			t.Errorf("a clock that is off by %v moved it by %v, and the log is told %v", off, now.Sub(epoch), k.Drifted(both, nil))
 		}
 	}
+}
+
+// Both voters restart before the new one's offset is in the log.
+func TestANewVotersClockDoesNotMoveClusterTimeAcrossARestart(t *testing.T) {
+	var k Timekeeper
+	k.SawCut(at(-1), epoch)
+	k.Hear("founder", epoch, epoch)
+	k.Hear("new", epoch.Add(time.Hour), epoch)
+	k.Vote([]string{"founder", "new"}, nil)
+	var wrong error
+	if now, _ := k.Now(epoch); now != epoch {
+		wrong = fmt.Errorf("cluster time is %v ahead", now.Sub(epoch))
+	}
+	knownbug.Shows(t, wrong)
 }

@@ -16,6 +16,8 @@ type Disk struct {
 	// Checkpoint is the index of the newest checkpoint, or 0.
 	Checkpoint uint64 `json:"checkpoint_index"`
 	Bytes      int64  `json:"bytes"`
+	// Filling means that it lacks entries of the retention period, and has room to fetch them.
+	Filling bool `json:"filling"`
 	// Short means that room is running out, and only a newer checkpoint can make more.
 	Short bool `json:"short"`
 	// Full means that the node has stopped taking proposals for lack of room.
@@ -42,6 +44,7 @@ func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
 		return err
 	}
 	_, disk := s.room()
+	disk.Filling = len(s.Gaps(now)) > 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.disk = disk

@@ -78,7 +78,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	damaged, err := n.ledger.ScavengeStray(ctx, name, func(data []byte) {
 		n.salvageRevocation(ctx, state.Revocation(data)) // It may lie beyond damage.
 		ticket := newTicket()
-		if entry := state.EvidenceEntry(ticket, data); entry != nil {
+		if entry := state.EvidenceEntry(ticket, data); entry != nil && !n.holds(entry) {
 			commits.Go(func() error {
 				if out := n.salvageEvidence(ctx, ticket, entry); out.Took {
 					recovered.Add(1)
@@ -96,6 +96,11 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	n.log.Warn("recovered the evidence, revocations and lists in a log that was set aside",
 		"batches", recovered.Load(), "refused", refused.Load(), "damaged_places", damaged, "folder", folder)
 	return err
+}
+
+func (n *Node) holds(entry []byte) (held bool) {
+	n.inspect(func(s *state.State) { held = s.Holds(entry) })
+	return held
 }
 
 // salvageList puts a list in force, or leaves it to the operator.
