@@ -12,6 +12,7 @@ A policer that is just full loses a few percent.
 **Test.** The script "a policer that the recording soon fills", which gave false blame before.
 
 **Cost.** `analyze` no longer names loss that is there from the start of a recording. It is `undetermined`, with its candidates.
+A true fault that is tried late can lose its name too, as one of the six in `TestTinyRecordings` does. Taking old flows for a calm did not win it back.
 
 **What did not work.** We first applied both tests in full to any loss, which mended four written policers of four. But a true fault that began 30 s into a recording, while flows were still starting, then lost its name.
 Six tests of the engine showed that, and we took it back.
