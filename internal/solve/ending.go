@@ -120,8 +120,11 @@ func outOfSight(reason string) bool {
 // age says why an open incident is out of sight, if it is, and reports whether it is still listed. Time that nobody watched ages nothing.
 func (s *Solver) age(in *incident, passed time.Duration) bool {
 	v := &in.Verdict
-	retired := allAmong(v.Evidence, s.retired)
-	silent := !retired && allAmong(v.Evidence, s.silent, s.retired)
+	silent := v.Evidence != nil && len(v.Evidence.Sites) > 0 && !slices.ContainsFunc(v.Evidence.Sites, func(site string) bool {
+		_, found := slices.BinarySearch(s.silent, site)
+		return !found
+	})
+	in.Deserted = silent || in.Deserted && outOfSight(v.Reason)
 	if silent || passed > longestCut || outOfSight(v.Reason) && v.Reason != unproven {
 		in.Blinked = s.Now
 	}
@@ -139,13 +142,14 @@ func (s *Solver) age(in *incident, passed time.Duration) bool {
 			v.Reason = unprobed
 		}
 	}
-	return in.Idle <= retiredFor || in.Idle <= verdict.UnprobedFor && !retired
+	// Sites that are no longer awaited, and have not come back, have been retired.
+	return in.Idle <= retiredFor || in.Idle <= verdict.UnprobedFor && (!in.Deserted || s.stillProbing(v.Evidence))
 }
 
-// allAmong reports whether every site that sees a verdict's harm is on one of some sorted lists.
-func allAmong(e *verdict.Evidence, lists ...[]string) bool {
-	return e != nil && len(e.Sites) > 0 && !slices.ContainsFunc(e.Sites, func(site string) bool {
-		return !slices.ContainsFunc(lists, func(list []string) bool { _, found := slices.BinarySearch(list, site); return found })
+// stillProbing reports whether any agent whose flows suffered has steady probes.
+func (s *Solver) stillProbing(e *verdict.Evidence) bool {
+	return e == nil || slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool {
+		return f.Crosses && slices.ContainsFunc(s.Gauges.from[f.Src.Addr()], func(l *lane) bool { return len(l.Rates) > 0 })
 	})
 }
 

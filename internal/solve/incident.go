@@ -42,6 +42,8 @@ type incident struct {
 	// Counted holds the places of its findings, once it has had several, and Recount is when their census is due.
 	Counted []place
 	Recount clock.Time
+	// Deserted is set if all its sites have been silent since it was last in sight.
+	Deserted bool
 	// Harms are what its vigils test, and Guarded is when it last needed them.
 	Harms   []harm
 	Guarded clock.Time
