@@ -32,7 +32,7 @@ type labChaosCommand struct {
 	Dir       string        `type:"path" placeholder:"DIR" help:"Where to keep the logs and record of a cluster that breaks a promise."`
 	JSON      bool          `help:"Print the result as JSON."`
 
-	Server     []string `placeholder:"HOST:PORT" help:"Only load, read and check a running cluster that has no other clients. List all its nodes."`
+	Server     []string `placeholder:"HOST:PORT" help:"Load, read and check a running cluster that has no other clients, and make no faults. Its targets are replaced. List all its nodes."`
 	SecretFile string   `placeholder:"FILE" help:"That cluster's secret."`
 	FaultLog   string   `type:"path" placeholder:"FILE" help:"The faults that you make on that cluster, so that the waits can be judged. It is read at the end."`
 

@@ -16,7 +16,7 @@ type labRunCommand struct {
 	Scenario    string   `arg:"" help:"Scenario file, JSON or YAML."`
 	Nodes       int      `default:"3" help:"Nodes of the cluster to start."`
 	Workers     int      `placeholder:"N" help:"Nodes to start besides, without a vote. Two or more run all the shards."`
-	Server      []string `xor:"cluster" placeholder:"HOST:PORT" help:"Use this running cluster. Its targets and AS list are replaced."`
+	Server      []string `xor:"cluster" placeholder:"HOST:PORT" help:"Use this running cluster. Its targets are replaced, and its AS list if the scenario has AS numbers."`
 	SecretFile  string   `placeholder:"FILE" help:"That cluster's secret."`
 	VirtualTime bool     `xor:"cluster" help:"Run the same logic in one process, as fast as it goes, repeatably."`
 	Flows       bool     `xor:"cluster" help:"Run the solver alone, on a model of the flows with no packets or agents."`
