@@ -19,7 +19,7 @@ So do "a lone link has no direction" and "a link that leads to one target". The 
 **Cost.** The only link into an area that holds no agent is no longer named. At Kestrel size the rule for 16 sites had named three of 96 faults, and they were the largest.
 They still get a verdict and a page.
 This and the other mends of that day together took names from 77% to 71% of 83 plain faults, false claims from 8 to 2, and contradicted ones from 7 to 1.
-On 32 faults in recordings names went from 81% to 69%, and undoing the two rules that are only for recordings won none back. On every class, recordings name 51%,
+On 32 faults in recordings names went from 81% to 69%, and undoing the two rules that are only for recordings won none back. On every class, recordings name 52%,
 so their floor of 68% is now an expected failure.
 
 **What did not work.** The review's experiment removed the first rule whole, and lost the sites' uplinks with it. It left the second, which the script with 24 sites shows to be as wrong.

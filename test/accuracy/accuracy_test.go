@@ -21,7 +21,7 @@ import (
 const (
 	leastNamed    = 0.68
 	mostFalseRuns = 0.025
-	// Recordings fall short of leastNamed, since they seldom prove the way out. They reach 51%.
+	// Recordings fall short of leastNamed, since they seldom prove the way out. They reach 52%.
 	leastNamedInRecordings = 0.46
 )
 
