@@ -22,3 +22,4 @@ grew under an earlier version and still has no `--peers`.
 The first salvage of lists made two new bugs, which a model's attack found. It dated a list by the last cut, which is stale just after a recovery, and so undid a later list.
 And it dated a salvaged list by the salvage, so that an older stray beat a newer one. A command now carries the time at which it was given
 (`TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet`).
+It also took a node's fast clock off the stray's time even where that was the voters' median (`TestAFastClockCountsAgainstAStrayListOnlyIfItSetThatHistorysTime`).

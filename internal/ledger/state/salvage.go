@@ -114,8 +114,8 @@ func (s *State) Lists() []api.Setting { return slices.Sorted(maps.Keys(s.Setting
 func (s *State) StrayList(stray *State, name api.Setting, node string) (*Command, error) {
 	subject := ListSubject(name)
 	own, theirs := s.Overwrites[subject], stray.Overwrites[subject]
-	// That history may have had only this node's clock.
-	theirs.Time = theirs.Time.Add(-max(s.ClockOffsets[node], 0))
+	// Both histories have measured this node's clock, which shows if that one ran ahead.
+	theirs.Time = theirs.Time.Add(-max(s.ClockOffsets[node]-stray.ClockOffsets[node], 0))
 	switch {
 	case bytes.Equal(s.Settings[name].Packed, stray.Settings[name].Packed):
 		return nil, nil

@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/evidence"
@@ -89,5 +90,21 @@ func TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet(t *testing.T) {
 		if got := string(must(own.Setting(api.Forbidden).Text())); got != texts[2] {
 			t.Errorf("in the order %v, the list is %s", order, got)
 		}
+	}
+}
+
+func TestAFastClockCountsAgainstAStrayListOnlyIfItSetThatHistorysTime(t *testing.T) {
+	history := func(text string, given float64, offset time.Duration) *State {
+		s, c := New(), Command{Subject: ListSubject(api.Forbidden), Given: at(given)}
+		s.Apply(c.Entry(NewUpload(1, api.Forbidden, []byte(text)).Entry(1, 0)))
+		s.ClockOffsets["fast"] = offset
+		return s
+	}
+	own := history("192.0.2.1", 10, time.Hour)
+	if c, err := own.StrayList(history("192.0.2.2", 20, time.Hour), api.Forbidden, "fast"); c == nil {
+		t.Errorf("a later list, by the median's time, was refused: %v", err)
+	}
+	if c, _ := own.StrayList(history("192.0.2.2", 3605, 0), api.Forbidden, "fast"); c != nil {
+		t.Error("an earlier list, by the fast clock's time, was taken")
 	}
 }
