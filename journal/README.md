@@ -1,6 +1,6 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, the failures, and the choice. An entry tells what was known then. The [manual](../README.md#documentation) has today's figures.
+One file for each decision, and one for each [bug](#bugs): the problem, the options with their numbers, the failures, and the choice. An entry tells what was known then. The [manual](../README.md#documentation) has today's figures.
 
 ## The ledger
 
@@ -137,3 +137,91 @@ It is [deleted](switching-solvers.md), and these decide nothing now.
 | [Every node runs the whole engine](replicated-engine.md) | [Shards on many nodes, joined by the log](sharded-tier.md) |
 | [Rejoining with a disk that may have forgotten](safe-rejoin.md) | [When is a log whole?](whole-logs.md) |
 | [Listing a claim's links, and cutting a segment down](from-rivals-to-links.md) | [One posterior over the rivals](one-posterior.md) |
+
+## Bugs
+
+Each gives who found it, how it showed, its cause, the fix, the test and the cost. The README lists those that are [still open](../README.md#known-issues).
+
+- [A backlog from old starts cut an agent off its plan](bug-old-starts.md)
+- [A changed solver could not replay the last release's log](bug-upgrade-handover.md)
+- [A checkpoint's shards were newer than its state](bug-checkpoint-ahead.md)
+- [A claim across a hole left out the faulty link](bug-ways-through-holes.md)
+- [A configuration file changed names and split addresses](bug-config-values.md)
+- [A crash in both copies of one shard dropped every shard](bug-crash-drops-all.md)
+- [A delay's size never changed](bug-delay-size-frozen.md)
+- [A delay's verdict outlived its flows](bug-delay-outlived-its-flows.md)
+- [A destination was named for a fault in the network](bug-destination-without-neighbours.md)
+- [A fault on the way out was named as a way back](bug-way-out-named-as-way-back.md)
+- [A fault repaired during an outage was given the outage's start as its end](bug-end-that-nobody-saw.md)
+- [A fault that eased was cleared](bug-eased-fault-cleared.md)
+- [A faulty link was clear under its router's other addresses](bug-all-clear-under-another-address.md)
+- [A file imported before an upgrade could count again](bug-reimport-after-upgrade.md)
+- [A firewall or the host's own NAT made every hop silent](bug-rewritten-probes.md)
+- [A founder with a lost disk started a second history](bug-second-history.md)
+- [A held-up command undid later ones](bug-held-up-commands.md)
+- [A lasting or creeping delay became normal](bug-delay-became-normal.md)
+- [A leftover `--force-alone` split a healthy cluster](bug-force-alone-left-in-the-command.md)
+- [A link behind a dead one read as watched](bug-link-behind-a-dead-one.md)
+- [A link was named on hop counts alone](bug-named-on-hop-counts.md)
+- [A long do-not-probe list was digested for each agent](bug-forbidden-list-digested-for-each-agent.md)
+- [A long gap was taken for a silent region](bug-long-gap-taken-for-silence.md)
+- [A lossy router was named as one of its links](bug-router-named-as-a-link.md)
+- [A node on a slow link was sent one checkpoint after another](bug-slow-link-never-catches-up.md)
+- [A page resolved and fired every 30 s](bug-page-flaps-after-its-network-returns.md)
+- [A paused leader posted `firing` after `resolved`](bug-paused-leader-fires-again.md)
+- [A policer in a recording passed for a fault](bug-policer-in-a-recording.md)
+- [A receiver that was away never heard of a fault, or of its end](bug-alerts-lost-in-an-outage.md)
+- [A recording named a repaired fault again](bug-repaired-fault-named-again.md)
+- [A recording named the wrong direction](bug-direction-in-a-recording.md)
+- [A rejected batch on a full disk blocked the backlog](bug-rejected-batch-blocks-backlog.md)
+- [A relapse left the first page firing for 24 h](bug-relapse-leaves-a-page-firing.md)
+- [A report over 32 MiB never entered the log](bug-large-report.md)
+- [A revoked admin forced a recovery](bug-revoked-admin-forces-recovery.md)
+- [A revoked admin's upload took effect](bug-revoked-admin-upload.md)
+- [A revoked admin's waiting `cluster replace` went through](bug-revoked-admin-changes-members.md)
+- [A revoked node went on receiving the log](bug-revoked-node-receives-the-log.md)
+- [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
+- [A shard was copied from an abandoned history](bug-shard-from-another-history.md)
+- [A site that lost every probe looked well](bug-dark-site-looked-well.md)
+- [A stored list stopped inference, or changed its meaning](bug-stored-list-stopped-inference.md)
+- [A verdict that nothing probed stayed for good, with a false reason](bug-verdict-with-no-end.md)
+- [A voter that returned after an accepted loss was overwritten, or stopped the cluster](bug-late-voter-not-salvaged.md)
+- [A wide fault had the impact of one of its parts](bug-impact-of-one-finding.md)
+- [Agents probed forbidden addresses](bug-forbidden-host-still-probed.md)
+- [Alerts about blindness were ended wrongly, or never](bug-blindness-alerts-rest-on-memory.md)
+- [An accepted loss stayed armed](bug-recover-stays-armed.md)
+- [An import hid a dead fleet](bug-import-hid-a-dead-fleet.md)
+- [An import's flows had no bound](bug-import-flows.md)
+- [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
+- [Atlas and scamper files were refused or misread](bug-other-tools-files.md)
+- [Batches within every limit filled a node's memory](bug-batches-fill-memory.md)
+- [Cluster time ran ahead](bug-cluster-time-ahead.md)
+- [Commands went to a revoked node](bug-commands-to-a-revoked-node.md)
+- [Flows were forgotten over a pause](bug-flows-forgotten-over-a-pause.md)
+- [Four faults in what pages, all still open](bug-pages-that-stay-wrong.md)
+- [Long lists, and lists in a row, stalled the cluster](bug-long-and-repeated-lists.md)
+- [Lost replies pulled a claim before the fault](bug-claim-ends-inside-a-tunnel.md)
+- [Old workers kept new nodes from a lone survivor](bug-force-alone-with-workers.md)
+- [One Atlas file made an idle log grow 70 times as fast](bug-imported-sites.md)
+- [One upload, or stalled watchers, shut out agents](bug-one-client-takes-all.md)
+- [Outages were learnt as limits](bug-outage-learnt-as-limit.md)
+- [Pages stayed green without evidence](bug-green-without-evidence.md)
+- [Paths that nothing probed were healthy](bug-paths-healthy-when-stale.md)
+- [Probes around a reroute were counted on the wrong links](bug-link-totals-around-a-reroute.md)
+- [Probes left by the wrong uplink](bug-two-uplinks.md)
+- [Readers of links throttled each other, and every look-up](bug-link-reads-throttled.md)
+- [Reading the log could stop short](bug-log-read-stops-short.md)
+- [Salvage dropped imported records](bug-salvage-drops-imported-records.md)
+- [Searches missed incidents](bug-search-misses-incidents.md)
+- [Targets and AS lists were misread, and ordinary ones refused](bug-lists-misread.md)
+- [The do-not-probe list was read as less than it said](bug-forbidden-list-read-as-less.md)
+- [The graph and the ticket marked a healthy link](bug-healthy-link-marked.md)
+- [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
+- [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
+- [Tickets and pages left things out, or contradicted themselves](bug-tickets-and-lists-mislead.md)
+- [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
+- [Workers with full disks kept shards that they could not speak for](bug-full-workers.md)
+- [`audit` failed on a sound node](bug-audit-deadline.md)
+- [`cluster replace` took a voter's vote](bug-replace-demotes-a-voter.md)
+- [`drain` called an unsafe node safe](bug-drain-calls-unsafe-node-safe.md)
+- [`import` ignored its patience at the start](bug-import-patience.md)
