@@ -23,3 +23,4 @@ The first salvage of lists made two new bugs, which a model's attack found. It d
 And it dated a salvaged list by the salvage, so that an older stray beat a newer one. A command now carries the time at which it was given
 (`TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet`).
 It also took a node's fast clock off the stray's time even where that was the voters' median (`TestAFastClockCountsAgainstAStrayListOnlyIfItSetThatHistorysTime`).
+And it merged revocations that a long-revoked admin had made at a wiped founder. They now carry an author and a time (`TestAStrayRevocationHoldsUnlessItsAuthorWasRevokedFirst`).

@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 )
 
 // Change is a small, rare edit. Any of its fields may be set.
 type Change struct {
 	// Revoke is the id of a credential to refuse from now on.
 	Revoke string `json:"revoke,omitempty"`
+	// By and Given are its author and its cluster time, by which another history judges it.
+	By    string     `json:"by,omitempty"`
+	Given clock.Time `json:"given,omitempty"`
 	// RetireSite stops a site from counting as behind, until it reports again.
 	RetireSite string `json:"retire_site,omitempty"`
 	// ClockOffsets, unless nil, replaces the voters' logged clock offsets.
@@ -31,8 +35,11 @@ func (s *State) applyChange(body []byte) Outcome {
 		return Outcome{Err: api.Errorf(api.NotFound, "no active site is named %q", c.RetireSite)}
 	}
 	delete(s.Sites, c.RetireSite)
-	if c.Revoke != "" {
+	if c.Revoke != "" && !s.Revoked[c.Revoke] {
 		s.Revoked[c.Revoke] = true
+		if c.Given != 0 {
+			s.Overwrites[revocationSubject(c.Revoke)] = overwrite{Author: c.By, Time: c.Given}
+		}
 	}
 	if c.ClockOffsets != nil {
 		s.ClockOffsets = c.ClockOffsets

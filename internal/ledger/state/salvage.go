@@ -94,17 +94,29 @@ func ChunkWithout(ticket Ticket, entry []byte, known []int, now clock.Time) ([]b
 	return ChunkEntry(ticket, &api.Chunk{IDs: ids, Batch: evidence.Append(nil, &rest)}, &rest, now), nil
 }
 
-// Revocation returns the id of the credential that an entry revokes, or "".
-func Revocation(entry []byte) string {
-	var c Change
+// Revocation returns the change in an entry. Its Revoke is "" if the entry revokes nothing.
+func Revocation(entry []byte) (c Change) {
 	if len(entry) < entryHeaderSize || kind(entry[1]) != kindChange || json.Unmarshal(entry[entryHeaderSize:], &c) != nil {
-		return ""
+		return Change{}
 	}
-	return c.Revoke
+	return c
 }
 
 // Revokes reports whether an entry revokes a credential.
-func Revokes(entry []byte, id string) bool { return id != "" && Revocation(entry) == id }
+func Revokes(entry []byte, id string) bool { return id != "" && Revocation(entry).Revoke == id }
+
+func revocationSubject(id string) string { return "the revocation of " + id }
+
+// RevocationOf returns the change that revoked a credential.
+func (s *State) RevocationOf(id string) Change {
+	first := s.Overwrites[revocationSubject(id)]
+	return Change{Revoke: id, By: first.Author, Given: first.Time}
+}
+
+// Unauthorized reports that the author of another history's revocation had been revoked here before giving it.
+func (s *State) Unauthorized(c Change) bool {
+	return s.Revoked[c.By] && s.RevocationOf(c.By).Given < c.Given
+}
 
 // Lists names the settings that have been set.
 func (s *State) Lists() []api.Setting { return slices.Sorted(maps.Keys(s.Settings)) }

@@ -65,7 +65,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 		return ctx.Err()
 	}
 	for _, id := range stray.Revocations() {
-		n.salvageRevocation(ctx, id)
+		n.salvageRevocation(ctx, stray.RevocationOf(id))
 	}
 	for _, list := range stray.Lists() {
 		if err := n.salvageList(ctx, name, stray.State, list); err != nil {
@@ -126,12 +126,17 @@ func (n *Node) salvageList(ctx context.Context, folder string, stray *state.Stat
 	return cmp.Or(err, ctx.Err())
 }
 
-func (n *Node) salvageRevocation(ctx context.Context, id string) {
-	if id == "" || n.revoked(id) {
+func (n *Node) salvageRevocation(ctx context.Context, c state.Change) {
+	if c.Revoke == "" || n.revoked(c.Revoke) {
+		return
+	}
+	var unauthorized bool
+	if n.inspect(func(s *state.State) { unauthorized = s.Unauthorized(c) }); unauthorized {
+		n.log.Warn("ignoring a revocation in a log that was set aside, because its author had been revoked", "id", c.Revoke, "by", c.By)
 		return
 	}
 	ticket := newTicket()
-	if entry, err := state.ChangeEntry(ticket, state.Change{Revoke: id}); err == nil {
+	if entry, err := state.ChangeEntry(ticket, c); err == nil {
 		n.insist(ctx, ticket, entry, func() bool { return true })
 	}
 }

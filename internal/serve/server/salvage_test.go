@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -98,5 +99,21 @@ func TestAStrayListHoldsOnlyIfItIsTheLatestAndItsAuthorIsNotRevoked(t *testing.T
 		if inForce := must(own[0].setting(list)); string(inForce) != want.inForce || string(kept) != want.kept {
 			t.Errorf("%s: %q is in force, and %q is kept", list, inForce, kept)
 		}
+	}
+}
+
+func TestAStrayRevocationHoldsUnlessItsAuthorWasRevokedFirst(t *testing.T) {
+	own, stray := twoHistories(t)
+	issue := func() *auth.Credential { return must(own[0].settings.Credential.Issue(auth.Admin, "ops")) }
+	ex, leaked, good := issue(), issue(), issue()
+	asEx := must(client.New(stray.addrs(), ex))
+	defer asEx.Close()
+	before := asEx.Call(t.Context(), revocationOf(leaked.ID), nil)
+	own.do(revocationOf(ex.ID), nil)
+	if err := errors.Join(before, asEx.Call(t.Context(), revocationOf(good.ID), nil)); err != nil {
+		t.Fatal(err)
+	}
+	if own[0].takeStray(stray[0]); !own[0].revoked(leaked.ID) || own[0].revoked(good.ID) {
+		t.Errorf("revoked: the earlier %v, the later %v", own[0].revoked(leaked.ID), own[0].revoked(good.ID))
 	}
 }
