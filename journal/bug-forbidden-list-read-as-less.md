@@ -12,7 +12,8 @@ Meanwhile a note with a date, and a block list's `; EOF`, refused the file.
 
 **Wrong turns.** Reading every pair of addresses as a range would let `8.8.8.8 192.0.2.1` forbid most of the internet, and refusing every pair would break lists of hosts. A pair is in doubt only within one /8, or on the edges of networks.
 The first message for an uneven range gave four prefixes "and so on". Pasted back, that would have been read as four prefixes and a note.
+Allowing a dash before a note let `2001:db8::1-ff` pass for an address and a note, which the old reader refused. An independent attempt showed that; a number or a group of hex digits after a dash is now refused.
 
-**Tests.** `TestALineThatMaySayMoreIsRefusedOrElseReadWhole` has 34 forms, each in three places. `TestNotesAndCommentsForbidNothingMore`.
+**Tests.** `TestALineThatMaySayMoreIsRefusedOrElseReadWhole` has 39 forms, each in three places. `TestNotesAndCommentsForbidNothingMore`.
 
 **Cost.** Two nearby hosts on one line are now refused. A list with a note on every line reads in twice the time: 2.5 s for 400,000 on a busy machine.

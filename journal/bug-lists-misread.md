@@ -11,6 +11,10 @@ Rows with no AS are passed over, unless no row has one. A `#` inside a name is p
 
 **Considered.** Refusing every `203.0.113.0 24` among targets would refuse long lists of hosts for one unlucky weight. It is refused only if every line is like that.
 
+**A bug that the fix made.** At first any row whose AS cell was empty was passed over, unread. An independent attempt showed that a doubled tab or two swapped cells then gave the covering prefix's network.
+Such a row must now parse, and have no number in the name's place. The same attempt found that one `32` among lengths hid them, and that `64,500` was still AS64.
+A short number after two tabs and before a space is refused too, since it may start a name.
+
 **Tests.** `TestOrdinaryTablesOfNetworksAreRead`, `TestRangesAndMasksAreReadWholeOrRefused`. Every file that first showed it now gives its right value or a refusal with the cause.
 
 **Cost.** `192.0.2.1 24 Name` needs `AS24`. Lists read a fifth slower.

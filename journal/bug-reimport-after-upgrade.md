@@ -10,7 +10,11 @@
 
 **Wrong guess.** Listing the old ids in the chunk would need no new request. But it would save them, and two mtr reports that differ can share an old id, so the second would be lost.
 
-**Test.** `TestWhatAnEarlierReleaseImportedIsNotCountedAgain`. Its ids came from the code of c4e8eda and of 14f837d. With the programs themselves, that file imported under c4e8eda and again after an upgrade counted 52 results before, and 28 now.
+**A bug that the fix made.** Asking was not enough for mtr. Its reports have no time, so a healthy report's id was also the old id of a lossy one with other columns, and `import` dropped that one and exited 0.
+An independent attempt to break the fix showed it. mtr now has no former ids (`TestAnMtrReportIsNotTakenForAnother`). So a report without the usual columns that c4e8eda imported counts once more, which is the lesser harm.
+`TestAnMtrReportThatTheFirstReleaseMisreadCountsOnce` is expected to fail.
+
+**Test.** `TestWhatAnEarlierReleaseImportedIsNotCountedAgain`. Its ids came from the code of c4e8eda and of 14f837d.
 
 **Cost.** Other tools' traces and reports are built three times. There is one more request, `POST /v1/imports/known`, and a file that needs it cannot be imported through a node that is not upgraded.
 What was counted under an old reading stays as it was read. An old `import` program that is run after a new one still counts such a record again.

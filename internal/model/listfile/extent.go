@@ -34,6 +34,10 @@ func maskBits(text string) (int, bool) {
 // the end of its range. The range is not valid if the word can be none of these.
 func extent(addr netip.Addr, word string) netipx.IPRange {
 	word = strings.TrimPrefix(word, "/")
+	// A spreadsheet may give a length decimals.
+	if length, cut := strings.CutSuffix(word, ".0"); cut && whole.MatchString(length) {
+		word = length
+	}
 	bits, sized := maskBits(word)
 	n, err := strconv.Atoi(word)
 	if err == nil && n <= addr.BitLen() {

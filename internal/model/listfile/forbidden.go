@@ -52,8 +52,11 @@ var (
 	through  = regexp.MustCompile(`^([-–—~>=]+|\.\.+|…|→|(?i:to|through|thru|until|bis))$`)
 	dateLike = regexp.MustCompile(`^((19|20)\d\d([-./]\d\d?){0,2}([T_].*)?|([0-2]?\d|3[01])[-./]([0-2]?\d|3[01])[-./](19|20)?\d\d)$`)
 	// shortPrefix matches 10/8, 198.19/16 and 203.0.113.*, with the octets that are given and any length.
-	shortPrefix = regexp.MustCompile(`^(\d{1,3}(?:\.\d{1,3}){0,3})(?:\.?/(\d\d?)|(?:\.[*xX%]+)+(?:/\d+)?|\.)$`)
+	shortPrefix = regexp.MustCompile(`^(\d{1,3}(?:\.\d{1,3}){0,3})(?:\.?/([89]|[1-3]\d)|(?:\.[*xX%]+)+(?:/\d+)?|\.)$`)
 	dotted      = regexp.MustCompile(`\d\.\d+\.[\d*xX\[]|::|[[:xdigit:]]{4}:[[:xdigit:]:]+(/\d|\*)`)
+	// These match the end of a range that is cut short, as in 192.0.2.0-3.255 and 2001:db8::1-ff.
+	rangeEnd    = regexp.MustCompile(`^\d[\d.]*$`)
+	hexGroup    = regexp.MustCompile(`^[[:xdigit:]]{1,4}(:[[:xdigit:]]{1,4})*$`)
 	smallNumber = regexp.MustCompile(`^/?\d{1,3}$`)
 )
 
@@ -105,11 +108,12 @@ func (l *forbiddenLine) take(word string) {
 		l.prefixes = span.AppendPrefixes(l.prefixes)
 		l.doubt = cmp.Or(l.doubt, fmt.Errorf("%.80q may make %s stand for more; write %s if so, and else put it on a line of its own, or after a #", word, l.last.Addr(), spell(span)))
 	}
+	ends := l.ranging && rangeEnd.MatchString(word) && !dateLike.MatchString(word) || l.ranging && l.last.Addr().Is6() && hexGroup.MatchString(word)
 	l.ranging, l.adjacent = l.adjacent && through.MatchString(word), err == nil
 	switch {
 	case err == nil:
 		l.prefixes, l.last, l.bare = append(l.prefixes, prefix.Masked()), prefix, !strings.Contains(word, "/")
-	case !l.last.IsValid() || resemblesAddress(word, !l.noted) || l.bare && smallNumber.MatchString(word):
+	case !l.last.IsValid() || resemblesAddress(word, !l.noted) || l.bare && smallNumber.MatchString(word) || ends:
 		if l.doubt = cmp.Or(l.doubt, err); resemblesAddress(word, true) {
 			l.prefixes = appendLoose(l.prefixes, word)
 		}

@@ -14,7 +14,7 @@ var (
 	// so a mistyped first entry is refused and not passed over.
 	addressLike = regexp.MustCompile(`\d\.\d+\.\d+[./]\d|::|(:[0-9a-fA-F]+){3}`)
 	hostLike    = regexp.MustCompile(`^[\w*-]+(\.[\w-]+)+$`)
-	entryLike   = regexp.MustCompile(`^(?i:ASN?)?\d|^[[:xdigit:]]{4}:[[:xdigit:]*]`)
+	entryLike   = regexp.MustCompile(`^(?i:ASN?)?\d+($|[^\pL\d])|^[[:xdigit:]]{4}:[[:xdigit:]*]`)
 	// A line with one of these is a sentence, such as "Prefixes by traffic".
 	joiningWord = regexp.MustCompile(`^(?i:a|an|the|and|or|by|with|of|per|for|in|on|then|each|our|its|their|is|are)$`)
 )

@@ -36,7 +36,7 @@ func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
 			if lacking == nil && f[asnColumn] == "" {
 				lacking = fmt.Errorf("%s:%d: %w", name, r.line, lacksAS(f))
 			}
-			return nil
+			return doubtNoAS(f)
 		}
 		prefixes, asn, err := parseNetwork(f)
 		for _, prefix := range prefixes {
@@ -68,6 +68,19 @@ func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
 		return nil, err
 	}
 	return networks, nil
+}
+
+// doubtNoAS refuses a line that has no AS number only because its cells are out of place.
+func doubtNoAS(f fields) error {
+	if f[asnColumn] == "NA" {
+		return nil
+	}
+	if origins.MatchString(f[nameColumn]) {
+		return fmt.Errorf("%.80q stands in the name's place, and there is no AS number; give every column one cell", f[nameColumn])
+	}
+	f[asnColumn] = "0"
+	_, _, err := parseNetwork(f)
+	return err
 }
 
 func lacksAS(f fields) error {
@@ -128,9 +141,12 @@ func doubtAS(r row, f fields, after []string) error {
 			return fmt.Errorf("%s may be the length of %s, with no AS number after it; write AS%[1]s if it is that number", asn, addr)
 		}
 	}
-	if r.separator == ' ' && len(after) > 0 && !strings.Contains(r.text, asn+"\t") {
+	if prefixLength.MatchString(asn) && strings.Contains(r.text, "\t\t"+asn+" ") {
+		return fmt.Errorf("%s may start a name, after an empty cell; write AS%[1]s if it is the AS number", asn)
+	}
+	if (r.separator == ' ' || r.separator == ',') && len(after) > 0 && !strings.Contains(r.text, asn+"\t") {
 		if spaced := asn + " " + after[0]; groupedByBlanks.MatchString(spaced) {
-			return fmt.Errorf("%q may be one number; write the AS number with no space in it, or as AS%s", spaced, asn)
+			return fmt.Errorf("%q may be one number; write the AS number with nothing between its digits, or as AS%s", spaced, asn)
 		}
 	}
 	return nil

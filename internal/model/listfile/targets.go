@@ -49,21 +49,24 @@ func readTargets(name string, r io.Reader, stored bool) ([]plan.Target, error) {
 		entries = append(entries, listed{target, f[weightColumn], r.line})
 		return nil
 	}
-	sized := 0
+	// sized counts the first lines, while each has a number that may be its address's length.
+	sized, wide := 0, false
 	l.byPosition = func(r row) error {
 		f, err := targetFields(r.cells)
 		if err != nil {
 			return err
 		}
-		if addr, err := netip.ParseAddr(f[prefixColumn]); err == nil && sized == len(entries) && isBlock(extent(addr, f[weightColumn]), addr) {
-			sized++
+		if addr, err := netip.ParseAddr(f[prefixColumn]); err == nil && sized == len(entries) {
+			if span := extent(addr, f[weightColumn]); span.From() == addr {
+				sized, wide = sized+1, wide || isBlock(span, addr)
+			}
 		}
 		return l.byName(r, f)
 	}
 	if err := l.read(name, r); err != nil {
 		return nil, err
 	}
-	if sized > 0 && sized == len(entries) && !stored {
+	if wide && sized == len(entries) && !stored {
 		e := entries[0]
 		return nil, fmt.Errorf("%s:%d: %s may be a length or a weight; write %s/%[3]s, or else %[5]s %[3]s", name, e.line, e.weight, e.Addr, e.Prefix)
 	}

@@ -206,33 +206,61 @@ func TestPatienceCoversAnOutageAtTheStart(t *testing.T) {
 	})
 }
 
-// The ids are those that each release's own code gave to the file's records.
+// importedBy returns a cluster that holds the ids which a release's own code gave to a file's records. It also returns the file's mtr reports, and the rest.
+func importedBy(t *testing.T, release string) (c *cluster, mtr, rest string) {
+	c = newCluster(t, true)
+	file, err := os.ReadFile("testdata/reread.jsonl")
+	listed, listErr := os.ReadFile("testdata/reread." + release + ".ids")
+	ids, hexErr := hex.DecodeString(strings.ReplaceAll(string(listed), "\n", ""))
+	if err := errors.Join(err, listErr, hexErr); err != nil {
+		t.Fatal(err)
+	}
+	var saved api.Chunk
+	for id := range slices.Chunk(ids, len(api.RecordID{})) {
+		saved.IDs = append(saved.IDs, api.RecordID(id))
+	}
+	c.state.Apply(state.ChunkEntry(0, &saved, new(evidence.Batch), 0))
+	for line := range strings.Lines(string(file)) {
+		if strings.Contains(line, `"mtr"`) {
+			mtr += line
+		} else {
+			rest += line
+		}
+	}
+	return c, mtr, rest
+}
+
 func TestWhatAnEarlierReleaseImportedIsNotCountedAgain(t *testing.T) {
 	for _, release := range []string{"c4e8eda", "14f837d"} {
 		t.Run(release, func(t *testing.T) {
-			c := newCluster(t, true)
-			file, err := os.ReadFile("testdata/reread.jsonl")
-			listed, listErr := os.ReadFile("testdata/reread." + release + ".ids")
-			ids, hexErr := hex.DecodeString(strings.ReplaceAll(string(listed), "\n", ""))
-			if err := errors.Join(err, listErr, hexErr); err != nil {
-				t.Fatal(err)
+			c, mtr, file := importedBy(t, release)
+			if release != "c4e8eda" {
+				file += mtr
 			}
-			var saved api.Chunk
-			for id := range slices.Chunk(ids, len(api.RecordID{})) {
-				saved.IDs = append(saved.IDs, api.RecordID(id))
-			}
-			c.state.Apply(state.ChunkEntry(0, &saved, new(evidence.Batch), 0))
-			c.expect(t, 0, string(file))
-			c.expect(t, 2, string(file)+records(2, "a", 1))
+			c.expect(t, 0, file)
+			c.expect(t, 2, file+records(2, "a", 1))
 		})
 	}
-	t.Run("neither", func(t *testing.T) {
-		// These two reports were once read alike.
-		const report = `{"report":{"mtr":{"src":"h","dst":"192.0.2.9"},"hubs":[{"count":1,"host":"10.0.0.1","Snt":10,"Drop":%d,"Avg":2}]}}`
-		c := newCluster(t, false)
-		c.expect(t, 11, fmt.Sprintf(report, 1))
-		c.expect(t, 22, fmt.Sprintf(report, 2))
-	})
+}
+
+// c4e8eda read both alike, and the first as it is read today.
+func TestAnMtrReportIsNotTakenForAnother(t *testing.T) {
+	const report = `{"report":{"mtr":{"src":"h","dst":"192.0.2.9"},"hubs":[{"count":1,"host":"10.0.0.1","Snt":10,%s,"Avg":2}]}}`
+	c := newCluster(t, false)
+	c.expect(t, 11, fmt.Sprintf(report, `"Loss%":0`))
+	c.expect(t, 22, fmt.Sprintf(report, `"Drop":5`))
+}
+
+func TestAnMtrReportThatTheFirstReleaseMisreadCountsOnce(t *testing.T) {
+	c, mtr, _ := importedBy(t, "c4e8eda")
+	result, err := c.run(t, time.Minute, mtr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if counted := result.Status.ResultsCounted; counted != 0 {
+		err = fmt.Errorf("%d results count again", counted)
+	}
+	knownbug.Shows(t, err)
 }
 
 // Each file is byte for byte a renamed copy of the other, which must count once. No rule can tell the two cases apart.

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"math"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -85,25 +84,9 @@ func (p *parser) mtr(text []byte) error {
 	if err := decode(text, &output); err != nil {
 		return err
 	}
-	return p.inEachReading(func(p *parser) error { return p.mtrReport(&output) })
-}
-
-// usual keeps mtr's default columns, and takes a missing one for 0.
-func (c *mtrColumns) usual() mtrColumns {
-	zero := new(mtrNumber)
-	return mtrColumns{TTL: c.TTL, Host: c.Host, LossPercent: cmp.Or(c.LossPercent, zero), Snt: cmp.Or(c.Snt, zero), Avg: cmp.Or(c.Avg, zero)}
-}
-
-func (p *parser) mtrReport(output *mtrOutput) error {
-	run, columns := output.Report.Run, slices.Clone(output.Report.Hubs)
-	hubs := make([]mtrHub, len(columns))
+	run, hubs := output.Report.Run, make([]mtrHub, len(output.Report.Hubs))
 	for i := range hubs {
-		if p.reading < byAddress {
-			hubs[i] = columns[i].hub(run.Tests)
-			continue
-		}
-		c := columns[i].usual()
-		columns[i], hubs[i] = c, mtrHub{c.TTL, c.Host, *c.LossPercent, *c.Snt, *c.Avg}
+		hubs[i] = output.Report.Hubs[i].hub(run.Tests)
 	}
 	hops := path{}
 	var anyAddr netip.Addr
@@ -131,7 +114,7 @@ func (p *parser) mtrReport(output *mtrOutput) error {
 		}
 		replies := uint32(math.Round(sent * float64(100-hub.LossPercent) / 100))
 		probes := evidence.Probes{Time: noTime, TTL: uint8(hub.TTL), Sent: uint32(sent)}
-		if err := p.addTotals(def, probes, replies, rttTotals{Avg: (*float64)(columns[i].rtt())}); err != nil {
+		if err := p.addTotals(def, probes, replies, rttTotals{Avg: (*float64)(output.Report.Hubs[i].rtt())}); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 // A record's id follows from how it is read, and other tools' files are read better than they
 // were. A cluster may hold the same measurement under the id that an earlier release gave it.
 // So each change to what a released parser makes of a file needs a new reading here.
+// mtr has none: its reports have no time, so a poorer reading gives different ones the same id.
 
 // reading is a way to read other tools' files. Greater ones are older.
 type reading uint8
@@ -17,7 +18,7 @@ const (
 	current reading = iota
 	// tooBigIsAHop took "packet too big" for an answer from the hop that was probed.
 	tooBigIsAHop
-	// byAddress also told arrival by address alone, and knew no totals but mtr's usual columns.
+	// byAddress also told arrival by address alone, and knew no totals.
 	byAddress
 )
 

@@ -20,6 +20,7 @@ func parseLinkFilter(r *http.Request) (f linkFilter, err error) {
 		if err := end.UnmarshalText([]byte(r.FormValue(name))); err != nil {
 			return f, api.Errorf(api.Invalid, "the %s parameter is not an address: %v", name, err)
 		}
+		*end = end.Unmap()
 	}
 	return f, nil
 }

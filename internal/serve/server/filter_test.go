@@ -88,6 +88,7 @@ func TestWhatNoProbeReachesIsNotWatched(t *testing.T) {
 	c.settle()
 	for query, want := range map[string]api.Code{
 		"paths?near=100.64.0.1&far=100.64.1.1":    "",
+		"verdicts?far=::ffff:100.64.1.1":          "",
 		"paths?addr=100.64.0.1":                   "",
 		"paths?addr=198.18.9.1":                   "",
 		"paths?site=ams":                          "",
