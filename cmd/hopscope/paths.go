@@ -71,7 +71,7 @@ func (c *pathsCommand) query(ctx context.Context) (api.Query, error) {
 		}
 		if site := api.SiteNamed(agents, strings.TrimSpace(c.What)); site != "" {
 			q = api.Query{Site: site}
-		} else if q.Site != "" {
+		} else if q.Site != "" && !c.isImported(ctx, q) {
 			return q, fmt.Errorf("%q is no prefix, address, link or AS number, and no site has that name; for an incident, use hopscope explain", c.What)
 		}
 	}
@@ -80,6 +80,12 @@ func (c *pathsCommand) query(ctx context.Context) (api.Query, error) {
 	}
 	q.Offset, q.Limit = c.Offset, c.Limit
 	return q, nil
+}
+
+// isImported reports whether a site with no agents has paths from a file.
+func (c *pathsCommand) isImported(ctx context.Context, q api.Query) bool {
+	var paths api.Paths
+	return c.get(ctx, api.PathPaths+"?"+q.Encode(), &paths) == nil && paths.Total > 0
 }
 
 func (c *pathsCommand) showLinks(ctx context.Context, q api.Query) (found bool, err error) {
