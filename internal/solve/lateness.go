@@ -13,13 +13,13 @@ import (
 
 // A reply is late against a round trip from before the trouble. This file keeps those apart from the ones that hold the fault.
 
-// A mark is the usual round trip to the end of a way from a site.
+// A mark is the usual round trip to the end of a way from a site, or what one step usually adds to it.
 type mark struct {
 	Way uint64
 	RTT time.Duration
 }
 
-const mostMarks = 4096
+const mostMarks = 8192
 
 // waysOf names the way to each of a flow's hops.
 func waysOf(f *seam.Flow) []uint64 {
@@ -31,6 +31,31 @@ func waysOf(f *seam.Flow) []uint64 {
 		ways[i] = h.Sum64()
 	}
 	return ways
+}
+
+// stepTo names the step from the flow's previous address to a hop, by whatever way it is reached, and returns what it adds to the round trip.
+// That is 0 unless one trace timed both ends.
+func stepTo(f *seam.Flow, i int) (step uint64, adds time.Duration) {
+	from := i - 1
+	for from >= 0 && !f.Hops[from].Addr.IsValid() {
+		from--
+	}
+	if from < 0 {
+		return 0, 0
+	}
+	near, far := &f.Hops[from], &f.Hops[i]
+	if near.RTT == 0 || far.RTT == 0 || !near.Fresh || !far.Fresh {
+		return 0, 0
+	}
+	h := fnv.New64a()
+	h.Write(slices.Concat(near.Addr.AsSlice(), far.Addr.AsSlice(), []byte(f.Site)))
+	return h.Sum64(), max(far.RTT-near.RTT, 1)
+}
+
+func (t *trial) mark(way uint64, rtt time.Duration) {
+	if marks := t.marked(); rtt > 0 && marks[way] == 0 && len(t.Marks) < mostMarks {
+		marks[way], t.Marks = rtt, append(t.Marks, mark{way, rtt})
+	}
 }
 
 func (t *trial) marked() map[uint64]time.Duration {
@@ -48,14 +73,15 @@ func (t *trial) usual(f *seam.Flow) []time.Duration {
 	if t.Symptom != delay || f.Since >= t.Onset {
 		return nil
 	}
-	usual, marks := []time.Duration{f.Usual}, t.marked()
+	usual := []time.Duration{f.Usual}
 	for i, way := range waysOf(f) {
 		rtt := f.Hops[i].RTT
 		if rtt > f.Usual+t.Excess/2 {
 			rtt = 0
 		}
-		if usual = append(usual, rtt); rtt > 0 && marks[way] == 0 && len(t.Marks) < mostMarks {
-			marks[way], t.Marks = rtt, append(t.Marks, mark{way, rtt})
+		if usual = append(usual, rtt); rtt > 0 {
+			t.mark(way, rtt)
+			t.mark(stepTo(f, i))
 		}
 	}
 	return usual
@@ -81,10 +107,34 @@ func (t *trial) inherited(f *seam.Flow, rtt time.Duration) []time.Duration {
 		}
 	}
 	if marked == 0 || marked < past {
-		return nil
+		return t.stepped(f, rtt)
 	}
 	traced := f.Hops[last-1].RTT
 	usual[0] = max(rtt, traced) - (f.Hops[marked-1].RTT - usual[marked])
+	return usual
+}
+
+// stepped does the same for a flow that comes to the finding by a new way. Its trace holds as much delay as the finding's steps exceed their marks by.
+func (t *trial) stepped(f *seam.Flow, rtt time.Duration) []time.Duration {
+	usual := make([]time.Duration, len(f.Hops)+1)
+	var held, traced time.Duration
+	for i := range f.Hops {
+		hop := &f.Hops[i]
+		if slices.ContainsFunc(t.Finding.Links, func(l verdict.Link) bool { return l.Far == hop.Addr }) {
+			step, adds := stepTo(f, i)
+			if adds == 0 || t.marked()[step] == 0 {
+				return nil
+			}
+			held, traced = held+adds-t.marked()[step], hop.RTT
+		}
+		if hop.Fresh && hop.RTT > 0 {
+			usual[i+1] = max(hop.RTT-held, 0)
+		}
+	}
+	if traced == 0 {
+		return nil
+	}
+	usual[0] = max(rtt, traced) - held
 	return usual
 }
 

@@ -61,14 +61,28 @@ func rehashed(at float64, router string) object {
 	return object{"at_s": at, "kind": "rehash", "router": router}
 }
 
+// outlasts checks that a delay's verdict is as wanted for as long as the first event lasts, and is over a minute after its repair.
+func (e ending) outlasts(t *testing.T) {
+	t.Helper()
+	repair := e.to
+	check(t, e.run(t))
+	e.events[0]["until_s"] = repair
+	e.from, e.to, e.want = repair+60, repair+70, noneOpen
+	check(t, e.run(t))
+}
+
+func TestANamedDelayOutlastsARerouteBeforeIt(t *testing.T) {
+	t.Parallel()
+	ending{
+		links: strings.ReplaceAll(uplinks, "-a", "-y") + branches + lastHops + "y-a a-y", unusual: map[string]object{"a-y": {"cost_ab": 5, "cost_ba": 5}},
+		events: []object{delayed(40, 0, "m1-n1", 60), costed(100, 0, "y-a", 9, 9)}, from: 130, to: 160, want: someNamed,
+	}.outlasts(t)
+}
+
 // TestKnownEndings runs the days on which a verdict still ends wrongly. Any change to the solver alters its probes, and may hide one by luck.
 func TestKnownEndings(t *testing.T) {
 	const plain = uplinks + branches + lastHops
 	for name, e := range map[string]ending{
-		"a reroute before a named delay": {
-			links: strings.ReplaceAll(uplinks, "-a", "-y") + branches + lastHops + "y-a a-y", unusual: map[string]object{"a-y": {"cost_ab": 5, "cost_ba": 5}},
-			events: []object{delayed(40, 0, "m1-n1", 60), costed(100, 0, "y-a", 9, 9)}, from: 130, to: 150, want: someNamed,
-		},
 		"a reroute during an unplaced delay": {
 			links: plain + "a-x x-z", unusual: map[string]object{"a-x": {"cost_ab": 9, "cost_ba": 9}},
 			events: []object{delayed(40, 0, "z-e1", 60), costed(100, 0, "a-x", 1, 9)}, from: 70, to: 270, want: someOpen,
