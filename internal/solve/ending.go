@@ -28,7 +28,7 @@ func (in *incident) note(worries []*worry) {
 		h := w.Harm
 		h.Usual = h.Usual || in.Why == verdict.Rerouted
 		switch i := slices.IndexFunc(in.Harms, func(o harm) bool { return o.Place == h.Place }); {
-		case h.Place.Kind == 0, len(in.Harms) > 0 && w.background():
+		case h.Place.Kind == 0, len(in.Harms) > 0 && (w.background() || in.Why == verdict.Rerouted && in.Harms[0].predates(w)):
 		case i >= 0 && (h.Placed || !in.Harms[i].Placed):
 			in.Harms[i] = h
 		case i < 0 && len(in.Harms) < mostHarms:
@@ -36,6 +36,12 @@ func (in *incident) note(worries []*worry) {
 		}
 	}
 	slices.SortStableFunc(in.Harms, func(a, b harm) int { return cmp.Compare(b.Size, a.Size) })
+}
+
+// predates reports whether a delay was there, at the worry's size, long before it was put down to a reroute.
+// Then the new routes do not explain it, and only the round trips from before can show its end.
+func (h *harm) predates(w *worry) bool {
+	return h.Symptom == delay && !h.Usual && w.Seen.Sub(h.Onset) > stirLag && (w.Excess-h.Excess).Abs() < h.Excess/4
 }
 
 // mend takes the proof that flows have been well since a time. Their harm was last seen at another.

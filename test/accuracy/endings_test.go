@@ -79,14 +79,18 @@ func TestANamedDelayOutlastsARerouteBeforeIt(t *testing.T) {
 	}.outlasts(t)
 }
 
+func TestAnUnplacedDelayOutlastsAReroute(t *testing.T) {
+	t.Parallel()
+	ending{
+		links: uplinks + branches + lastHops + "a-x x-z", unusual: map[string]object{"a-x": {"cost_ab": 9, "cost_ba": 9}},
+		events: []object{delayed(40, 0, "z-e1", 60), costed(100, 0, "a-x", 1, 9)}, from: 70, to: 270, want: someOpen,
+	}.outlasts(t)
+}
+
 // TestKnownEndings runs the days on which a verdict still ends wrongly. Any change to the solver alters its probes, and may hide one by luck.
 func TestKnownEndings(t *testing.T) {
 	const plain = uplinks + branches + lastHops
 	for name, e := range map[string]ending{
-		"a reroute during an unplaced delay": {
-			links: plain + "a-x x-z", unusual: map[string]object{"a-x": {"cost_ab": 9, "cost_ba": 9}},
-			events: []object{delayed(40, 0, "z-e1", 60), costed(100, 0, "a-x", 1, 9)}, from: 70, to: 270, want: someOpen,
-		},
 		"a dead link is drained and put back": {
 			links: plain, events: []object{lossy(40, 0, "m1-n1", 1, 0), costed(80, 140, "m1-n1", 9, 9)}, from: 200, to: 210, want: someNamed,
 		},
