@@ -24,3 +24,4 @@ And it dated a salvaged list by the salvage, so that an older stray beat a newer
 (`TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet`).
 It also took a node's fast clock off the stray's time even where that was the voters' median (`TestAFastClockCountsAgainstAStrayListOnlyIfItSetThatHistorysTime`).
 And it merged revocations that a long-revoked admin had made at a wiped founder. They now carry an author and a time (`TestAStrayRevocationHoldsUnlessItsAuthorWasRevokedFirst`).
+A second attack found that a stray list with the text already in force left no date, so one from between the two then won. It is now set again.

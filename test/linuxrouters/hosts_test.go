@@ -62,7 +62,7 @@ func (h *oddHost) translate(option string) {
 	h.run(h.host, `nft 'add table inet n; add chain inet n p { type nat hook postrouting priority 100; }
 		add rule inet n p meta nfproto ipv4 snat ip to %s %[3]s; add rule inet n p meta nfproto ipv6 snat ip6 to %[2]s %[3]s'`,
 		h.site.Agents[0], h.site.Agents6[0], option)
-	h.run(h.host, `ip address add 192.0.2.7 dev lo; ip address add 2001:db8:7::7 dev lo
+	h.run(h.host, `ip address add 192.0.2.7 dev lo; ip address add 2001:db8:7::7 dev lo nodad
 		ip route replace default via %s dev agent0 onlink src 192.0.2.7; ip route replace default via %s dev agent0 onlink src 2001:db8:7::7`,
 		h.site.Gateway, h.site.Gateway6)
 }

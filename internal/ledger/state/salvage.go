@@ -123,20 +123,24 @@ func (s *State) Lists() []api.Setting { return slices.Sorted(maps.Keys(s.Setting
 
 // StrayList judges a list of another history, which the given node held. It returns the command that
 // puts it in force here, or why it must stay out, or neither if it is in force already.
-func (s *State) StrayList(stray *State, name api.Setting, node string) (*Command, error) {
+func (s *State) StrayList(stray *State, name api.Setting, node string) (_ *Command, objection error) {
 	subject := ListSubject(name)
 	own, theirs := s.Overwrites[subject], stray.Overwrites[subject]
 	// Both histories have measured this node's clock, which shows if that one ran ahead.
 	theirs.Time = theirs.Time.Add(-max(s.ClockOffsets[node]-stray.ClockOffsets[node], 0))
 	switch {
-	case bytes.Equal(s.Settings[name].Packed, stray.Settings[name].Packed):
-		return nil, nil
 	case theirs.Number == 0:
-		return nil, errors.New("an earlier version saved it, and not who set it or when")
+		objection = errors.New("an earlier version saved it, and not who set it or when")
 	case s.Revoked[theirs.Author]:
-		return nil, errors.New("its author is revoked")
+		objection = errors.New("its author is revoked")
 	case own.Time > theirs.Time || own.Time == theirs.Time && own.Number >= theirs.Number:
-		return nil, errors.New("the cluster has changed that list since")
+		objection = errors.New("the cluster has changed that list since")
+	default:
+		// Even the same text is set again, or a list from between the two would pass for later.
+		return &Command{Author: theirs.Author, Subject: subject, After: s.Commands, Given: theirs.Time}, nil
 	}
-	return &Command{Author: theirs.Author, Subject: subject, After: s.Commands, Given: theirs.Time}, nil
+	if bytes.Equal(s.Settings[name].Packed, stray.Settings[name].Packed) {
+		return nil, nil
+	}
+	return nil, objection
 }

@@ -73,8 +73,11 @@ func TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet(t *testing.T) {
 		s.Apply(c.Entry(NewUpload(uint64(c.Given), api.Forbidden, []byte(text)).Entry(Ticket(c.Given), 0)))
 	}
 	histories := []*State{New(), New(), New()}
-	texts := []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"}
-	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {2, 0, 1}} {
+	for try, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {2, 0, 1}, {0, 2, 1}} {
+		texts := []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"}
+		if try == 3 {
+			texts[2] = texts[0]
+		}
 		for i := range histories {
 			histories[i] = New()
 			histories[i].Apply(CutEntry(at(float64(-i)))) // The later it was given, the staler its cut.
