@@ -7,7 +7,7 @@
 **Cause.** A tunnel's routers send their replies on to its end, so all of them suffer wherever the fault lies. The last link ends at a router with several addresses, and the routers before it on other branches
 look like one. So only an unlikely rival stood for it, or one that those branches cleared. A hop that a flow had not measured also lost the mark that its replies go on.
 
-**Fix.** If the lost replies of a claim's routers go on past its end, the claim takes in the next link, unless flows on that very step come back. Narrowing obeys the same rule.
+**Fix.** If the lost replies of a claim's labelled routers go on past its end, the claim takes in the next link, unless flows on that very step come back. Narrowing obeys the same rule.
 The mark is lent between flows, as hop counts were.
 
 **Tests.** The script "the last link of a tunnel whose routers answer by way of its end", which gave false blame on 3 seeds of 3 before, and a replay in `TestMendedClaims`.

@@ -55,15 +55,16 @@ func (v *view) objection(c *claim, all []*rival, best *rival) string {
 	return ""
 }
 
-// runsOn reports whether the fault may lie just past a claim: the replies of its routers go on along the path, as in a tunnel,
+// runsOn reports whether the fault may lie just past a claim: the replies of its routers go on to the end of a tunnel,
 // so that their loss says nothing of where, and no flows remove the next link.
+// Replies that only follow one-way routes do not count: there the flows that part and still suffer place the fault.
 func (v *view) runsOn(c *claim) bool {
 	v.listen()
 	var replies count
 	for _, b := range c.ends {
 		for _, h := range b.hops {
 			if h.ttl > b.from && h.ttl <= b.to {
-				replies.add(count{h.K, h.K * oneIf(h.reach > b.to)}, 1)
+				replies.add(count{h.K, h.K * oneIf(h.reach > b.to && b.route[h.ttl-1].Tunnel)}, 1)
 			}
 		}
 	}
