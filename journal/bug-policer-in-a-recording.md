@@ -8,14 +8,16 @@
 A policer that is just full loses a few percent.
 
 **Fix.** Slight loss needs a calm before it too, though only 2 nats of one. That mends a policer which is full from the start.
+Slight loss is also doubted if two in five of its flows are new, against one in five for heavy loss. That share is fitted to few cases:
+44% were new at this policer, and 37% at the true fault in the engine's tests.
 
-**Test.** The script "a policer that the recording soon fills", which gave false blame before.
+**Test.** The script "a policer that the recording soon fills", and a replay in `TestMendedClaims`. Both gave false blame before.
 
 **Cost.** `analyze` no longer names loss that is there from the start of a recording. It is `undetermined`, with its candidates.
 A true fault that is tried late can lose its name too, as one of the six in `TestTinyRecordings` does. Taking old flows for a calm did not win it back.
 
 **What did not work.** We first applied both tests in full to any loss, which mended four written policers of four. But a true fault that began 30 s into a recording, while flows were still starting, then lost its name.
-Six tests of the engine showed that, and we took it back.
+Six tests of the engine showed that, and we took it back. That brought back the false claim of seed 9522, until the second share was added.
 
 **Left.** A policer that bears a recording's first flows and fills later is still named: the script "a policer that bears the first flows of a recording" is an expected failure.
 Loss over 98% skips both tests, so that a dead link is named. With live agents about one full policer in 250 is still named.

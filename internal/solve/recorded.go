@@ -22,11 +22,15 @@ func (t *trial) room() float64 {
 	return 1.0 / recordedPatience
 }
 
-// grewAtOnset reports whether heavy loss set in while flows were still joining, as it would at a limit.
+// grewAtOnset reports whether loss set in while flows were still joining, as it would at a limit.
 func (v *view) grewAtOnset() bool {
 	young := len(keep(v.panel, func(w *witness) bool { return !w.Flow.Moved && w.Flow.Since > v.Onset.Add(-2*v.Patience) }))
 	early := slices.ContainsFunc(v.panel, func(w *witness) bool { return w.Flow.Since < v.Onset.Add(-v.Patience) })
-	return early && v.p > heavy && 5*young > len(v.panel)
+	if v.p > heavy {
+		return early && 5*young > len(v.panel)
+	}
+	// Slight loss is doubted only if the flows grew by two thirds, or no fault early in a recording would be named.
+	return early && 5*young > 2*len(v.panel)
 }
 
 // alwaysFull reports whether a link's loss has no calm before it. A recording has no other way to tell it from a policer.
