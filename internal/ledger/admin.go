@@ -38,12 +38,17 @@ func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
 	if l.roleOf(addr) == replica.Outside {
 		return fmt.Errorf("%s is not a member", addr)
 	}
-	var needed bool
-	if err := l.until(ctx, func(c *replica.Core) { needed = c.HoldsLastCopy(addr) },
-		addr+" is unchanged: the other voters are still fetching its raw evidence", func(Status) bool { return !needed }); err != nil {
+	if err := l.awaitSecondCopy(ctx, addr); err != nil {
 		return err
 	}
 	return l.reduce(ctx, by, addr, replica.Outside)
+}
+
+// awaitSecondCopy waits while a node has old entries that no other voter has fetched.
+func (l *Ledger) awaitSecondCopy(ctx context.Context, addr string) error {
+	var needed bool
+	return l.until(ctx, func(c *replica.Core) { needed = c.HoldsLastCopy(addr) },
+		addr+" must stay: the other voters are still fetching its raw evidence", func(Status) bool { return !needed })
 }
 
 // Replace gives a new node the role of an old one, which it then removes.
@@ -87,10 +92,13 @@ func (l *Ledger) Drain(ctx context.Context) error {
 
 // Leave runs prepare, which makes this node ready to stop, and fails unless the other voters have a
 // quorum both before and after that. From then on they do not count on this node until it restarts.
+// Its disk may be about to go, so it also waits for the last copy of old entries to be fetched.
 func (l *Ledger) Leave(ctx context.Context, prepare func() error) error {
 	r := l.run.Load()
 	r.step((*replica.Core).Leave)
-	for _, step := range []func() error{func() error { return l.othersHaveQuorum(ctx) }, prepare, func() error { return l.othersHaveQuorum(ctx) }} {
+	quorum := func() error { return l.othersHaveQuorum(ctx) }
+	copied := func() error { return l.awaitSecondCopy(ctx, l.cfg.Advertise) }
+	for _, step := range []func() error{quorum, copied, prepare, copied, quorum} {
 		if err := step(); err != nil {
 			r.step((*replica.Core).Stay)
 			return err

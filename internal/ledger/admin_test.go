@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -219,4 +220,62 @@ func TestTheLastCopyOfOldEntriesIsNotRemoved(t *testing.T) {
 	if err := wiped.Remove(briefly(t), "", holder.cfg.Listen); err == nil || !strings.Contains(err.Error(), "raw evidence") {
 		t.Errorf("the removal gave %v", err)
 	}
+}
+
+// withholdOldEntries stands for a fetch of old entries that takes long. The returned function ends that.
+func (n *node) withholdOldEntries() (release func()) {
+	handler := n.Handler()
+	n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("piece") {
+			http.NotFound(w, r)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	return func() { n.serve(handler) }
+}
+
+func TestSwappingEachDiskInTurnLosesNoOldEntries(t *testing.T) {
+	t.Parallel()
+	nodes, entries := newCluster(t, 3), numbered(2)
+	for _, n := range nodes {
+		n.cfg.Retain = time.Hour
+		n.start()
+	}
+	for _, entry := range entries { // The restarts leave the first entry where Raft no longer sends it.
+		nodes[0].commit(entry)
+		for _, n := range nodes {
+			n.expect(entry)
+			n.checkpoint()
+		}
+		for _, n := range nodes {
+			n.stop()
+			n.start()
+		}
+	}
+	ready := func() error { return nil }
+	swap := func(n *node) {
+		eventually(t, "leave to go", func() bool { return n.Leave(t.Context(), ready) == nil })
+		n.wipe()
+		n.start()
+		n.expect(entries...)
+	}
+	last := nodes[2]
+	nodes[1].withholdOldEntries()
+	release := last.withholdOldEntries()
+	for _, n := range nodes[:2] {
+		swap(n)
+		eventually(t, "a gap", func() bool { return n.Status().Disk.Filling })
+	}
+	var err error
+	eventually(t, "a quorum without the last", func() bool {
+		err = last.Leave(briefly(t), ready)
+		return err == nil || !strings.Contains(err.Error(), "of 3 voters")
+	})
+	if err == nil || !strings.Contains(err.Error(), "raw evidence") {
+		t.Fatalf("the leaving of the last copy gave %v", err)
+	}
+	release()
+	swap(last)
+	last.awaitRawLog(entries)
 }

@@ -47,7 +47,7 @@ func Open(opts Options) (*Store, error) {
 	return s, nil
 }
 
-// Start discards what Open found torn or damaged, and begins a new segment.
+// Start drops what Open found torn, sets aside what damage has cut off, and begins a new segment.
 func (s *Store) Start(now clock.Time, owner Owner) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -72,6 +72,9 @@ func (s *Store) Start(now clock.Time, owner Owner) error {
 	// These go first, or a crash could leave them behind a segment that does not void them.
 	err := s.remove(s.voided...)
 	if err == nil {
+		err = s.setAside(now, s.asideFirst)
+	}
+	if err == nil {
 		err = s.shelve(now, s.shelveFirst)
 	}
 	if err != nil {
@@ -84,6 +87,9 @@ func (s *Store) Start(now clock.Time, owner Owner) error {
 		return err
 	}
 	if err := s.remove(s.garbage...); err != nil {
+		return err
+	}
+	if err := s.setAside(now, s.asideAfter); err != nil {
 		return err
 	}
 	return s.shelve(now, s.shelveAfter)
@@ -138,6 +144,9 @@ func (s *Store) list() error {
 		} else if g, ok := parsePastName(name); ok {
 			g.size = info.Size()
 			s.addPast(g)
+		} else if a, ok := parseAsideName(name); ok {
+			a.size = info.Size()
+			s.aside = append(s.aside, a)
 		} else if index, ok := parseCheckpointName(name); ok {
 			s.checkpoints = append(s.checkpoints, checkpoint{Position: Position{Index: index}, size: info.Size()})
 		} else if strings.HasPrefix(name, temporaryPrefix) && strings.HasSuffix(name, temporarySuffix) {
@@ -236,15 +245,15 @@ func (s *Store) supersede(kept uint64) {
 	s.shelveAfter, s.segments = superseded{s.segments, kept}, nil
 }
 
-// voidPastAfter drops what a log that has fallen back to an earlier checkpoint will hold again.
+// voidPastAfter gives up what a log that has fallen back to an earlier checkpoint will hold again.
 func (s *Store) voidPastAfter(checkpoint uint64) {
 	for n := len(s.past) - 1; n >= 0 && s.past[n].last > checkpoint; n-- {
-		s.voided, s.past = append(s.voided, s.past[n].name()), s.past[:n]
+		s.asideFirst, s.past = append(s.asideFirst, s.past[n]), s.past[:n]
 	}
 }
 
 func (s *Store) discardFrom(n int) {
-	s.garbage = append(s.garbage, segmentNames(s.segments[n:])...)
+	s.asideAfter = append(s.asideAfter, s.segments[n:]...)
 	s.segments = s.segments[:n]
 }
 

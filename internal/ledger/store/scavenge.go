@@ -17,8 +17,12 @@ func Scavenge(files vfs.FS, dir string, visit func(*pb.Entry) error) (damaged in
 	if err := s.list(); err != nil {
 		return 0, err
 	}
-	for _, g := range slices.Concat(s.past, s.segments) {
-		f, err := files.Open(s.path(g.name()))
+	names := segmentNames(slices.Concat(s.past, s.segments))
+	for _, a := range s.aside {
+		names = append(names, a.name())
+	}
+	for _, name := range names {
+		f, err := files.Open(s.path(name))
 		if err != nil {
 			return damaged, err
 		}

@@ -55,6 +55,8 @@ type Store struct {
 	garbage []string // and after
 	// Likewise the segments that it moves to the past.
 	shelveFirst, shelveAfter superseded
+	// And those that it sets aside.
+	asideFirst, asideAfter []*segment
 
 	// readBack is set when entries were read that are no longer in memory. The log then stays in the page cache,
 	// since a leader reads for a follower that trails, and commits nothing while it waits for the disk.
@@ -69,6 +71,7 @@ type Store struct {
 	segments    []*segment   // oldest first; the last is active
 	past        []*segment   // oldest first
 	checkpoints []checkpoint // oldest first
+	aside       []asideFile
 	temporaries uint64
 	holds       int
 	disk        Disk
@@ -135,7 +138,8 @@ func IsData(name string) bool {
 	_, segment := parseSegmentName(name)
 	_, checkpoint := parseCheckpointName(name)
 	_, past := parsePastName(name)
-	return segment || past || checkpoint || isStash(name) || name == markName
+	_, aside := parseAsideName(name)
+	return segment || past || aside || checkpoint || isStash(name) || name == markName
 }
 
 func (s *Store) syncDir(dir string) error { return SyncDir(s.opts.FS, dir) }

@@ -36,6 +36,9 @@ func (s *Store) Disk() Disk {
 // Trim deletes what is too old, or what it must to make room. It never passes
 // covered, the newest checkpoint that a majority holds, nor applied.
 func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
+	if err := s.trimAside(now); err != nil {
+		return err
+	}
 	missing, _ := s.room()
 	if err := s.retire(now, missing > 0); err != nil && !errors.Is(err, ErrNoSpace) {
 		return err
@@ -51,6 +54,9 @@ func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
 	s.disk.First, s.disk.Since = s.oldest().first, s.oldest().created
 	for _, g := range slices.Concat(s.past, s.segments) {
 		s.disk.Bytes += g.size
+	}
+	for _, a := range s.aside {
+		s.disk.Bytes += a.size
 	}
 	for _, c := range s.checkpoints {
 		s.disk.Bytes += c.size
