@@ -16,3 +16,4 @@ no leader that has committed beyond it, and fetches no old entries.
 
 **What is left.** At 1.5 times the rate the node is now sent one checkpoint, and is still not ready in 180 s, even if it starts no checkpoints of its own. The cause was not found.
 At twice the rate it took 109 s, and 55 s when it started none (one run each, and the second needed no checkpoint).
+It has no test. The ledger alone, without checkpoints or shards, did not show it: after 4 s away, behind a reader limited to 1.5 times the log's rate, a voter served a read in 10 s (two runs).
