@@ -35,9 +35,6 @@ func TestEveryNodeTakesProposalsAndReads(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
 	entries := []string{"a", strings.Repeat("b", 16<<20), "c"}
-	if testing.Short() { // The race detector takes longer over that than a leader may.
-		entries[1] = entries[1][:2<<20]
-	}
 	for i, n := range nodes {
 		n.commit(entries[i])
 		nodes[(i+1)%3].expect(entries[:i+1]...)

@@ -44,7 +44,9 @@ type sim struct {
 	// meanwhile, if set, runs between the snapshots of a checkpoint.
 	meanwhile func()
 	// rough turns the faults on.
-	rough           bool
+	rough bool
+	// mayStray is set by an upgrade, or by a test that spoils a copy. Otherwise a copy that goes astray fails the test.
+	mayStray        bool
 	rebuilt, healed int
 	answers         map[clock.Time]string
 	lastSeen        clock.Time
@@ -201,6 +203,9 @@ func (s *sim) host(n *simNode) {
 
 // heal is for a copy that is astray. Any other fault has ended the test.
 func (s *sim) heal(n *simNode, id ID) {
+	if !s.mayStray {
+		s.Fatalf("with no upgrade, shard %v on %s is unsound: %v", id, n.addr, n.copies[id].Unsound)
+	}
 	if twin := s.snapshot(id); twin != nil {
 		n.copies[id], s.healed = must(RestoreCopy(id, s.shop, twin)), s.healed+1
 	} else {

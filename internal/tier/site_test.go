@@ -41,7 +41,7 @@ func TestACopyThatLacksWhatItOwesHasAllGoOnFromTheirCounts(t *testing.T) {
 	s.runFor(time.Second)
 	s.commit(state.CutEntry(s.now + 1))
 	sound, lacking := s.anyCopy(2), s.anyCopy(3)
-	lacking.Outbox = nil
+	lacking.Outbox, s.mayStray = nil, true
 	sound.Expect(s.Book.Shards[2].Seq + 1)
 	lacking.Expect(s.Book.Shards[3].Seq + 1)
 	if sound.Unsound != nil || lacking.Unsound == nil {

@@ -47,6 +47,7 @@ func (s *sim) stash() (snapshots [Count][]byte) {
 // upgrade makes the log an earlier release's, and starts each node again from its own stash.
 func (s *sim) upgrade(stashes ...[Count][]byte) {
 	log := s.log
+	s.mayStray = true
 	s.Saved, s.log, s.flying, s.skew, s.lastSeen, s.shop = Empty(), nil, nil, 0, 0, &Shop{Engine: engine.Config{Shards: 2}}
 	for i, n := range s.nodes {
 		*n = simNode{addr: n.addr}

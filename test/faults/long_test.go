@@ -4,12 +4,16 @@ package faults_test
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/chaos/record"
 	"hopscope/internal/model/api"
 )
@@ -50,6 +54,16 @@ func TestShardsOnWorkersMoveThroughEveryFaultOfTheirs(t *testing.T) {
 	if report.Moves == 0 {
 		t.Error("no shard moved")
 	}
+	// The checker allows 30 s for these rounds. The first release promised 5 s for the loss of any minority.
+	t.Run("the watermark moves within 5 s of losing every copy", func(t *testing.T) {
+		var wrong error
+		for _, w := range report.Waits {
+			if w.EveryCopy && w.Watermark > 5*time.Second {
+				wrong = errors.Join(wrong, fmt.Errorf("%s: it stood still for %v", w.Fault, w.Watermark))
+			}
+		}
+		knownbug.MayShow(t, wrong)
+	})
 }
 
 func TestStaleReadsAreRefused(t *testing.T) {

@@ -4,12 +4,14 @@ package oncall_test
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/gen"
@@ -52,9 +54,33 @@ func TestAnOutagePagesOnceAndAHostNever(t *testing.T) {
 			for seed := range *seeds {
 				sc := threeTransits(200, o.events...)
 				sc.Seed += seed
-				if d := watch(t, sc); len(d.seen) == 0 || len(d.pages) != o.pages || o.pages > 0 && (d.pages[0].atS > 100 || d.pages[0].Ends != 0) {
-					t.Errorf("seed %d: want a verdict, and %d pages that come by 100 s and stand", sc.Seed, o.pages)
+				if err := o.pagesBy(t, sc, 100); err != nil {
+					t.Error(err)
 				}
+			}
+		})
+	}
+}
+
+func (o outage) pagesBy(t *testing.T, sc *scenario.Scenario, byS float64) error {
+	if d := watch(t, sc); len(d.seen) == 0 || len(d.pages) != o.pages || o.pages > 0 && (d.pages[0].atS > byS || d.pages[0].Ends != 0) {
+		return fmt.Errorf("seed %d: want a verdict, and %d pages that come by %v s and stand", sc.Seed, o.pages, byS)
+	}
+	return nil
+}
+
+// A partial loss is late on about one seed in fifteen, such as this one.
+func TestAnOutageOnAYoungMapPagesOnce(t *testing.T) {
+	t.Parallel()
+	for _, o := range outages(40) {
+		t.Run(o.name, func(t *testing.T) {
+			t.Parallel()
+			sc := threeTransits(100, o.events...)
+			if o.name == "ix-30" {
+				sc.Seed = 13
+				knownbug.MayShow(t, o.pagesBy(t, sc, 70))
+			} else if err := o.pagesBy(t, sc, 70); err != nil {
+				t.Error(err)
 			}
 		})
 	}

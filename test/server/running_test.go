@@ -57,7 +57,7 @@ func TestARunningClusterIsUpgraded(t *testing.T) {
 			c.program, c.flags = released, []string{"--checkpoint-interval=8s"}
 			c.startAll()
 			sc := networkWith("{at_s: 15, kind: link_loss, link: m1-core, from: m1, loss: 0.2}")
-			sc.DurationS = 130
+			sc.DurationS = 110
 			c.check(sc.Save(c.path("network.json")))
 			agents := must(proc.Start("agents", c.path("agents.log"), released, "lab", "run", c.path("network.json"), "--server", strings.Join(c.addrs, ",")))
 			t.Cleanup(agents.Kill)

@@ -1,0 +1,45 @@
+//go:build long
+
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/model/api"
+)
+
+// A call made while the node's host is down loses its first SYN, which TCP repeats after a second.
+// The node then starts its own wait from nothing.
+func TestNoQuorumComesWithinTwoSecondsOfTheCall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.start(0)
+	c.eventually("the node to have opened its data", func() bool {
+		out, _ := c.run("cluster list")
+		return strings.Contains(out, "waiting for")
+	})
+	late := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+		time.Sleep(time.Second)
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}}}
+	called := time.Now()
+	response := must(late.Get("http://" + c.addrs[0] + api.PathVerdicts))
+	defer response.Body.Close()
+	took := time.Since(called)
+	if body := string(must(io.ReadAll(response.Body))); !strings.Contains(body, string(api.NoQuorum)) {
+		t.Fatalf("a lone voter of three said %s", body)
+	}
+	var wrong error
+	if took > 2*time.Second {
+		wrong = fmt.Errorf("the refusal came %v after the call", took)
+	}
+	knownbug.MayShow(t, wrong)
+}
