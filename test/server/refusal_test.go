@@ -31,7 +31,8 @@ func TestNoQuorumComesWithinTwoSecondsOfTheCall(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, network, addr)
 	}}}
 	called := time.Now()
-	response := must(late.Get("http://" + c.addrs[0] + api.PathVerdicts))
+	response, err := late.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+c.addrs[0]+api.PathVerdicts, nil)))
+	c.check(err)
 	defer response.Body.Close()
 	took := time.Since(called)
 	if body := string(must(io.ReadAll(response.Body))); !strings.Contains(body, string(api.NoQuorum)) {
