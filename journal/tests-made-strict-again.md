@@ -19,3 +19,8 @@ The simulation now fails if a copy goes astray, except after an upgrade and in t
 - A delay with no place was thought to end when every agent restarts. It stayed open for 17 minutes on new ports, and cleared on repair. That is now a plain test.
 - Senders that take no plans were expected to get `return_path`. In a copy of the reported network they never did, nor at 14f837d, so the copy lacks something. They got no name at all, and the test holds both.
 - A host that moves was expected to join two routers in look-ups. It joins them only in the shard's own map, which picks the flows to compare.
+
+## Two more, made easier by the fixes to naming
+
+Three cases of `TestScripted` had come to accept both directions. Each now has its old demand beside it, as an expected failure.
+The lone border link had been given a twin. `TestALoneBorderLinkPagesWithNoName` breaks it alone again.

@@ -5,6 +5,7 @@ package oncall_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -125,6 +126,26 @@ func TestThePageGoesToThoseWhoRunTheRouters(t *testing.T) {
 				t.Errorf("want one page, for %s", c.call)
 			}
 		})
+	}
+}
+
+// No probe tells the only link into a network from an unseen link out of it.
+func TestALoneBorderLinkPagesWithNoName(t *testing.T) {
+	t.Parallel()
+	sc := threeTransits(120, linkLoss(70, "a-nyc~mob-br", "a-nyc", 0.1))
+	d := watch(t, sc)
+	if len(d.pages) != 1 || d.pages[0].Verdict.State != verdict.Undetermined || d.pages[0].Ends != 0 {
+		t.Fatal("want one page that stands, for an undetermined verdict")
+	}
+	for _, change := range d.Record().Changes {
+		if change.State == verdict.Named {
+			t.Errorf("something was named: %+v", change)
+		}
+	}
+	routerOf := maps.Collect(sc.RouterAddrs())
+	broken := func(l verdict.Link) bool { return routerOf[l.Near] == "a-nyc" && routerOf[l.Far] == "mob-br" }
+	if suspects := d.pages[0].Verdict.Candidates; len(suspects) == 0 || !slices.ContainsFunc(suspects[0].Links, broken) {
+		t.Errorf("the link is not the first of the suspects %+v", suspects)
 	}
 }
 

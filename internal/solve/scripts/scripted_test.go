@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab/even"
 	"hopscope/internal/lab/scenario"
@@ -125,6 +126,7 @@ func TestScripted(t *testing.T) {
 			if got != c.want {
 				t.Errorf("named %q, want %q", got, c.want)
 			}
+			checkOneWay(t, c.name, got)
 			for _, fault := range report.Faults {
 				if fault.Unnoticed && strings.Contains(c.name, "lone link") {
 					t.Error("the fault had no verdict")
@@ -133,6 +135,24 @@ func TestScripted(t *testing.T) {
 					t.Errorf("the fault had ids %v, and cleared after %.0f s", fault.IDs, fault.ClearS)
 				}
 			}
+		})
+	}
+}
+
+func checkOneWay(t *testing.T, name, got string) {
+	// oneWay has the narrower claims that are true of some cases, and are known to be missed.
+	oneWay := map[string]string{
+		"one branch":                "link a2-out(a2>out)",
+		"a silent branch":           "segment in-a1(in>a1*) a1-out(a1*>out)",
+		"a router with one address": "link a1-out(a1>out)",
+	}
+	if want, ok := oneWay[name]; ok {
+		t.Run("in one direction", func(t *testing.T) {
+			var wrong error
+			if got != want {
+				wrong = fmt.Errorf("named %q, want %q", got, want)
+			}
+			knownbug.Shows(t, wrong)
 		})
 	}
 }
