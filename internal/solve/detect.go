@@ -191,7 +191,7 @@ func (s *Solver) open(alarms []alarm) {
 			busy, retries = busy+t.room(), retries+oneIf(t.Retry)*t.room()
 		}
 	}
-	limits := s.indexLimits()
+	limits, deaf := s.indexLimits(), map[*trial]bool{}
 	for _, a := range alarms {
 		// Retries leave room, so that a fresh alarm never waits for them, but they always have some.
 		if a.urgency < 0 && busy >= room && 2*retries >= room || busy >= 4*room && s.weakest() == nil {
@@ -202,7 +202,10 @@ func (s *Solver) open(alarms []alarm) {
 		}
 		spoken := 0
 		for _, h := range a.witnesses {
-			if testing.any(h.Flow, func(t *trial) bool { return t.speaksFor(&a, s.Now) }) {
+			if testing.any(h.Flow, func(t *trial) bool {
+				deaf[t] = deaf[t] || t.missed(&h)
+				return !deaf[t] && t.speaksFor(&a, s.Now)
+			}) {
 				spoken++
 			}
 		}
@@ -216,6 +219,14 @@ func (s *Solver) open(alarms []alarm) {
 			s.Trials, busy, retries = append(s.Trials, t), busy+t.room(), retries+oneIf(t.Retry)*t.room()
 		}
 	}
+	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool { return deaf[t] })
+}
+
+// missed reports whether other flows have crossed the suspect well after the trial's own fell silent, as when their agents restart.
+// It would wait for them in vain, and keep another trial from opening.
+func (t *trial) missed(h *seam.Harm) bool {
+	const silence = 3 * time.Second
+	return t.Live && !t.Finding.placed() && h.Flow.Live && h.At.Sub(max(t.Heard, t.Aimed, t.Opened)) > silence
 }
 
 // weakest returns the oldest trial that has had its time and has nothing to show for the way out, or nil.
