@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"hopscope/internal/base/knownbug"
+)
+
+// setsAside starts a node of a history that was given up, and reports whether it hands its log over.
+func (n *node) setsAside() bool {
+	n.suspect, n.forked = true, true
+	n.start()
+	return n.world.runUntil(15*time.Second, func() bool { return !n.forked })
+}
+
+// returnAfterTwoRecoveries brings back a voter that took part in the first accepted loss, and missed the second.
+func returnAfterTwoRecoveries(t *testing.T, itsClockError time.Duration) (wrong error) {
+	t.Helper()
+	w := NewWorld(1, 3, 0, nil)
+	first, wiped, second := w.nodes[0], w.nodes[1], w.nodes[2]
+	first.clockError, wiped.clockError, second.clockError = itsClockError, 0, 0
+	if err := w.Play(func(w *World) {
+		w.run(3 * time.Second)
+		second.kill()
+		w.run(time.Second)
+		for _, survivor := range []*node{first, second} {
+			first.kill()
+			if survivor == second && !w.forgetAfter(second.lastOnDisk(), first) {
+				w.failf("the two histories have no common start")
+			}
+			wiped.wipeAndStart()
+			survivor.start()
+			w.recover([]*node{survivor, wiped})
+			w.run(time.Second)
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+	second.suspect, wiped.suspect = true, true
+	first.suspect, first.forked = true, true
+	first.start()
+	var stopped *node
+	w.runUntil(15*time.Second, func() bool {
+		for _, n := range []*node{second, wiped} {
+			if !n.running() || !n.life.core.Serving() {
+				stopped = n
+			}
+		}
+		return stopped != nil
+	})
+	if stopped != nil {
+		return fmt.Errorf("%s stopped serving for the history that was given up", stopped.addr)
+	}
+	if w.violation != nil || first.forked {
+		t.Fatalf("the returning voter kept its log: %v", w.violation)
+	}
+	return nil
+}
+
+func TestASecondRecoveryOutranksAFirstOneWithAFastClock(t *testing.T) {
+	if err := returnAfterTwoRecoveries(t, 0); err != nil {
+		t.Fatal("with right clocks:", err)
+	}
+	knownbug.Shows(t, returnAfterTwoRecoveries(t, time.Hour))
+}
+
+func TestAWorkerHandsOverToEmptyVotersThatAcceptedTheLoss(t *testing.T) {
+	var wrong error
+	err := NewWorld(1, 3, 1, nil).Play(func(w *World) {
+		empty, voter, worker := w.nodes[:2], w.nodes[2], w.nodes[3]
+		w.run(3 * time.Second)
+		worker.peers, worker.worker = voter.peers, true
+		worker.start()
+		w.run(3 * time.Second)
+		voter.kill()
+		behind := w.acked
+		if !w.runUntil(10*time.Second, func() bool { return worker.life.machine.index > behind+10 }) {
+			w.failf("the worker has nothing that the voter lacks")
+		}
+		worker.kill()
+		for _, n := range empty {
+			n.wipeAndStart()
+		}
+		w.digests, w.leaders, w.acked = map[uint64]uint64{}, map[uint64]string{}, 0 // A new cluster begins.
+		w.recover(empty)
+		if !voter.setsAside() {
+			w.failf("the voter kept its log")
+		}
+		if !worker.setsAside() {
+			wrong = errors.New("the worker keeps the only copy of acknowledged entries to itself")
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, wrong)
+}
