@@ -159,6 +159,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A file imported before an upgrade could count again](bug-reimport-after-upgrade.md)
 - [A firewall or the host's own NAT made every hop silent](bug-rewritten-probes.md)
 - [A founder with a lost disk started a second history](bug-second-history.md)
+- [A harmless reroute ended an older delay](bug-reroute-ended-an-older-delay.md)
 - [A held-up command undid later ones](bug-held-up-commands.md)
 - [A lasting or creeping delay became normal](bug-delay-became-normal.md)
 - [A leftover `--force-alone` split a healthy cluster](bug-force-alone-left-in-the-command.md)
@@ -177,6 +178,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A rejected batch on a full disk blocked the backlog](bug-rejected-batch-blocks-backlog.md)
 - [A relapse left the first page firing for 24 h](bug-relapse-leaves-a-page-firing.md)
 - [A report over 32 MiB never entered the log](bug-large-report.md)
+- [A reroute on an earlier hop blinded a named delay](bug-reroute-blinded-a-delay.md)
 - [A revoked admin forced a recovery](bug-revoked-admin-forces-recovery.md)
 - [A revoked admin's upload took effect](bug-revoked-admin-upload.md)
 - [A revoked admin's waiting `cluster replace` went through](bug-revoked-admin-changes-members.md)
@@ -184,7 +186,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
 - [A shard was copied from an abandoned history](bug-shard-from-another-history.md)
 - [A site that lost every probe looked well](bug-dark-site-looked-well.md)
+- [A start that found damage deleted the entries after it](bug-damage-deletes-later-segments.md)
 - [A stored list stopped inference, or changed its meaning](bug-stored-list-stopped-inference.md)
+- [A trial waited 30 s for flows that were gone](bug-trial-outlives-its-flows.md)
 - [A verdict that nothing probed stayed for good, with a false reason](bug-verdict-with-no-end.md)
 - [A voter that returned after an accepted loss was overwritten, or stopped the cluster](bug-late-voter-not-salvaged.md)
 - [A wide fault had the impact of one of its parts](bug-impact-of-one-finding.md)
@@ -205,6 +209,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Old workers kept new nodes from a lone survivor](bug-force-alone-with-workers.md)
 - [One Atlas file made an idle log grow 70 times as fast](bug-imported-sites.md)
 - [One upload, or stalled watchers, shut out agents](bug-one-client-takes-all.md)
+- [One-way routes were taken for a tunnel](bug-one-way-routes-taken-for-a-tunnel.md)
 - [Outages were learnt as limits](bug-outage-learnt-as-limit.md)
 - [Pages stayed green without evidence](bug-green-without-evidence.md)
 - [Paths that nothing probed were healthy](bug-paths-healthy-when-stale.md)
@@ -214,7 +219,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Reading the log could stop short](bug-log-read-stops-short.md)
 - [Salvage dropped imported records](bug-salvage-drops-imported-records.md)
 - [Searches missed incidents](bug-search-misses-incidents.md)
+- [Swapping each disk in turn lost raw evidence](bug-swapping-disks-loses-raw-evidence.md)
 - [Targets and AS lists were misread, and ordinary ones refused](bug-lists-misread.md)
+- [The closed loop fell under its floor](bug-closed-loop-under-its-floor.md)
 - [The do-not-probe list was read as less than it said](bug-forbidden-list-read-as-less.md)
 - [The graph and the ticket marked a healthy link](bug-healthy-link-marked.md)
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
@@ -222,6 +229,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Tickets and pages left things out, or contradicted themselves](bug-tickets-and-lists-mislead.md)
 - [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
 - [Workers with full disks kept shards that they could not speak for](bug-full-workers.md)
+- [Wrong clocks and last copies in recovery (open)](bug-clocks-in-recovery.md)
 - [`audit` failed on a sound node](bug-audit-deadline.md)
 - [`cluster replace` took a voter's vote](bug-replace-demotes-a-voter.md)
 - [`drain` called an unsafe node safe](bug-drain-calls-unsafe-node-safe.md)
