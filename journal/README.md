@@ -18,6 +18,7 @@ These stand.
 - [Throttling agents when inference falls behind](overload.md)
 - [Proving the age of evidence](proving-age.md)
 - [The leader relays batches; writers do not go to a majority](relay-or-direct-writes.md)
+- [What the fixes to verdicts cost](what-the-fixes-cost.md)
 - [Tests that were loosened, and are strict again](tests-made-strict-again.md)
 - [Repairing rot in old raw evidence](repairing-rot.md)
 - [The spool syncs only when an acknowledgement is late](spool-fsync.md)
