@@ -27,6 +27,7 @@ var (
 // TestDays runs faults that ease, and that outlast an outage of the cluster or of the agents.
 // No verdict may end before its fault, or be open a minute after it.
 func TestDays(t *testing.T) {
+	t.Parallel()
 	for seed := *firstDay; seed < *firstDay+*days; seed++ {
 		runDay(t, seed, func(t testing.TB, wrong error) {
 			if wrong != nil {
@@ -39,6 +40,7 @@ func TestDays(t *testing.T) {
 // Loss in bursts can pass for a repair, and a dead router can leave a verdict open for over a minute.
 // Any change to the solver's probing moves which days show it.
 func TestDaysThatEndWrongly(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{10, 20, 31} {
 		runDay(t, seed, knownbug.MayShow)
 	}

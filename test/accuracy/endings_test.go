@@ -89,6 +89,7 @@ func TestAnUnplacedDelayOutlastsAReroute(t *testing.T) {
 
 // TestKnownEndings runs the days on which a verdict still ends wrongly. Any change to the solver alters its probes, and may hide one by luck.
 func TestKnownEndings(t *testing.T) {
+	t.Parallel()
 	const plain = uplinks + branches + lastHops
 	for name, e := range map[string]ending{
 		"a dead link is drained and put back": {

@@ -28,6 +28,7 @@ type replay func(*testing.T) []string
 
 // TestMendedClaims replays the runs that first showed a cause of wrong claims.
 func TestMendedClaims(t *testing.T) {
+	t.Parallel()
 	for cause, run := range map[string]replay{
 		"equal hop counts":                swept("scatter", 9074, "link:l126:r60"),
 		"a way back by another provider":  played("way-back-by-another-provider"),
@@ -50,6 +51,7 @@ func TestMendedClaims(t *testing.T) {
 
 // TestKnownClaims replays the causes that are still open. Any change to the solver alters its probes, and may hide one by luck.
 func TestKnownClaims(t *testing.T) {
+	t.Parallel()
 	for cause, run := range map[string]replay{
 		"a router with unjoined addresses":     swept("chain", 9038, "router:r24"),
 		"a way back that one target takes":     swept("chain", 9008, "link:l69:r42"),

@@ -15,6 +15,7 @@ import (
 // TestOverlappingFaults replays runs with about three faults at a time on six
 // agents, one for each way in which an innocent place was once named there.
 func TestOverlappingFaults(t *testing.T) {
+	t.Parallel()
 	for cause, seed := range map[string]uint64{
 		"a gap fitted to another onset":         13,
 		"two faults into one router":            32,

@@ -14,6 +14,7 @@ import (
 
 // TestPastFalseBlame replays runs in which an innocent place was once named.
 func TestPastFalseBlame(t *testing.T) {
+	t.Parallel()
 	list, err := os.ReadFile("testdata/false-blame.txt")
 	if err != nil {
 		t.Fatal(err)
