@@ -7,21 +7,47 @@ Found by the project's own records ([whole-logs.md](whole-logs.md)).
 **Cause.** A node without `--peers` cannot tell a lost disk from its first day, and the README's first server has none. Salvage took only evidence.
 
 **Fix.** `cluster add` refuses until the founder runs with `--peers`. From then until it has grown, it serves only once those peers have answered, so a disk from before
-the growth is safe too. Salvage merges revocations. It applies a list unless the cluster has set that list since or its author is revoked, and otherwise leaves it in the
+the growth is safe too. Salvage merges revocations. It applies a list that descends from the cluster's unless its author is revoked, and otherwise leaves it in the
 folder.
 
 **Test.** `TestAClusterOfOneGrowsOnlyOnceItsCommandNamesTheOthers`, `TestAFounderThatGrewWaitsForTheOthersWhateverItsDisk`,
 `TestAStrayListHoldsOnlyIfItIsTheLatestAndItsAuthorIsNotRevoked`.
 
-**Cost.** Growing from one takes a restart, and a script that grows without it now fails. Two histories' lists are ordered by their clocks.
+**Cost.** Growing from one takes a restart, and a script that grows without it now fails.
 
 **Wrong turns and limits.** A rolled-back majority of a past membership still serves its old history until it hears of the later one. Its disks and commands equal those
 of an ordinary restart, so no rule can tell (`TestTheLimitsAreReal`). `TestARolledBackMajorityServesNoOldHistory` is expected to fail. The same holds for a founder that
 grew under an earlier version and still has no `--peers`.
 
-The first salvage of lists made two new bugs, which a model's attack found. It dated a list by the last cut, which is stale just after a recovery, and so undid a later list.
-And it dated a salvaged list by the salvage, so that an older stray beat a newer one. A command now carries the time at which it was given
-(`TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet`).
-It also took a node's fast clock off the stray's time even where that was the voters' median (`TestAFastClockCountsAgainstAStrayListOnlyIfItSetThatHistorysTime`).
-And it merged revocations that a long-revoked admin had made at a wiped founder. They now carry an author and a time (`TestAStrayRevocationHoldsUnlessItsAuthorWasRevokedFirst`).
-A second attack found that a stray list with the text already in force left no date, so one from between the two then won. It is now set again.
+## Lists were ordered by clocks
+
+Found by three independent checks (model-run), each of the repair before.
+
+**How it showed.** A wiped founder ran alone an hour fast and took a do-not-probe list. Its clock was put right, and salvage put that list over a later one. A slow clock that
+was put right got a later list refused.
+
+**Cause.** Two histories share no clock. Dating a list by the last cut, then by its command, then less the node's present offset each left a case that was ordered wrongly.
+
+**Fix.** Each list carries the names of its last 1,024 commands. A stray list applies if the cluster's present one is among its ancestors, or there is none. If each side has
+a list that the other never had, the cluster's stays and the operator is told. A list that an earlier release saved is named by its content, and is now salvaged too unless
+someone has been revoked since.
+
+**Test.** `TestAStrayListHoldsOnlyIfItDescendsFromTheClusters`, `TestAStrayListHoldsOnlyIfItIsTheLatestAndItsAuthorIsNotRevoked`.
+
+**Cost.** A wiped founder has no ancestors, so its list stays out whenever the cluster has one, even if it was the later.
+
+## A slow clock backdated a revoked admin's revocation
+
+**How it showed.** A revoked admin revoked another at a wiped founder whose clock was an hour slow. Salvage took that for the earlier of the two.
+
+**Fix.** A stray revocation is dated later by as much as that history followed a clock which is still slow.
+
+**Test.** `TestASlowClockDoesNotBackdateAStrayRevocation`, `TestAStrayRevocationHoldsUnlessItsAuthorWasRevokedFirst`.
+
+**Wrong turns and limits.** Descent cannot order the two: it would drop every revocation whose author was retired later, with right clocks too. So a slow clock that is put right
+before the salvage still lets one pass. Both logs then equal those of a revocation that did come first, and revoking is the safe side.
+
+## `retire-site` was not salvaged
+
+Found by reading the code. The site's salvaged evidence even made it active again, so reads could turn stale. It is now retired after that evidence, unless the cluster has a
+later batch from it (`TestAStrayRetirementHoldsUnlessTheSiteHasReportedSince`).

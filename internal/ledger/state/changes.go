@@ -23,6 +23,12 @@ type Change struct {
 	ClockOffsets map[string]time.Duration `json:"clock_offsets,omitzero"`
 }
 
+// revoker is who first revoked a credential, and when.
+type revoker struct {
+	By    string
+	Given clock.Time
+}
+
 // ChangeEntry makes a change.
 func ChangeEntry(ticket Ticket, c Change) ([]byte, error) { return jsonEntry(kindChange, ticket, c) }
 
@@ -38,7 +44,7 @@ func (s *State) applyChange(body []byte) Outcome {
 	if c.Revoke != "" && !s.Revoked[c.Revoke] {
 		s.Revoked[c.Revoke] = true
 		if c.Given != 0 {
-			s.Overwrites[revocationSubject(c.Revoke)] = overwrite{Author: c.By, Time: c.Given}
+			s.Revokers[c.Revoke] = revoker{c.By, c.Given}
 		}
 	}
 	if c.ClockOffsets != nil {

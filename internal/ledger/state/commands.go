@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
 )
 
 // Command wraps an entry by which an operator overwrites something. An entry can be held up for any time,
@@ -17,8 +16,8 @@ type Command struct {
 	Subject string
 	// After is the count of commands that had taken effect when it was given.
 	After uint64
-	// Given is the cluster time at which it was sent to the log. A command from another history keeps its own.
-	Given clock.Time
+	// Origin is the ticket that a command from another history had there, and otherwise 0.
+	Origin Ticket
 	// Partial entries only prepare for a later one, which overwrites.
 	Partial bool
 }
@@ -26,13 +25,19 @@ type Command struct {
 // ListSubject is the Subject of a command that replaces a list.
 func ListSubject(name api.Setting) string { return "the " + string(name) + " list" }
 
+// SiteSubject is the Subject of a command that retires a site.
+func SiteSubject(name string) string { return "site " + name }
+
+// Histories that parted more commands ago than this on one subject count as unrelated there.
+const rememberedCommands = 1024
+
 // overwrite is the last command on one subject.
 type overwrite struct {
 	Number uint64
 	Ticket Ticket
 	Author string
-	// Time is when it was given.
-	Time clock.Time
+	// Lineage names the commands on the subject so far, alike in every history that has them.
+	Lineage []Ticket
 }
 
 // Entry returns inner as part of this command.
@@ -42,7 +47,7 @@ func (c Command) Entry(inner []byte) []byte {
 		partial = 1
 	}
 	entry := newEntry(kindCommand, ticketOf(inner), len(inner))
-	entry = appendNumbers(appendText(appendText(entry, c.Author), c.Subject), int64(c.After), int64(c.Given), partial)
+	entry = appendNumbers(appendText(appendText(entry, c.Author), c.Subject), int64(c.After), int64(c.Origin), partial)
 	return append(entry, inner...)
 }
 
@@ -51,7 +56,7 @@ func ticketOf(entry []byte) Ticket { return Ticket(binary.LittleEndian.Uint64(en
 // readCommand undoes Entry, given its body.
 func readCommand(body []byte) (c Command, inner []byte, err error) {
 	in := readEntry(body)
-	c = Command{Author: in.text(), Subject: in.text(), After: uint64(in.Varint()), Given: clock.Time(in.Varint()), Partial: in.Varint() != 0}
+	c = Command{Author: in.text(), Subject: in.text(), After: uint64(in.Varint()), Origin: Ticket(in.Varint()), Partial: in.Varint() != 0}
 	if inner = in.Rest(); len(inner) < entryHeaderSize || kind(inner[1]) == kindCommand {
 		in.Fail(errShortEntry)
 	}
@@ -74,11 +79,26 @@ func (s *State) applyCommand(body []byte) Outcome {
 	case s.Overtaken(c):
 		return Outcome{Err: api.Errorf(api.Throttled, "another command changed %s while this one was on its way; repeat this one if it should still hold", c.Subject)}
 	}
+	lineage := s.lineage(c.Subject)
 	out := s.applyBody(inner)
 	// One that changed nothing counts too: an earlier one must not undo it.
 	if out.Err == nil && !c.Partial {
 		s.Commands++
-		s.Overwrites[c.Subject] = overwrite{s.Commands, ticketOf(inner), c.Author, cmp.Or(c.Given, s.LastCut)}
+		lineage = appendBounded(lineage, cmp.Or(c.Origin, ticketOf(inner)), rememberedCommands)
+		s.Overwrites[c.Subject] = overwrite{s.Commands, ticketOf(inner), c.Author, lineage}
 	}
 	return out
+}
+
+// lineage names a list that an earlier release saved, with no command, by its content.
+func (s *State) lineage(subject string) []Ticket {
+	if last, commanded := s.Overwrites[subject]; commanded {
+		return last.Lineage
+	}
+	for name, setting := range s.Settings {
+		if ListSubject(name) == subject {
+			return []Ticket{Ticket(digestOfBatch(setting.Packed))}
+		}
+	}
+	return nil
 }

@@ -105,12 +105,9 @@ func Revocation(entry []byte) (c Change) {
 // Revokes reports whether an entry revokes a credential.
 func Revokes(entry []byte, id string) bool { return id != "" && Revocation(entry).Revoke == id }
 
-func revocationSubject(id string) string { return "the revocation of " + id }
-
 // RevocationOf returns the change that revoked a credential.
 func (s *State) RevocationOf(id string) Change {
-	first := s.Overwrites[revocationSubject(id)]
-	return Change{Revoke: id, By: first.Author, Given: first.Time}
+	return Change{Revoke: id, By: s.Revokers[id].By, Given: s.Revokers[id].Given}
 }
 
 // Unauthorized reports that the author of another history's revocation had been revoked here before giving it.
@@ -121,26 +118,47 @@ func (s *State) Unauthorized(c Change) bool {
 // Lists names the settings that have been set.
 func (s *State) Lists() []api.Setting { return slices.Sorted(maps.Keys(s.Settings)) }
 
-// StrayList judges a list of another history, which the given node held. It returns the command that
-// puts it in force here, or why it must stay out, or neither if it is in force already.
-func (s *State) StrayList(stray *State, name api.Setting, node string) (_ *Command, objection error) {
+// StrayList judges a list of another history by descent, since the two share no clock. It returns the command
+// that puts it in force here, or why it must stay out, or neither if it is in force already or was replaced.
+func (s *State) StrayList(stray *State, name api.Setting) (_ *Command, objection error) {
 	subject := ListSubject(name)
-	own, theirs := s.Overwrites[subject], stray.Overwrites[subject]
-	// Both histories have measured this node's clock, which shows if that one ran ahead.
-	theirs.Time = theirs.Time.Add(-max(s.ClockOffsets[node]-stray.ClockOffsets[node], 0))
+	own, theirs, author := s.lineage(subject), stray.lineage(subject), stray.Overwrites[subject].Author
+	newest := theirs[len(theirs)-1]
 	switch {
-	case theirs.Number == 0:
-		objection = errors.New("an earlier version saved it, and not who set it or when")
-	case s.Revoked[theirs.Author]:
+	case slices.Contains(own, newest):
+		return nil, nil
+	case s.Revoked[author]:
 		objection = errors.New("its author is revoked")
-	case own.Time > theirs.Time || own.Time == theirs.Time && own.Number >= theirs.Number:
-		objection = errors.New("the cluster has changed that list since")
+	case stray.Overwrites[subject].Number == 0 && slices.ContainsFunc(s.Revocations(), func(id string) bool { return !stray.Revoked[id] }):
+		objection = errors.New("an earlier version saved it without its author, who may be revoked")
+	case own != nil && !slices.Contains(theirs, own[len(own)-1]):
+		objection = errors.New("the cluster has a list that this log never had, so either may be the later")
 	default:
 		// Even the same text is set again, or a list from between the two would pass for later.
-		return &Command{Author: theirs.Author, Subject: subject, After: s.Commands, Given: theirs.Time}, nil
+		return &Command{Author: author, Subject: subject, After: s.Commands, Origin: newest}, nil
 	}
 	if bytes.Equal(s.Settings[name].Packed, stray.Settings[name].Packed) {
 		return nil, nil
 	}
 	return nil, objection
+}
+
+// StrayRetirements returns, by site, the commands that retire here what another history has
+// retired. A site that has sent this history anything later stays.
+func (s *State) StrayRetirements(stray *State) map[string]Command {
+	commands := map[string]Command{}
+	for name, site := range s.Sites {
+		subject := SiteSubject(name)
+		if last, retired := stray.Overwrites[subject]; retired && site.Live && stray.Sites[name] == nil && !s.Revoked[last.Author] {
+			commands[name] = Command{Author: last.Author, Subject: subject, After: s.Commands}
+		}
+	}
+	for name, agent := range s.Agents {
+		for start, inc := range agent.Incarnations {
+			if !stray.Counted(evidence.BatchID{Agent: name, Incarnation: start, Seq: inc.Counted[len(inc.Counted)-1].Last}) {
+				delete(commands, agent.Site)
+			}
+		}
+	}
+	return commands
 }

@@ -1,8 +1,9 @@
 package state
 
 import (
+	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/evidence"
@@ -67,47 +68,71 @@ func TestAChunkLosesOnlyTheRecordsThatAreKnown(t *testing.T) {
 	}
 }
 
-func TestTheListThatWasGivenLastWinsInWhateverOrderHistoriesMeet(t *testing.T) {
-	set := func(s *State, c Command, text string) {
-		c.Subject = ListSubject(api.Forbidden)
-		s.Apply(c.Entry(NewUpload(uint64(c.Given), api.Forbidden, []byte(text)).Entry(Ticket(c.Given), 0)))
+// forbid sets the do-not-probe list to one host, by a command with the given ticket.
+func (s *State) forbid(c Command, ticket Ticket, host byte) {
+	c.Subject, c.After = ListSubject(api.Forbidden), s.Commands
+	s.Apply(c.Entry(NewUpload(uint64(ticket), api.Forbidden, fmt.Append(nil, "192.0.2.", host)).Entry(ticket, 0)))
+}
+
+// history has a command for each digit, which names it. Equal digits modulo 5 set equal lists.
+// A leading "e" is a list that an earlier release saved.
+func history(commands string) *State {
+	s := New()
+	for _, c := range commands {
+		if c == 'e' {
+			s.Apply(NewUpload(100, api.Forbidden, []byte("192.0.2.100")).Entry(100, 0))
+		} else {
+			s.forbid(Command{}, Ticket(c), byte(c-'0')%5)
+		}
 	}
-	histories := []*State{New(), New(), New()}
-	for try, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {2, 0, 1}, {0, 2, 1}} {
-		texts := []string{"192.0.2.1", "192.0.2.2", "192.0.2.3"}
-		if try == 3 {
-			texts[2] = texts[0]
-		}
-		for i := range histories {
-			histories[i] = New()
-			histories[i].Apply(CutEntry(at(float64(-i)))) // The later it was given, the staler its cut.
-			set(histories[i], Command{Given: at(float64(1 + i))}, texts[i])
-		}
-		own := histories[order[0]]
-		own.Apply(CutEntry(at(100)))
-		for _, i := range order[1:] {
-			if c, _ := own.StrayList(histories[i], api.Forbidden, ""); c != nil {
-				set(own, *c, texts[i])
+	return s
+}
+
+func TestAStrayListHoldsOnlyIfItDescendsFromTheClusters(t *testing.T) {
+	for _, c := range []struct {
+		own, strays, want string
+		told              bool
+	}{
+		{"", "1", "1", false},
+		{"1", "123", "3", false},
+		{"123", "12", "3", false},
+		{"12", "13", "2", true},
+		{"1", "2", "1", true},
+		{"12", "17", "2", false},
+		{"1", "12 123", "3", false},
+		{"1", "123 12", "3", true},
+		{"1", "126 12", "1", true},
+		{"1", "12 13", "2", true},
+		{"e", "e1", "1", false},
+		{"e", "1", "e", true},
+		{"e1", "e", "1", false},
+		{"", "e", "e", false},
+		{"", "e e1", "1", false},
+	} {
+		// No clock has a say, however far apart the histories' times are.
+		for _, ahead := range []float64{-3600, 3600} {
+			own, told := history(c.own), false
+			own.Apply(CutEntry(epoch))
+			for i, commands := range strings.Fields(c.strays) {
+				stray := history(commands)
+				stray.Apply(CutEntry(at(ahead)))
+				command, objection := own.StrayList(stray, api.Forbidden)
+				if told = told || objection != nil; command != nil {
+					own.Apply(command.Entry(NewUpload(uint64(i), api.Forbidden, must(stray.Setting(api.Forbidden).Text())).Entry(Ticket(200+i), 0)))
+				}
 			}
-		}
-		if got := string(must(own.Setting(api.Forbidden).Text())); got != texts[2] {
-			t.Errorf("in the order %v, the list is %s", order, got)
+			got, want := must(own.Setting(api.Forbidden).Text()), must(history(c.want).Setting(api.Forbidden).Text())
+			if string(got) != string(want) || told != c.told {
+				t.Errorf("%+v: the list is %s, not %s; told: %v", c, got, want, told)
+			}
 		}
 	}
 }
 
-func TestAFastClockCountsAgainstAStrayListOnlyIfItSetThatHistorysTime(t *testing.T) {
-	history := func(text string, given float64, offset time.Duration) *State {
-		s, c := New(), Command{Subject: ListSubject(api.Forbidden), Given: at(given)}
-		s.Apply(c.Entry(NewUpload(1, api.Forbidden, []byte(text)).Entry(1, 0)))
-		s.ClockOffsets["fast"] = offset
-		return s
-	}
-	own := history("192.0.2.1", 10, time.Hour)
-	if c, err := own.StrayList(history("192.0.2.2", 20, time.Hour), api.Forbidden, "fast"); c == nil {
-		t.Errorf("a later list, by the median's time, was refused: %v", err)
-	}
-	if c, _ := own.StrayList(history("192.0.2.2", 3605, 0), api.Forbidden, "fast"); c != nil {
-		t.Error("an earlier list, by the fast clock's time, was taken")
+func TestAStrayListWithNoAuthorStaysOutIfAnyoneWasRevokedSince(t *testing.T) {
+	own := New()
+	own.Apply(must(ChangeEntry(1, Change{Revoke: "ex"})))
+	if command, objection := own.StrayList(history("e"), api.Forbidden); command != nil || objection == nil {
+		t.Errorf("%+v, %v", command, objection)
 	}
 }

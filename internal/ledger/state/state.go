@@ -46,6 +46,7 @@ type data struct {
 	Settings map[api.Setting]Setting
 	Uploads  []*upload
 	Revoked  map[string]bool
+	Revokers map[string]revoker
 	// Commands counts those that have taken effect, and Overwrites holds the last on each subject.
 	Commands   uint64
 	Overwrites map[string]overwrite
@@ -68,6 +69,7 @@ func New() *State {
 		Imports:      recordSet{},
 		Settings:     map[api.Setting]Setting{},
 		Revoked:      map[string]bool{},
+		Revokers:     map[string]revoker{},
 		Overwrites:   map[string]overwrite{},
 		SiteOf:       map[string]string{},
 		ClockOffsets: map[string]time.Duration{},

@@ -47,9 +47,6 @@ func (n *Node) commitCommand(ctx context.Context, command state.Command, ticket 
 	if !command.Partial && !wait.Sleep(ctx, hangUpNotice) {
 		return errUnconfirmed
 	}
-	if command.Given == 0 {
-		command.Given, _ = n.clocks.now() // The last cut may be from before an outage.
-	}
 	_, err := n.commit(ctx, commandPatience, ticket, command.Entry(entry))
 	return err
 }

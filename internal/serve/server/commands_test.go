@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"hopscope/internal/client"
-	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
@@ -91,18 +90,4 @@ func TestACommandThatArrivesLateUndoesNothing(t *testing.T) {
 	seen = c.settle().Commands
 	c.do(late, nil)
 	c.expectForbidden("192.0.2.1\n")
-}
-
-// When two histories meet, the later list wins. The last cut may be from before an outage.
-func TestACommandIsDatedByClusterTime(t *testing.T) {
-	c := startCluster(t, 1, Config{})
-	for i := range 3 { // A cut may fall just before one of them is applied.
-		var given clock.Time
-		before, _ := c[0].clocks.now()
-		c.do(putForbidden(fmt.Sprintf("192.0.2.%d\n", i)), nil)
-		c[0].inspect(func(s *state.State) { given = s.Overwrites[state.ListSubject(api.Forbidden)].Time })
-		if given < before {
-			t.Errorf("a command is dated %v before it was sent", before.Sub(given))
-		}
-	}
 }

@@ -64,8 +64,9 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	if !n.awaitCurrent(ctx) {
 		return ctx.Err()
 	}
+	lag := n.lagOf(stray.State)
 	for _, id := range stray.Revocations() {
-		n.salvageRevocation(ctx, stray.RevocationOf(id))
+		n.salvageRevocation(ctx, stray.RevocationOf(id), lag)
 	}
 	for _, list := range stray.Lists() {
 		if err := n.salvageList(ctx, name, stray.State, list); err != nil {
@@ -76,7 +77,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	commits.SetLimit(salvageWindow)
 	var recovered, refused atomic.Int64
 	damaged, err := n.ledger.ScavengeStray(ctx, name, func(data []byte) {
-		n.salvageRevocation(ctx, state.Revocation(data)) // It may lie beyond damage.
+		n.salvageRevocation(ctx, state.Revocation(data), lag) // It may lie beyond damage.
 		ticket := newTicket()
 		if entry := state.EvidenceEntry(ticket, data); entry != nil && !n.holds(entry) {
 			commits.Go(func() error {
@@ -89,7 +90,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 			})
 		}
 	})
-	if err = cmp.Or(commits.Wait(), err, ctx.Err()); err != nil {
+	if err = cmp.Or(commits.Wait(), err, n.salvageRetirements(ctx, stray.State)); err != nil {
 		return err
 	}
 	folder, err := n.ledger.Salvaged(name)
@@ -106,10 +107,10 @@ func (n *Node) holds(entry []byte) (held bool) {
 // salvageList puts a list in force, or leaves it to the operator.
 func (n *Node) salvageList(ctx context.Context, folder string, stray *state.State, name api.Setting) error {
 	text, err := stray.Setting(name).Text()
-	for self := n.Addr(); err == nil && n.awaitCurrent(ctx); {
+	for err == nil && n.awaitCurrent(ctx) {
 		var command *state.Command
 		var objection error
-		n.inspect(func(s *state.State) { command, objection = s.StrayList(stray, name, self) })
+		n.inspect(func(s *state.State) { command, objection = s.StrayList(stray, name) })
 		switch {
 		case objection != nil:
 			file := string(name) + ".txt"
@@ -126,9 +127,37 @@ func (n *Node) salvageList(ctx context.Context, folder string, stray *state.Stat
 	return cmp.Or(err, ctx.Err())
 }
 
-func (n *Node) salvageRevocation(ctx context.Context, c state.Change) {
+// salvageRetirements must follow the evidence, which makes its sites active again.
+func (n *Node) salvageRetirements(ctx context.Context, stray *state.State) error {
+	for again := true; again && n.awaitCurrent(ctx); {
+		var commands map[string]state.Command
+		n.inspect(func(s *state.State) { commands = s.StrayRetirements(stray) })
+		again = false
+		for site, command := range commands {
+			if n.saveRetirement(ctx, command, site) != nil {
+				again = true
+			} else {
+				n.log.Warn("retired a site, as a log that was set aside had done", "site", site)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// lagOf is how far another history's time was behind the cluster's, if this node's clock is slow and that history went by it.
+func (n *Node) lagOf(stray *state.State) time.Duration {
+	var offset time.Duration
+	self := n.Addr()
+	n.clocks.with(func(k *state.Timekeeper) { offset, _ = k.Offset(self) })
+	return max(min(stray.LoggedOffsets()[self], 0)-offset, 0)
+}
+
+func (n *Node) salvageRevocation(ctx context.Context, c state.Change, lag time.Duration) {
 	if c.Revoke == "" || n.revoked(c.Revoke) {
 		return
+	}
+	if c.Given != 0 {
+		c.Given = c.Given.Add(lag)
 	}
 	var unauthorized bool
 	if n.inspect(func(s *state.State) { unauthorized = s.Unauthorized(c) }); unauthorized {

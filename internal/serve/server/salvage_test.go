@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"hopscope/internal/client"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
-	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
 
@@ -50,12 +50,16 @@ func (m *member) takeStray(other *member) string {
 	return folder
 }
 
-func (m *member) awaitCut() {
-	since := clock.Now()
-	eventually(m.t, "a cut", func() (cut bool) {
-		m.inspect(func(s *state.State) { cut = s.Time() > since })
-		return cut
-	})
+// restoreFrom restarts a node on a copy of another's directory, so that their histories part here.
+func (m *member) restoreFrom(other *member) {
+	m.stop()
+	other.stop()
+	m.settings.Ledger.Dir = m.t.TempDir()
+	if err := os.CopyFS(m.settings.Ledger.Dir, os.DirFS(other.settings.Ledger.Dir)); err != nil {
+		m.t.Fatal(err)
+	}
+	cluster{m}.start()
+	cluster{other}.start()
 }
 
 func revocationOf(id string) client.Request {
@@ -74,19 +78,20 @@ func TestSalvageMergesRecordsAndRevocations(t *testing.T) {
 	}
 }
 
+// The stray history's clock is an hour fast, and is right again by the salvage.
 func TestAStrayListHoldsOnlyIfItIsTheLatestAndItsAuthorIsNotRevoked(t *testing.T) {
 	own, stray := twoHistories(t)
+	stray[0].settings.Ledger.ClockSkew = time.Hour
 	ex := must(own[0].settings.Credential.Issue(auth.Admin, "ex"))
-	own.do(revocationOf(ex.ID), nil)
 	put := func(list api.Setting, text string) client.Request {
 		return client.Request{Method: http.MethodPut, Path: api.PathSettings + string(list), Body: []byte(text)}
 	}
 	const older, newer, aliases = "192.0.2.1\n", "192.0.2.2\n", "192.0.2.1 192.0.2.2\n"
 	own.do(putForbidden(older), nil)
+	stray[0].restoreFrom(own[0])
+	own.do(revocationOf(ex.ID), nil)
 	stray.do(put(api.Targets, older), nil)
-	stray[0].awaitCut()
 	stray.do(putForbidden(newer), nil)
-	own[0].awaitCut()
 	own.do(put(api.Targets, newer), nil)
 	asEx := must(client.New(stray.addrs(), ex))
 	defer asEx.Close()
@@ -116,4 +121,39 @@ func TestAStrayRevocationHoldsUnlessItsAuthorWasRevokedFirst(t *testing.T) {
 	if own[0].takeStray(stray[0]); !own[0].revoked(leaked.ID) || own[0].revoked(good.ID) {
 		t.Errorf("revoked: the earlier %v, the later %v", own[0].revoked(leaked.ID), own[0].revoked(good.ID))
 	}
+}
+
+func TestASlowClockDoesNotBackdateAStrayRevocation(t *testing.T) {
+	config := Config{Credential: must(auth.Parse(bytes.Repeat([]byte{1}, 32)))}
+	all := newCluster(t, 4, config)
+	own, stray := all[:3], all[3:]
+	own[0].settings.Ledger.ClockSkew, stray[0].settings.Ledger.ClockSkew = -time.Hour, -time.Hour
+	ex, good := must(config.Credential.Issue(auth.Admin, "ex")), must(config.Credential.Issue(auth.Admin, "good"))
+	own.start().do(revocationOf(ex.ID), nil)
+	asEx := must(client.New(stray.start().addrs(), ex))
+	defer asEx.Close()
+	if err := asEx.Call(t.Context(), revocationOf(good.ID), nil); err != nil {
+		t.Fatal(err)
+	}
+	if own[0].takeStray(stray[0]); own[0].revoked(good.ID) {
+		t.Error("a revoked admin has revoked another")
+	}
+}
+
+func TestAStrayRetirementHoldsUnlessTheSiteHasReportedSince(t *testing.T) {
+	own, stray := twoHistories(t)
+	for _, site := range []string{"closed", "reopened", "unseen"} {
+		batch := post(testBatch(site, 1, 0))
+		if stray.do(batch, nil); site != "unseen" {
+			own.do(batch, nil)
+		}
+		stray.do(client.Request{Method: http.MethodDelete, Path: api.PathSites + "/" + site}, nil)
+	}
+	own.do(post(testBatch("reopened", 2, 0)), nil)
+	own[0].takeStray(stray[0])
+	own[0].inspect(func(s *state.State) {
+		if len(s.Sites) != 1 || s.Sites["reopened"] == nil {
+			t.Errorf("the active sites are %v", s.Sites)
+		}
+	})
 }

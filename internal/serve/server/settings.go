@@ -136,13 +136,13 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request, caller auth.Princi
 	if err := auth.CheckRevocable(id); err != nil {
 		return api.Errorf(api.Invalid, "%v", err)
 	}
-	if _, err := n.ReadAs(r.Context(), caller); err != nil {
+	view, err := n.ReadAs(r.Context(), caller)
+	if err != nil {
 		return err
 	}
 	// It overwrites nothing, so it is no Command, and holds however late it comes.
 	ticket := newTicket()
-	now, _ := n.clocks.now()
-	entry, err := state.ChangeEntry(ticket, state.Change{Revoke: id, By: caller.ID, Given: now})
+	entry, err := state.ChangeEntry(ticket, state.Change{Revoke: id, By: caller.ID, Given: view.Now})
 	if err == nil {
 		_, err = n.commit(r.Context(), commandPatience, ticket, entry)
 	}
@@ -151,14 +151,18 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request, caller auth.Princi
 
 func (n *Node) retireSite(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 	site := r.PathValue("name")
-	command, err := n.beginCommand(r, caller, "site "+site)
+	command, err := n.beginCommand(r, caller, state.SiteSubject(site))
 	if err != nil {
 		return err
 	}
+	return n.confirm(w, r, caller, n.saveRetirement(r.Context(), command, site))
+}
+
+func (n *Node) saveRetirement(ctx context.Context, command state.Command, site string) error {
 	ticket := newTicket()
 	entry, err := state.ChangeEntry(ticket, state.Change{RetireSite: site})
-	if err == nil {
-		err = n.commitCommand(r.Context(), command, ticket, entry)
+	if err != nil {
+		return err
 	}
-	return n.confirm(w, r, caller, err)
+	return n.commitCommand(ctx, command, ticket, entry)
 }
