@@ -14,5 +14,9 @@ put the watermark ahead of batches that it lacked.
 **Cost.** Another node's clock reads low by the best one-way delay.
 
 **Wrong turns and limits.** A founder whose own clock is fast still sets cluster time ahead, since it is then the majority.
-If both of two voters restart before the new one's offset is logged, within a second of `cluster add`, the later clock still wins: the readings equal those of a clock that was
-set back in an outage. `TestANewVotersClockDoesNotMoveClusterTimeAcrossARestart` is expected to fail.
+
+## Across a restart
+
+If both of two voters restarted before the new one's offset was logged, the later clock still won. The log left out offsets near 0, so a voter that had been measured looked like
+one that had not. It now lists every voter that was measured, and only those break a tie (`TestANewVotersClockDoesNotMoveClusterTimeAcrossARestart`). That costs one entry when a
+cluster starts or grows.

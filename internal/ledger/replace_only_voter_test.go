@@ -2,13 +2,8 @@ package ledger_test
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"testing"
 	"time"
-
-	"hopscope/internal/base/knownbug"
-	"hopscope/internal/ledger/store"
 )
 
 func TestTheOnlyVoterIsNotReplacedBeforeItsOldEntriesAreFetched(t *testing.T) {
@@ -24,17 +19,17 @@ func TestTheOnlyVoterIsNotReplacedBeforeItsOldEntriesAreFetched(t *testing.T) {
 	old.stop()
 	old.cfg.Peers = fresh.cfg.Peers
 	old.start()
-	old.withholdOldEntries()
+	release := old.withholdOldEntries()
 	fresh.start()
 	old.expect()
 
 	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 	defer cancel()
-	var wrong error
-	if err := old.Replace(ctx, "", old.cfg.Listen, fresh.cfg.Listen); err != nil {
-		t.Log("the replacement gave:", err)
-	} else if err := fresh.ReadLog(ctx, 1, 1, func(uint64, []byte) error { return nil }); errors.Is(err, store.ErrTrimmed) {
-		wrong = fmt.Errorf("the old voter was let go, and the new one cannot read the log: %w", err)
+	if err := old.Replace(ctx, "", old.cfg.Listen, fresh.cfg.Listen); err == nil {
+		t.Fatal("the old voter was let go with the only copy")
 	}
-	knownbug.MayShow(t, wrong)
+	release()
+	check(t, old.Replace(t.Context(), "", old.cfg.Listen, fresh.cfg.Listen))
+	old.stop()
+	check(t, fresh.ReadLog(t.Context(), 1, 1, func(uint64, []byte) error { return nil }))
 }

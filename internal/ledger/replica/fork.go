@@ -18,16 +18,48 @@ const eraTerms = 1_000_000
 
 func era(term uint64) uint64 { return term / eraTerms }
 
-// nextEra also counts the seconds since 2026, so that it passes the era of a recovery that these voters never heard of.
+// nextEra also counts the seconds since 2026, so that it differs from the era of a recovery that these voters never heard of.
 func (c *Core) nextEra(term uint64) uint64 {
 	const start = 1_767_225_600
 	return max(era(term)+1, uint64(max(c.now.Add(c.skew).Seconds()-start, 0)))
 }
 
+// eras lists those of this node's log. The first is before any accepted loss.
+func (c *Core) eras() []uint64 {
+	eras := []uint64{0}
+	for _, start := range c.store.Terms() {
+		eras = append(eras, era(start.Term))
+	}
+	return slices.Compact(eras)
+}
+
+// recoveredApart reports that each history has accepted a loss which the other never heard of.
+func (c *Core) recoveredApart(h *Hello) bool {
+	own := era(c.last.Term)
+	return own != 0 && !slices.Contains(h.Eras, own) && !slices.Contains(c.eras(), era(h.Committed.Term))
+}
+
+// recoveredLater ranks two histories of different eras. Only the clocks ordered those that recovered apart, and one may have
+// been wrong. But a recovery takes a majority of the disks, so the side that has them now is the later.
+func (c *Core) recoveredLater(h *Hello) bool {
+	theirs := era(h.Committed.Term)
+	if !c.recoveredApart(h) {
+		return theirs > era(c.committed().Term) && theirs >= era(c.last.Term)
+	}
+	if h.Backed != c.backed() {
+		return h.Backed
+	}
+	return (h.Backed || c.forced()) && theirs > era(c.last.Term)
+}
+
 // refoundedBy reports that the other voters, all empty, accepted the loss of this node's whole cluster.
+// They know of no workers, so a worker goes by whether they have taken its cluster's quorum.
 func (c *Core) refoundedBy(p *peer, h *Hello) bool {
-	return h.Members.Refounded && c.members.Version > 0 && h.Members.Cluster != c.members.Cluster && c.members.IsVoter(p.addr) &&
-		h.Members.Has(c.addr) && era(h.Committed.Term) > era(c.last.Term)
+	if !h.Members.Refounded || c.members.Version == 0 || h.Members.Cluster == c.members.Cluster || !c.members.IsVoter(p.addr) {
+		return false
+	}
+	taken := slices.DeleteFunc(slices.Clone(c.known.Voters), func(addr string) bool { return !h.Members.IsVoter(addr) })
+	return (h.Members.Has(c.addr) || c.worker && len(taken) >= c.known.quorum()) && c.recoveredLater(h)
 }
 
 // noteFork judges a hello from another node, whatever its cluster.
@@ -40,14 +72,14 @@ func (c *Core) noteFork(p *peer, env Envelope) {
 		c.log.Error("this node and another hold different histories of the cluster", "peer", p.addr)
 	}
 	if p.forked && (claimed || sameCluster && c.outrankedBy(p, h)) {
-		p.rival = h
+		p.rival, p.rivalOf = h, era(c.committed().Term)
 	}
 }
 
 // outrankedBy ranks two histories of one cluster: by era, by membership, and by who can serve.
 func (c *Core) outrankedBy(p *peer, h *Hello) bool {
-	if theirs, own := era(h.Committed.Term), era(c.committed().Term); theirs != own {
-		return theirs > own && theirs >= era(c.last.Term)
+	if era(h.Committed.Term) != era(c.committed().Term) {
+		return c.recoveredLater(h)
 	}
 	if own := c.newestLogged().Version; h.Logged != own || !h.Members.Has(c.addr) {
 		return h.Logged > own && h.Members.Has(c.addr)
@@ -67,7 +99,9 @@ func (c *Core) leftBehind(p *peer, h *Hello) bool {
 	if !h.Rejoining || h.Forced || p.hello != nil && h.Sent < p.hello.Sent {
 		return false
 	}
-	return era(c.store.TermOf(min(h.Last.Index, c.applied))) > era(h.Last.Term)
+	term := c.store.TermOf(min(h.Last.Index, c.applied))
+	// A fast clock may have put the entries that were dropped in the higher era.
+	return era(term) > era(h.Last.Term) || era(term) != 0 && era(term) < era(h.Last.Term) && era(h.Committed.Term) < era(term)
 }
 
 // ranAlone reports that this node is, or its disk was, the only voter. Such a
@@ -100,10 +134,10 @@ func (c *Core) contradicts(theirs store.Position) bool {
 	return theirs.Term > own.Term || term != 0 && term != theirs.Term
 }
 
-// rivals are the nodes whose history outranks this one's.
+// rivals are the nodes whose history outranks this one's. A new era overrules them.
 func (c *Core) rivals() (rivals []*peer) {
 	for _, p := range c.peers {
-		if p.rival != nil && era(p.rival.Committed.Term) >= era(c.committed().Term) {
+		if p.rival != nil && p.rivalOf == era(c.committed().Term) {
 			rivals = append(rivals, p)
 		}
 	}

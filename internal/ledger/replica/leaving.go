@@ -53,7 +53,8 @@ func (c *Core) HoldsLastCopy(addr string) bool {
 	holder, others := account(addr), 0
 	for _, voter := range c.known.Voters {
 		if h := account(voter); h != nil && holder != nil && voter != addr {
-			if others++; !h.Filling || h.First <= holder.First {
+			// One that has yet to reach the holder's checkpoint may be sent it, and skip the entries before.
+			if others++; h.Last.Index >= holder.Checkpoint && (!h.Filling || h.First <= holder.First) {
 				return false
 			}
 		}

@@ -58,6 +58,7 @@ type Hello struct {
 	Pending []string `json:"pending,omitempty"`
 	Forked  bool     `json:"forked,omitempty"` // the receiver holds another history
 	Backed  bool     `json:"backed,omitempty"` // and a majority holds the sender's
+	Eras    []uint64 `json:"eras,omitempty"`   // that the sender's has been through
 
 	// See recovery.go for these. Forced says that the sender agrees to some order.
 	Order  *Order `json:"order,omitempty"`
@@ -82,6 +83,7 @@ type peer struct {
 	foreign   bool       // it belongs to another cluster, or was given other --peers
 	forked    bool       // it holds another history: see fork.go
 	rival     *Hello     // its last hello, if that history outranks ours
+	rivalOf   uint64     // the era that ours was in then
 	order     heldOrder
 	offset    time.Duration
 	hasOffset bool
@@ -229,7 +231,9 @@ func (c *Core) sendHello(p *peer, h Hello) {
 	if h.Had, h.Forked = p.had, p.forked; c.known.IsVoter(c.addr) && !c.known.IsVoter(p.addr) {
 		h.Workers = c.workersHeard()
 	}
-	h.Backed = p.forked && c.backed()
+	if p.forked || p.foreign {
+		h.Backed, h.Eras = c.backed(), c.eras()
+	}
 	env := c.envelope(p)
 	env.Hello = &h
 	c.out.Send = append(c.out.Send, env)

@@ -1,12 +1,9 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
-
-	"hopscope/internal/base/knownbug"
 )
 
 // setsAside starts a node of a history that was given up, and reports whether it hands its log over.
@@ -17,15 +14,17 @@ func (n *node) setsAside() bool {
 }
 
 // returnAfterTwoRecoveries brings back a voter that took part in the first accepted loss, and missed the second.
-func returnAfterTwoRecoveries(t *testing.T, itsClockError time.Duration) (wrong error) {
+// If the first is cut short, that voter has logged an entry of its era and committed none.
+func returnAfterTwoRecoveries(t *testing.T, itsClockError time.Duration, cutShort bool) (wrong error) {
 	t.Helper()
 	w := NewWorld(1, 3, 0, nil)
 	first, wiped, second := w.nodes[0], w.nodes[1], w.nodes[2]
 	first.clockError, wiped.clockError, second.clockError = itsClockError, 0, 0
 	if err := w.Play(func(w *World) {
 		w.run(3 * time.Second)
-		second.kill()
-		w.run(time.Second)
+		if second.kill(); !cutShort {
+			w.run(time.Second)
+		}
 		for _, survivor := range []*node{first, second} {
 			first.kill()
 			if survivor == second && !w.forgetAfter(second.lastOnDisk(), first) {
@@ -33,6 +32,14 @@ func returnAfterTwoRecoveries(t *testing.T, itsClockError time.Duration) (wrong 
 			}
 			wiped.wipeAndStart()
 			survivor.start()
+			if survivor == first && cutShort {
+				_, before := first.life.store.Durable()
+				first.acceptLoss(10 * time.Second)
+				if !w.runUntil(10*time.Second, func() bool { _, last := first.life.store.Durable(); return last.Term > before.Term }) {
+					w.failf("the first recovery logged nothing")
+				}
+				continue
+			}
 			w.recover([]*node{survivor, wiped})
 			w.run(time.Second)
 		}
@@ -61,14 +68,16 @@ func returnAfterTwoRecoveries(t *testing.T, itsClockError time.Duration) (wrong 
 }
 
 func TestASecondRecoveryOutranksAFirstOneWithAFastClock(t *testing.T) {
-	if err := returnAfterTwoRecoveries(t, 0); err != nil {
-		t.Fatal("with right clocks:", err)
+	for _, clockError := range []time.Duration{0, time.Hour, -time.Hour} {
+		for _, cutShort := range []bool{false, true} {
+			if err := returnAfterTwoRecoveries(t, clockError, cutShort); err != nil {
+				t.Errorf("with a clock that is off by %v, and cut short %v: %v", clockError, cutShort, err)
+			}
+		}
 	}
-	knownbug.Shows(t, returnAfterTwoRecoveries(t, time.Hour))
 }
 
 func TestAWorkerHandsOverToEmptyVotersThatAcceptedTheLoss(t *testing.T) {
-	var wrong error
 	err := NewWorld(1, 3, 1, nil).Play(func(w *World) {
 		empty, voter, worker := w.nodes[:2], w.nodes[2], w.nodes[3]
 		w.run(3 * time.Second)
@@ -90,11 +99,10 @@ func TestAWorkerHandsOverToEmptyVotersThatAcceptedTheLoss(t *testing.T) {
 			w.failf("the voter kept its log")
 		}
 		if !worker.setsAside() {
-			wrong = errors.New("the worker keeps the only copy of acknowledged entries to itself")
+			w.failf("the worker keeps the only copy of acknowledged entries to itself")
 		}
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, wrong)
 }

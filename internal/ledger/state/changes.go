@@ -61,5 +61,5 @@ func (s *State) Revocations() []string {
 	return append([]string{}, slices.Sorted(maps.Keys(s.Revoked))...)
 }
 
-// LoggedOffsets returns each voter's clock less the cluster's, where that is not near 0.
+// LoggedOffsets returns each voter's clock less the cluster's, once that has been measured.
 func (s *State) LoggedOffsets() map[string]time.Duration { return s.ClockOffsets }

@@ -1,33 +1,29 @@
 package state
 
 import (
-	"fmt"
 	"testing"
-
-	"hopscope/internal/base/knownbug"
+	"time"
 )
 
 // Two empty voters accept the loss of the third, so no log says which of their clocks is wrong.
-func TestOneFastClockDoesNotSetTheTimeOfARefoundedCluster(t *testing.T) {
-	var k Timekeeper
-	voters := []string{"fast", "right", "away"}
-	k.Hear("fast", at(3600), epoch)
-	k.Hear("right", epoch, epoch)
-	k.Vote(voters, nil)
-	if cut, timed := k.Now(epoch); timed {
+func TestOneWrongClockDoesNotSetTheTimeOfARefoundedCluster(t *testing.T) {
+	for _, off := range []time.Duration{time.Hour, -time.Hour} {
+		var k Timekeeper
+		voters := []string{"wrong", "right", "away"}
+		k.Hear("wrong", epoch.Add(off), epoch)
+		k.Hear("right", epoch, epoch)
+		k.Vote(voters, nil)
+		cut, timed := k.Now(epoch)
+		if !timed {
+			t.Fatal("there is no cluster time, so the recovered cluster cannot serve")
+		}
 		k.SawCut(cut, epoch)
-	}
-	logged := k.Drifted(voters, nil)
+		logged := k.Drifted(voters, nil)
 
-	k.Hear("away", at(10), at(10))
-	k.Vote(voters, logged)
-	now, timed := k.Now(at(10))
-	if !timed {
-		t.Fatal("there is no cluster time, though every voter is heard")
+		k.Hear("away", at(10), at(10))
+		k.Vote(voters, logged)
+		if now, _ := k.Now(at(10)); now != at(10) {
+			t.Errorf("a clock that is off by %v left cluster time off by %v", off, now.Sub(at(10)))
+		}
 	}
-	var wrong error
-	if ahead := now.Sub(at(10)); ahead > offsetDrift {
-		wrong = fmt.Errorf("cluster time is %v ahead of two clocks of three", ahead)
-	}
-	knownbug.Shows(t, wrong)
 }

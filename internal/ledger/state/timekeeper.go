@@ -46,10 +46,13 @@ func (k *Timekeeper) SawCut(cut, at clock.Time) {
 // Vote recomputes the median, given each voter's offset as last logged. It needs
 // to have heard a majority.
 func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
-	var readings, guesses []time.Duration
+	var readings, guesses, proven []time.Duration
 	for _, voter := range voters {
 		if ahead, ok := k.ahead[voter]; ok {
 			readings, guesses = append(readings, ahead), append(guesses, ahead-logged[voter])
+			if offset, measured := logged[voter]; measured {
+				proven = append(proven, ahead-offset)
+			}
 		}
 	}
 	if 2*len(readings) <= len(voters) {
@@ -57,11 +60,16 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 	}
 	// With one good clock, one bad and one dead, the readings alone cannot say
 	// which is which. Less their logged offsets, the two agree on cluster time,
-	// and that stands in for the third. In a tie, the clock that has moved is the wrong one,
-	// as is that of a new voter. With nothing to go by, later is the safe side.
+	// and that stands in for the third. A new voter has no say in that.
+	if proven != nil {
+		guesses = proven
+	}
 	slices.Sort(guesses)
-	guess := guesses[len(guesses)/2]
-	if earlier := guesses[(len(guesses)-1)/2]; k.ready && guess-earlier > offsetDrift && k.median-earlier < guess-k.median {
+	guess, earlier := guesses[len(guesses)/2], guesses[(len(guesses)-1)/2]
+	// In a tie, the clock that has moved is the wrong one. With nothing to go by, the later hides no outage.
+	// But before the first cut there is none to hide, and only the earlier can be put right by a voter that returns.
+	moved := k.ready && k.median-earlier < guess-k.median
+	if first := k.floor == 0 && len(readings) < len(voters); guess-earlier > offsetDrift && (moved || first) {
 		guess = earlier
 	}
 	for _, voter := range voters {
@@ -117,12 +125,12 @@ func (k *Timekeeper) Offset(node string) (time.Duration, bool) {
 func (k *Timekeeper) Drifted(voters []string, logged map[string]time.Duration) map[string]time.Duration {
 	offsets := map[string]time.Duration{}
 	for _, voter := range voters {
-		offset, ok := k.Offset(voter)
-		if !ok || (offset-logged[voter]).Abs() <= offsetDrift {
-			offset = logged[voter]
-		}
-		if offset != 0 {
+		offset, heard := k.Offset(voter)
+		old, measured := logged[voter]
+		if heard && (offset-old).Abs() > offsetDrift {
 			offsets[voter] = offset
+		} else if heard || measured {
+			offsets[voter] = old
 		}
 	}
 	if maps.Equal(offsets, logged) {

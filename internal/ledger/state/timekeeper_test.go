@@ -1,11 +1,8 @@
 package state
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"hopscope/internal/base/knownbug"
 )
 
 func TestANewVotersClockDoesNotMoveClusterTime(t *testing.T) {
@@ -24,14 +21,18 @@ func TestANewVotersClockDoesNotMoveClusterTime(t *testing.T) {
 
 // Both voters restart before the new one's offset is in the log.
 func TestANewVotersClockDoesNotMoveClusterTimeAcrossARestart(t *testing.T) {
-	var k Timekeeper
-	k.SawCut(at(-1), epoch)
-	k.Hear("founder", epoch, epoch)
-	k.Hear("new", epoch.Add(time.Hour), epoch)
-	k.Vote([]string{"founder", "new"}, nil)
-	var wrong error
-	if now, _ := k.Now(epoch); now != epoch {
-		wrong = fmt.Errorf("cluster time is %v ahead", now.Sub(epoch))
+	for _, off := range []time.Duration{time.Hour, -time.Hour} {
+		var before, after Timekeeper
+		alone := []string{"founder"}
+		before.Hear("founder", at(-1), at(-1))
+		before.Vote(alone, nil)
+
+		after.SawCut(at(-1), epoch)
+		after.Hear("founder", epoch, epoch)
+		after.Hear("new", epoch.Add(off), epoch)
+		after.Vote([]string{"founder", "new"}, before.Drifted(alone, nil))
+		if now, _ := after.Now(epoch); now != epoch {
+			t.Errorf("a clock that is off by %v moved it by %v", off, now.Sub(epoch))
+		}
 	}
-	knownbug.Shows(t, wrong)
 }

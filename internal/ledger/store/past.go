@@ -122,13 +122,18 @@ type Gap struct {
 }
 
 // Gaps lists those within the retention period, newest first. There are none while room is scarce.
-func (s *Store) Gaps(now clock.Time) (gaps []Gap) {
-	missing, disk := s.room()
-	if disk.Short || missing != 0 && missing+2*s.opts.SegmentBytes > 0 {
-		return nil
-	}
+func (s *Store) Gaps(now clock.Time) []Gap {
+	missing, _ := s.room()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.gaps(now, missing)
+}
+
+// gaps needs mu.
+func (s *Store) gaps(now clock.Time, missing int64) (gaps []Gap) {
+	if missing != 0 && missing+2*s.opts.SegmentBytes > 0 {
+		return nil
+	}
 	next := s.segments[0]
 	for _, g := range slices.Backward(append([]*segment{{}}, s.past...)) {
 		if g.last+1 < next.first && now.Sub(next.created) < s.opts.Retain {

@@ -19,6 +19,13 @@ func (x *index) remember(c checkpoint) {
 	x.trimmedTerms = slices.DeleteFunc(slices.Clone(c.Terms), func(p Position) bool { return p.Index > x.base.Index })
 }
 
+// Terms returns where each remembered term of the log begins.
+func (s *Store) Terms() []Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.log.termsUpTo(s.log.last.Index)
+}
+
 // TermOf returns the term of entry i, even if that is trimmed, or 0 if it is unknown.
 func (s *Store) TermOf(i uint64) uint64 {
 	s.mu.Lock()

@@ -26,7 +26,7 @@ type Disk struct {
 	Exhausted bool `json:"exhausted"`
 }
 
-// Disk returns the figures as of the last Trim.
+// Disk returns the figures as of the last Trim. A checkpoint that replaced the log since shows in First and Filling.
 func (s *Store) Disk() Disk {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -46,11 +46,11 @@ func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
 	if err := s.remove(s.unlink(now, covered, applied, missing)...); err != nil {
 		return err
 	}
-	_, disk := s.room()
-	disk.Filling = len(s.Gaps(now)) > 0
+	missing, disk := s.room()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.disk = disk
+	s.disk.Filling = len(s.gaps(now, missing)) > 0
 	s.disk.First, s.disk.Since = s.oldest().first, s.oldest().created
 	for _, g := range slices.Concat(s.past, s.segments) {
 		s.disk.Bytes += g.size

@@ -175,6 +175,7 @@ func (s *Store) install(now clock.Time, state State, at Position) error {
 	s.segments, s.state, s.log = s.segments[last:], state, newIndex(at)
 	s.log.memberships = []membershipEntry{{0, received.Membership}}
 	s.log.remember(received)
+	s.disk.First, s.disk.Filling = at.Index+1, true
 	s.mu.Unlock()
 	if err := s.shelve(now, old); err != nil {
 		// Only a start can finish this, so it must not pass for a write that may be repeated.

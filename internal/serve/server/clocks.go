@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -168,17 +169,21 @@ func (n *Node) cut(voters []string, mayBeFirst bool) {
 	if !due {
 		return
 	}
-	err := n.proposeAndForget(state.CutEntry(now))
-	var offsets map[string]time.Duration
-	logged := n.loggedOffsets()
-	n.clocks.with(func(k *state.Timekeeper) { offsets = k.Drifted(voters, logged) })
-	if offsets != nil {
-		var entry []byte
-		if entry, err = state.ChangeEntry(0, state.Change{ClockOffsets: offsets}); err == nil {
-			err = n.proposeAndForget(entry)
-		}
-	}
-	if err != nil {
+	// The offsets go first, so that no log has a cut and nothing to say whose clock made it.
+	if err := cmp.Or(n.logOffsets(voters), n.proposeAndForget(state.CutEntry(now))); err != nil {
 		n.log.Error("cannot propose a cut", "error", err)
 	}
+}
+
+func (n *Node) logOffsets(voters []string) error {
+	var offsets map[string]time.Duration
+	logged := n.loggedOffsets()
+	if n.clocks.with(func(k *state.Timekeeper) { offsets = k.Drifted(voters, logged) }); offsets == nil {
+		return nil
+	}
+	entry, err := state.ChangeEntry(0, state.Change{ClockOffsets: offsets})
+	if err != nil {
+		return err
+	}
+	return n.proposeAndForget(entry)
 }
