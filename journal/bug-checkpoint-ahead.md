@@ -17,3 +17,5 @@ A real lone node resumed within a second after damage at 48 places, and from 6 c
 **Wrong first try.** The entries were read back from the log, so no checkpoint could be saved past rot, which is what mends rot. They are now kept in memory as they are applied.
 
 **Rejected.** A handover alone would have been free, but leaves results in the link totals that the state has lost, and doubles them if they are salvaged.
+
+**Since tested** at 50 places each: `TestALoneNodeCountsOnAfterDamageAnywhere`, `TestARecoveredMajorityCountsOnAfterDamageAnywhere`, `TestABackupOfARunningNodeCountsOn`.

@@ -12,3 +12,8 @@ after it sheds its work. `remove` does not count drained voters either.
 **Test.** `TestAVoterLeavesOnlyIfTheRestHaveAQuorumNow`.
 
 **Cost.** A drain takes 0.2 s longer. Two that start together may both be refused.
+
+## A refused drain stayed half done
+
+Found by reading the code. If the second count failed, the node was not drained, but took no shards and shunned the lead until it restarted. A drain that fails now takes both back
+(`TestADrainThatFailsLateIsTakenBack`).

@@ -13,3 +13,8 @@ Found by a model's independent check of the operator's tools.
 **Cost.** To force a second time, start once without it first.
 
 **Wrong turns and limits.** Refusing to start was tried first. Under a unit that restarts for ever, that takes a voter out for a slip that can be ignored.
+
+## On an empty node that restarted
+
+Found by reading the code. A wiped voter ignored the flag once. Restarted before it had joined, it had no voters in its log, obeyed the flag, and founded an empty cluster. The voters on its
+command line now count too (`TestAnEmptyNodeIsNotForcedAloneByARestart`).

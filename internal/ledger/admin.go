@@ -93,14 +93,18 @@ func (l *Ledger) Drain(ctx context.Context) error {
 // Leave runs prepare, which makes this node ready to stop, and fails unless the other voters have a
 // quorum both before and after that. From then on they do not count on this node until it restarts.
 // Its disk may be about to go, so it also waits for the last copy of old entries to be fetched.
-func (l *Ledger) Leave(ctx context.Context, prepare func() error) error {
+// If it fails, it calls undo, unless another Leave holds.
+func (l *Ledger) Leave(ctx context.Context, prepare func() error, undo func()) error {
 	r := l.run.Load()
 	r.step((*replica.Core).Leave)
 	quorum := func() error { return l.othersHaveQuorum(ctx) }
 	copied := func() error { return l.awaitSecondCopy(ctx, l.cfg.Advertise) }
 	for _, step := range []func() error{quorum, copied, prepare, copied, quorum} {
 		if err := step(); err != nil {
-			r.step((*replica.Core).Stay)
+			var staying bool
+			if r.step(func(c *replica.Core) { staying = c.Stay() }); staying {
+				undo()
+			}
 			return err
 		}
 	}

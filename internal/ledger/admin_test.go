@@ -15,13 +15,13 @@ func TestAVoterLeavesOnlyIfTheRestHaveAQuorumNow(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
 	ready := func() error { return nil }
-	if err := nodes[0].Leave(t.Context(), func() error { nodes[1].stop(); return nil }); err == nil {
+	if err := nodes[0].Leave(t.Context(), func() error { nodes[1].stop(); return nil }, func() {}); err == nil {
 		t.Error("it left just after another had stopped")
 	}
 	nodes[1].start()
 	nodes[1].expect()
-	eventually(t, "leave to go", func() bool { return nodes[2].Leave(t.Context(), ready) == nil })
-	if err := nodes[1].Leave(t.Context(), ready); err == nil || !strings.Contains(err.Error(), "only 1 of 3") {
+	eventually(t, "leave to go", func() bool { return nodes[2].Leave(t.Context(), ready, func() {}) == nil })
+	if err := nodes[1].Leave(t.Context(), ready, func() {}); err == nil || !strings.Contains(err.Error(), "only 1 of 3") {
 		t.Errorf("a second voter's leaving gave %v", err)
 	}
 }
@@ -68,6 +68,27 @@ func TestAnEmptyNodeJoinsALoneSurvivorThoughOldWorkersGreetIt(t *testing.T) {
 			t.Fatal("a flag that was left in the command split the cluster")
 		}
 	}
+}
+
+func TestAnEmptyNodeIsNotForcedAloneByARestart(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	nodes[0].commit("a")
+	for _, n := range nodes {
+		n.stop()
+	}
+	empty := nodes[0]
+	empty.wipe()
+	empty.cfg.ForceAlone = true
+	empty.start()
+	empty.stop()
+	for _, n := range nodes {
+		n.start()
+	}
+	if members := empty.Status().Members; len(members) != len(nodes) {
+		t.Fatalf("it founded an empty cluster: %+v", members)
+	}
+	empty.expect("a")
 }
 
 func TestAClusterOfOneGrowsOnlyOnceItsCommandNamesTheOthers(t *testing.T) {
@@ -255,7 +276,7 @@ func TestSwappingEachDiskInTurnLosesNoOldEntries(t *testing.T) {
 	}
 	ready := func() error { return nil }
 	swap := func(n *node) {
-		eventually(t, "leave to go", func() bool { return n.Leave(t.Context(), ready) == nil })
+		eventually(t, "leave to go", func() bool { return n.Leave(t.Context(), ready, func() {}) == nil })
 		n.wipe()
 		n.start()
 		n.expect(entries...)
@@ -269,7 +290,7 @@ func TestSwappingEachDiskInTurnLosesNoOldEntries(t *testing.T) {
 	}
 	var err error
 	eventually(t, "a quorum without the last", func() bool {
-		err = last.Leave(briefly(t), ready)
+		err = last.Leave(briefly(t), ready, func() {})
 		return err == nil || !strings.Contains(err.Error(), "of 3 voters")
 	})
 	if err == nil || !strings.Contains(err.Error(), "raw evidence") {

@@ -14,8 +14,12 @@ type Census struct {
 // Leave makes the other nodes stop counting on this one, until a matching Stay.
 func (c *Core) Leave() { c.leaving++ }
 
-// Stay takes back one Leave.
-func (c *Core) Stay() { c.leaving-- }
+// Stay takes back one Leave, and reports whether that was the last. The node may then lead again.
+func (c *Core) Stay() bool {
+	c.leaving--
+	c.election.draining = c.election.draining && c.leaving > 0
+	return c.leaving == 0
+}
 
 // StartCensus begins a count of the voters that are alive from now on.
 func (c *Core) StartCensus(now clock.Time) Census { return Census{now, c.applied} }

@@ -12,11 +12,13 @@ import (
 // latest is the last membership in the log, which may not be committed.
 func startingMembership(cfg Config, committed, latest Membership) (Membership, error) {
 	alone, owner := []string{cfg.Addr}, cfg.Store.Owner()
+	// A node that is still joining knows of the others only from its command line.
+	hasOthers := len(committed.Voters) > 1 || !committed.IsVoter(cfg.Addr) && !slices.Equal(cfg.Peers, alone)
 	switch state, _ := cfg.Store.Durable(); {
 	case !cfg.ForceAlone || !state.Partial && slices.Equal(committed.Voters, alone):
 	case owner.Addr == "" && !cfg.Store.Damaged():
 		cfg.Logger.Warn("ignoring --force-alone, because the data directory is empty")
-	case owner.ForceAlone && len(committed.Voters) > 1 && committed.Cluster != owner.Left:
+	case owner.ForceAlone && hasOthers && (owner.Left == 0 || committed.Cluster != owner.Left):
 		// It holds for one outage, and may have been left in the command.
 		cfg.Logger.Warn("ignoring --force-alone, because the last start had it too; if a majority is lost again, start once without it, and then with it")
 	default:

@@ -102,17 +102,22 @@ func (n *Node) changeMembers(w http.ResponseWriter, r *http.Request, caller auth
 // drain makes the node safe to stop: it gives up its shards and leadership, and sends agents elsewhere.
 func (n *Node) drain(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 	return n.changeMembers(w, r, caller, func(ctx context.Context) error {
-		err := n.ledger.Leave(ctx, func() error {
-			if err := cmp.Or(n.host.Drain(ctx), n.recheck(caller)); err != nil {
-				return err
-			}
-			return n.ledger.Drain(ctx)
-		})
-		if err == nil {
-			n.draining.Store(true)
-		}
-		return err
+		return n.leave(ctx, func() error { return n.recheck(caller) })
 	})
+}
+
+// leave asks whether it is still allowed once the shards have moved.
+func (n *Node) leave(ctx context.Context, allowed func() error) error {
+	err := n.ledger.Leave(ctx, func() error {
+		if err := cmp.Or(n.host.Drain(ctx), allowed()); err != nil {
+			return err
+		}
+		return n.ledger.Drain(ctx)
+	}, n.host.Stay)
+	if err == nil {
+		n.draining.Store(true)
+	}
+	return err
 }
 
 var errDraining = api.Errorf(api.NoQuorum, "this node is drained until it restarts")

@@ -227,17 +227,16 @@ func (w *watch) up(b *tier.Book, status *ledger.Status, quiet tier.Set) (up []ti
 func (h *Host) Drain(ctx context.Context) error {
 	<-h.started
 	h.draining.Store(true)
-	err := h.Await(ctx, func(b *tier.Book) bool {
+	return h.Await(ctx, func(b *tier.Book) bool {
 		return !slices.ContainsFunc(b.Shards[:], func(line tier.Line) bool {
 			_, mine := line.Host(h.self)
 			return mine
 		})
 	})
-	if err != nil {
-		h.draining.Store(false)
-	}
-	return err
 }
+
+// Stay takes back a Drain, whether or not that succeeded.
+func (h *Host) Stay() { h.draining.Store(false) }
 
 // Await waits for the placement to be as wanted.
 func (h *Host) Await(ctx context.Context, reached func(*tier.Book) bool) error {
