@@ -145,9 +145,11 @@ func (gs *gauges) visit(id gaugeID, now time.Duration, router func(netip.Addr) n
 	if g.Hop && !g.Target {
 		l.climb(now, c)
 	}
-	l.Calm = Calm{}
-	for _, calm := range g.Calms {
-		l.Calm = Calm{l.Calm.Replies + calm.Replies, max(l.Calm.Seconds, calm.Seconds)}
+	if g.Target {
+		l.Calm = Calm{}
+		for _, calm := range g.Calms {
+			l.Calm = Calm{l.Calm.Replies + calm.Replies, max(l.Calm.Seconds, calm.Seconds)}
+		}
 	}
 	l.observe(now, c, g.Target)
 	if g.Counts = (counts{}); c.Asked > 0 {

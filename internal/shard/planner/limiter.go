@@ -8,8 +8,9 @@ import (
 // A limiter learns how many replies a second an address will give. Missing
 // replies only raise the question. It is settled by asking less: a limit then
 // answers everything, while loss takes the same fraction as before. An outage
-// that ends meanwhile looks the same, so a target is then asked freely again,
+// that ends meanwhile looks the same, so the address is then asked freely again,
 // and has a limit only if the loss comes back and is cured a second time.
+// One test does for a router whose load has risen, since a whole fleet may be flooding it.
 type limiter struct {
 	Phase phase
 	// Limit is the learnt rate, or 0. Trial takes its place during a test.
@@ -31,16 +32,18 @@ type limiter struct {
 	Swept, Since, Learnt time.Duration
 	// Until Growing, a limit rises with the replies, because addresses have joined.
 	Growing time.Duration
-	// Calm is what a target answered before the loss, and Clean what it has answered since the last was missed.
+	// Calm is what was answered before the loss, and Clean what it has answered since the last was missed.
 	Calm  Calm
 	Clean float32
-	// Suspect is set while a target that has passed one test awaits the second.
+	// Doubted is set if a router's loss began at a load that it used to answer. It then needs two tests, as a target does.
+	Doubted bool
+	// Suspect is set while an address that has passed one test awaits the second.
 	Suspect bool
 	// Outlasted is set if the loss went on at the lower rate. Its end is then no cure.
 	Outlasted bool
 }
 
-// Calm counts the replies of a target's last minutes without loss or a limit.
+// Calm counts the replies of an address's last minutes without loss or a limit.
 type Calm struct{ Replies, Seconds float32 }
 
 func (c *Calm) add(replies, seconds float32) {
@@ -49,11 +52,14 @@ func (c *Calm) add(replies, seconds float32) {
 	c.Replies, c.Seconds = keep*c.Replies+replies, keep*c.Seconds+seconds
 }
 
+// usual reports whether a rate is not much above the calm's.
+func (c Calm) usual(rate float32) bool { return rate*c.Seconds < 1.3*c.Replies }
+
 // belies reports whether a limit that loses so much of such a rate would have shown before.
 // A rate that has doubled brings traces too, which take replies and are not counted.
 func (c Calm) belies(rate, lost float32) bool {
 	passed := rate * (1 - lost) * c.Seconds
-	if rate*c.Seconds < 1.3*c.Replies {
+	if c.usual(rate) {
 		passed = c.Replies * (1 - lost) // It is the same load, which the calm has measured better.
 	}
 	return rate*c.Seconds < 2*c.Replies && c.Replies-passed > 1.5*usualBurst
@@ -140,17 +146,35 @@ func (l *limiter) observe(now time.Duration, c counts, target bool) {
 			l.Limit = max(l.Limit, l.Recent)
 		}
 	}
-	if target {
+	twice := target || l.Doubted
+	if twice {
 		l.notePause(now, c, seconds)
 	}
 	switch l.Phase {
 	case watching:
 		l.ease(now, seconds)
+		if !target {
+			l.noteCalm(c, seconds)
+		}
 		l.watch(now)
 	case measuring:
-		l.measure(now, float32(c.Answered)/seconds)
+		l.measure(now, float32(c.Answered)/seconds, twice)
 	case trying:
-		l.test(now, target)
+		l.test(now, twice)
+	}
+}
+
+// noteCalm keeps a router's calm, and holds new loss against it. A target's is kept by the shards.
+func (l *limiter) noteCalm(c counts, seconds float32) {
+	switch {
+	case l.Suspect:
+	case l.Limit > 0:
+		l.Calm, l.Doubted = Calm{}, false
+	case l.strained(2):
+		rate := l.Asked / l.Seconds
+		l.Doubted = l.Calm.usual(rate) && l.Calm.belies(rate, 1-l.Answered/l.Asked)
+	default:
+		l.Calm.add(float32(c.Answered), seconds)
 	}
 }
 
@@ -233,7 +257,7 @@ func (l *limiter) watch(now time.Duration) {
 	}
 }
 
-func (l *limiter) measure(now time.Duration, latest float32) {
+func (l *limiter) measure(now time.Duration, latest float32, twice bool) {
 	switch {
 	case latest > 2*l.Answered/l.Seconds+4:
 		l.discard() // The mean would put the limit too low.
@@ -242,7 +266,7 @@ func (l *limiter) measure(now time.Duration, latest float32) {
 		// No reply at all is silence or an outage, and asking less would only hide it.
 		l.enter(watching, now)
 	case l.Suspect && l.Seconds < secondMeasure:
-	case !l.Suspect && l.Seconds < lasting && l.Calm.belies(l.Asked/l.Seconds, 1-l.Answered/l.Asked):
+	case twice && !l.Suspect && l.Seconds < lasting && l.Calm.belies(l.Asked/l.Seconds, 1-l.Answered/l.Asked):
 	case l.strained(3) && l.excess() >= leastMissing && l.Answered >= 4:
 		l.Trial, l.Strained = l.Answered/l.Seconds, l.Asked/l.Seconds
 		l.Lost, l.Odds = min(1-l.Answered/l.Asked, 0.9999), 0
@@ -251,10 +275,10 @@ func (l *limiter) measure(now time.Duration, latest float32) {
 	}
 }
 
-func (l *limiter) test(now time.Duration, target bool) {
+func (l *limiter) test(now time.Duration, twice bool) {
 	if now-l.Since > settling && l.Asked > 0 && l.Asked < 0.9*l.Strained*l.Seconds {
 		l.Odds += l.evidence()
-		l.Outlasted = l.Outlasted || target && l.Odds <= -decisive/2.0
+		l.Outlasted = l.Outlasted || twice && l.Odds <= -decisive/2.0
 	}
 	l.discard()
 	cured := l.Odds > 0 && !l.Outlasted
@@ -266,8 +290,8 @@ func (l *limiter) test(now time.Duration, target bool) {
 		return
 	case l.Odds < decisive || !cured:
 		// It had too few probes to show a cure, but may lean to one.
-		l.Suspect = target && cured
-	case !target, again:
+		l.Suspect = twice && cured
+	case !twice, again:
 		l.learn(now)
 	case l.Limit == 0 && now-l.Since > slowTest:
 		// To ask so slow a target freely would lose nearly all. Its second test comes as the limit is eased, which is soon.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/plan"
 )
 
@@ -196,7 +195,6 @@ func TestALimitThatComesLaterIsLearnt(t *testing.T) {
 }
 
 func TestAnOutageIsNoLimitAtARouter(t *testing.T) {
-	var wrong error
 	for seconds := range time.Duration(12) {
 		w := newWorld(4, 4, 0)
 		w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }
@@ -205,8 +203,37 @@ func TestAnOutageIsNoLimitAtARouter(t *testing.T) {
 		w.run(seconds*time.Second, nil)
 		w.host(hop).loss = 0
 		if w.run(30*time.Second, nil); w.Limits() != nil {
-			wrong = fmt.Errorf("an outage of %d s taught %+v", seconds, w.Limits())
+			t.Errorf("an outage of %d s taught %+v", seconds, w.Limits())
 		}
 	}
-	knownbug.Shows(t, wrong)
+}
+
+func TestOutagesAreNoLimitAtARouter(t *testing.T) {
+	for _, c := range []struct{ down, up time.Duration }{{2, 8}, {4, 4}, {7, 7}, {8, 15}, {10, 5}, {10, 30}, {20, 20}, {63, 30}, {66, 30}} {
+		for _, loss := range []float64{0.1, 0.25, 0.9} {
+			w := newWorld(4, 4, 0)
+			w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }
+			w.run(30*time.Second, nil)
+			for range 6 {
+				w.host(hop).loss = loss
+				w.run(c.down*time.Second, nil)
+				w.host(hop).loss = 0
+				if w.run(c.up*time.Second, nil); w.Limits() != nil {
+					t.Errorf("a loss of %v for %d s in %d taught %+v", loss, c.down, c.down+c.up, w.Limits())
+					break
+				}
+			}
+		}
+	}
+}
+
+func TestARoutersLimitThatComesLaterIsLearnt(t *testing.T) {
+	w := newWorld(4, 4, 0)
+	w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }
+	w.run(time.Minute, nil)
+	h := w.host(hop)
+	h.limit, h.tokens = 50, 50
+	if w.run(100*time.Second, nil); h.offered > 50 || w.Limited(hop) < 40 {
+		t.Errorf("the router gets %.0f/s, with limits %+v", h.offered, w.Limits())
+	}
 }
