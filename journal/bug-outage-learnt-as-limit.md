@@ -28,5 +28,9 @@ it stays a guess until shown twice, and the loss of a named fault is left out of
 - Counting 98% loss as an outage named a policer that a burst of traces had filled, in 1 of 24 runs. Only a total loss counts now.
 - With the probes no longer slowed, a fault's echo outlived it as a second verdict. Its onset had been dated to the present, since the calm after it outweighed it.
 
-**Left.** An outage can still teach a limit at a router, which slows only the probes to that router: `TestAnOutageIsNoLimitAtARouter` is expected to fail.
-Large fleets must settle below a router's limit in 30 s, which leaves no time for a second test, and none was tried. Targets probed 4 times a second got a false limit in 7 of 300 cases of one pattern, before the last change.
+**Routers.** At first they kept their one test, since a large fleet must settle below a router's limit in 30 s. But that hurry is for a load that has risen.
+A router now has a calm too, and loss that begins at a load which it used to answer gets a target's two tests: `TestAnOutageIsNoLimitAtARouter`, `TestOutagesAreNoLimitAtARouter`.
+In 96 plain runs with 374 faults, the share named stayed at 71.7%. Faults with no verdict in 30 s went from 48 to 56, and false claims from 7 to 8.
+Any change alters later probing, and the three thirds of those runs moved by +8, +4 and -4, so this may be chance.
+
+**Left.** An outage that begins just as a router's load rises, and ends during its test, is still learnt. Targets probed 4 times a second got a false limit in 7 of 300 cases of one pattern, before the calm was used.

@@ -18,9 +18,11 @@ type recordSet map[uint16][]byte
 
 const keptOfID = len(api.RecordID{}) - 2
 
+func bucketOf(id api.RecordID) uint16 { return binary.LittleEndian.Uint16(id[:]) }
+
 // find returns an id's bucket, and the offset at which it is or belongs.
 func (s recordSet) find(id api.RecordID) (bucket uint16, offset int, found bool) {
-	bucket = binary.LittleEndian.Uint16(id[:])
+	bucket = bucketOf(id)
 	kept := s[bucket]
 	i, found := sort.Find(len(kept)/keptOfID, func(i int) int { return bytes.Compare(id[2:], kept[i*keptOfID:][:keptOfID]) })
 	return bucket, i * keptOfID, found
@@ -39,6 +41,19 @@ func (s *State) Known(c *api.Chunk) (places []int) {
 		}
 	}
 	return places
+}
+
+// maxBucket bounds the set at 2 GiB. Ids are hashes, so the first bucket fills at about 250 million.
+const maxBucket = 4096
+
+// RoomFor refuses new records once too many are remembered. To forget one would let it count twice.
+func (s *State) RoomFor(c *api.Chunk) error {
+	for _, id := range c.IDs {
+		if len(s.Imports[bucketOf(id)]) >= maxBucket*keptOfID {
+			return api.Errorf(api.TooLarge, "this cluster has reached its limit of about 250 million imported records; give further files to analyze, or to another cluster")
+		}
+	}
+	return nil
 }
 
 // ChunkEntry saves an import's chunk, given its decoded batch and the cluster time.

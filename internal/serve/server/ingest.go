@@ -221,9 +221,11 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		if err := decodeBatch(chunk.Batch, b, true); err != nil {
 			return err
 		}
-		n.inspect(func(s *state.State) { out.Known = s.Known(&chunk) })
+		n.inspect(func(s *state.State) { out.Known, err = s.Known(&chunk), s.RoomFor(&chunk) })
 		if out.Known != nil {
 			return nil
+		} else if err != nil {
+			return err
 		}
 		entry = state.ChunkEntry(ticket, &chunk, b, now)
 		return n.chargeImport(b, now)
