@@ -87,6 +87,8 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 
 func (s *Shard) addLive(b *evidence.Batch, offset time.Duration) {
 	agent := s.topo.AddAgent(b.ID.Agent, SiteOf(b))
+	s.noteLateness(agent, b, offset)
+	s.unshelve(agent, b)
 	for i := range b.Flows {
 		s.topo.Define(agent, b.ID.Incarnation, &b.Flows[i])
 	}

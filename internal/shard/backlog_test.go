@@ -1,48 +1,123 @@
 package shard
 
 import (
-	"fmt"
+	"bytes"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
 
-// backlogAfter keeps an agent away for 20 minutes, with a cut every so often, and reports what of its backlog the link lacks.
-func backlogAfter(every time.Duration) error {
-	const results = 2 * maxOrphans
-	s, first, now := New(Config{}, new(Lists)), wayBack(), boundsEpoch
-	first.Flows[0].Flow.SrcPort = 61000
-	first.Traces = []evidence.Trace{{Time: now, Reached: true}}
+// absence is a shard whose one agent has traced a flow, and is then heard no more.
+type absence struct {
+	*testing.T
+	*Shard
+	first *evidence.Batch
+	now   clock.Time
+	// owed counts the probes of that flow.
+	owed uint64
+}
+
+func newAbsence(t *testing.T) *absence {
+	a := &absence{T: t, Shard: New(Config{}, new(Lists)), first: wayBack(), now: boundsEpoch}
+	a.first.Flows[0].Flow.SrcPort = 61000
+	a.first.Traces = []evidence.Trace{{Time: a.now, Reached: true}}
 	for i, addr := range []string{"100.64.0.1", "100.64.1.1", "198.18.1.1"} {
-		first.Traces[0].Hops = append(first.Traces[0].Hops, evidence.Hop{TTL: uint8(i + 1), Addr: netip.MustParseAddr(addr), RTT: time.Millisecond})
+		a.first.Traces[0].Hops = append(a.first.Traces[0].Hops, evidence.Hop{TTL: uint8(i + 1), Addr: netip.MustParseAddr(addr), RTT: time.Millisecond})
 	}
-	s.Add(first, 0, 1)
-	for s.Cut(now); now < boundsEpoch.Add(20*time.Minute); s.Cut(now) {
-		now = now.Add(every)
+	a.Add(a.first, 0, 1)
+	a.Cut(a.now)
+	return a
+}
+
+func (a *absence) wait(d, every time.Duration, each func()) {
+	for end := a.now.Add(d); a.now < end; {
+		a.now = a.now.Add(every)
+		each()
+		a.Cut(a.now)
 	}
-	probes := evidence.Probes{Time: now.Add(-time.Minute), Sent: 1, RTTs: []time.Duration{time.Millisecond}}
-	s.Add(&evidence.Batch{ID: first.ID, Probes: slices.Repeat([]evidence.Probes{probes}, results)}, 0, 1)
-	s.Cut(now.Add(time.Second))
-	// The agent restates its flow.
-	first.Traces[0].Time = now
-	s.Add(first, 0, 1)
-	s.Cut(now.Add(5 * time.Second))
-	if counts := s.tally.CountLinks(); counts[len(counts)-1].Sent != results {
-		return fmt.Errorf("the link counts %d of %d probes", counts[len(counts)-1].Sent, results)
+}
+
+// backlog sends more results than may wait for a definition.
+func (a *absence) backlog() {
+	const results = 2 * maxOrphans
+	probes := evidence.Probes{Time: a.now.Add(-time.Minute), Sent: 1, RTTs: []time.Duration{time.Millisecond}}
+	a.Add(&evidence.Batch{ID: a.first.ID, Probes: slices.Repeat([]evidence.Probes{probes}, results)}, 0, 1)
+	a.owed += results
+	a.wait(time.Second, time.Second, func() {})
+}
+
+// speak has a later start of the agent probe a flow with no path.
+func (a *absence) speak() {
+	b := wayBack()
+	b.ID.Incarnation++
+	b.Traces, b.Probes = nil, []evidence.Probes{{Time: a.now, Sent: 1}}
+	a.Add(b, 0, 1)
+}
+
+func (a *absence) restore() {
+	var file bytes.Buffer
+	if err := a.Snapshot().Write(&file); err != nil {
+		a.Fatal(err)
 	}
-	return nil
+	saved, err := Read(&file)
+	if err != nil {
+		a.Fatal(err)
+	}
+	a.Shard = saved.Start(Config{}, new(Lists))
+}
+
+func (a *absence) check() {
+	a.Helper()
+	addrs := a.first.Traces[0].Hops
+	link := a.topo.FindLink(a.topo.FindAddr(addrs[0].Addr), a.topo.FindAddr(addrs[1].Addr), 0)
+	if sent := a.tally.CountLinks()[link].Sent; sent != a.owed {
+		a.Errorf("the link counts %d of %d probes", sent, a.owed)
+	}
 }
 
 func TestABacklogCountsAfterALongOutageOfTheCluster(t *testing.T) {
-	if err := backlogAfter(20 * time.Minute); err != nil {
-		t.Error(err)
-	}
+	a := newAbsence(t)
+	a.wait(20*time.Minute, 20*time.Minute, func() {})
+	a.backlog()
+	a.check()
 }
 
 func TestABacklogCountsAfterItsAgentWasLongCutOff(t *testing.T) {
-	knownbug.Shows(t, backlogAfter(10*time.Second))
+	// In three hours the links and the agent leave the map too.
+	for _, away := range []time.Duration{20 * time.Minute, 3 * time.Hour} {
+		a := newAbsence(t)
+		a.wait(away, 30*time.Second, func() {})
+		a.restore()
+		a.wait(5*time.Minute, 10*time.Second, a.speak)
+		a.backlog()
+		a.check()
+	}
+}
+
+// Fresh batches overtake a backlog, and so does the news that a flow is retired.
+func TestASlowBacklogCountsAfterItsFlowWasRetired(t *testing.T) {
+	a := newAbsence(t)
+	a.wait(5*time.Minute, 10*time.Second, func() {})
+	a.Add(&evidence.Batch{ID: a.first.ID, Retired: []evidence.Ref{0}}, 0, 1)
+	for range 3 {
+		a.wait(8*time.Minute, 10*time.Second, a.speak)
+		a.backlog()
+	}
+	a.check()
+}
+
+func TestNothingIsKeptForAnAgentThatIsBackOrLongGone(t *testing.T) {
+	back, gone := newAbsence(t), newAbsence(t)
+	back.wait(20*time.Minute, 30*time.Second, func() {})
+	back.wait(20*time.Minute, 10*time.Second, back.speak)
+	gone.wait(keepShelved+time.Hour, 2*time.Minute, func() {})
+	for _, a := range []*absence{back, gone} {
+		if len(a.Shelf.Flows)+len(a.Shelf.Behind) > 0 {
+			t.Errorf("at %v the shelf holds %+v", a.now.Sub(boundsEpoch), a.Shelf)
+		}
+	}
 }

@@ -66,6 +66,7 @@ type Shard struct {
 type own struct {
 	Results uint64
 	Waiting []Orphan
+	Shelf   Shelf
 	Routers map[netip.Addr]seam.Router
 	// Mirrors wait for the next report.
 	Mirrors []Mirror
@@ -188,6 +189,7 @@ func (s *Shard) forget(prune bool) {
 		s.topo.PruneSites(s.tally.Now.Add(-keepSite))
 		topo.Clear(s.tally.Links, gone.Links)
 		s.chart.Forget(gone)
+		s.tidyShelf()
 		s.Traced = s.chart.Tests.Review(s.tally.Now) || s.Traced
 	}
 }

@@ -50,7 +50,9 @@ type Tally struct {
 	News News
 	// KeepRecorded spares recorded flows from being forgotten.
 	KeepRecorded bool
-	m            *topo.Map
+	// Leaving, if set, is shown each flow before it is forgotten.
+	Leaving func(topo.FlowID)
+	m       *topo.Map
 }
 
 // New returns a tally that takes over s, which may be empty.
@@ -109,6 +111,9 @@ func (t *Tally) expire(seconds Second) {
 		case flow.Retired && !f.Retired && idle <= keepRetired:
 			f.Retired, f.Active = true, uint32(now)
 		case idle > keepIdle || flow.Retired && idle > keepRetired:
+			if t.Leaving != nil {
+				t.Leaving(id)
+			}
 			t.pay(id, &flow.Path)
 			t.m.Remove(id)
 			t.freeSpill(f)

@@ -38,14 +38,27 @@ func (m *Map) Define(agent AgentID, incarnation uint64, def *evidence.FlowDef) F
 		m.Retire(id)
 		m.unname(m.edit(id))
 	}
-	// An agent that keeps restarting leaves flows behind for a while.
-	const starts = 8
-	if refs := m.Refs(agent, incarnation); refs != nil && refs.n >= evidence.MaxAgentFlows || m.agentFlows[agent].GetCardinality() >= starts*evidence.MaxAgentFlows {
+	if m.full(agent, incarnation) {
 		return 0
 	}
 	return m.addFlow(Flow{
 		Agent: agent, Incarnation: incarnation, Ref: def.Ref, Loose: def.Loose, Tuple: TupleOf(def.Flow),
 	})
+}
+
+func (m *Map) full(agent AgentID, incarnation uint64) bool {
+	// An agent that keeps restarting leaves flows behind for a while.
+	const starts = 8
+	refs := m.Refs(agent, incarnation)
+	return refs != nil && refs.n >= evidence.MaxAgentFlows || m.agentFlows[agent].GetCardinality() >= starts*evidence.MaxAgentFlows
+}
+
+// Revive adds a flow that was removed, unless its ref is in use, and returns it or 0. It leaves its tuple to any later flow.
+func (m *Map) Revive(agent AgentID, incarnation uint64, ref evidence.Ref, tuple Tuple, retired bool) FlowID {
+	if m.Refs(agent, incarnation).Get(ref) != 0 || m.full(agent, incarnation) {
+		return 0
+	}
+	return m.addFlow(Flow{Agent: agent, Incarnation: incarnation, Ref: ref, Tuple: tuple, Retired: retired, Shadowed: m.FindTuple(tuple) != 0})
 }
 
 // DefineRecorded is Define for a flow from a file, which is known by its fields.
@@ -77,7 +90,7 @@ func (m *Map) FindTuple(t Tuple) FlowID {
 // pairMirror finds the flow that runs the other way between two agents.
 func (m *Map) pairMirror(id FlowID) {
 	f := &m.Flows[id]
-	if other := m.FindTuple(TupleOf(f.Tuple.Flow().Mirror())); other != 0 && !f.Loose && !m.Flows[other].Retired {
+	if other := m.FindTuple(TupleOf(f.Tuple.Flow().Mirror())); other != 0 && !f.Loose && !f.Shadowed && !m.Flows[other].Retired {
 		m.unpair(other)
 		m.unpair(id)
 		f.Mirror, m.Flows[other].Mirror = other, id

@@ -1,0 +1,155 @@
+package shard
+
+import (
+	"maps"
+	"time"
+
+	"hopscope/internal/base/fields"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+	"hopscope/internal/shard/topo"
+)
+
+// An agent that is cut off goes on probing, and its backlog names flows by their refs alone. So a flow that leaves
+// the map while its agent is behind is shelved, out of everyone's sight, and comes back if its ref is used again.
+const (
+	// An agent is behind from when its evidence is lateAfter old, until none has been for caughtUpAfter.
+	lateAfter     = 30 * time.Second
+	caughtUpAfter = 15 * time.Minute
+	keepShelved   = keepSite
+	maxShelved    = 1 << 18
+)
+
+// Shelf holds the flows that results may still come for.
+type Shelf struct {
+	// Behind has when each such agent was last found to be.
+	Behind map[string]clock.Time
+	Flows  map[FlowName]Shelved
+}
+
+// FlowName is how batches name a flow.
+type FlowName struct {
+	Agent       string
+	Incarnation uint64
+	Ref         evidence.Ref
+}
+
+// Shelved is what it takes to count a flow's results. It uses no ids, which may be freed meanwhile.
+type Shelved struct {
+	Tuple                      topo.Tuple
+	Retired, Answered, Reached bool
+	Traced, At                 clock.Time
+	// Hops packs an address, or none, for each TTL.
+	Hops      []byte
+	Scattered uint64
+}
+
+func (s *Shelf) clone() Shelf { return Shelf{maps.Clone(s.Behind), maps.Clone(s.Flows)} }
+
+func (s *Shard) silent(agent topo.AgentID) bool {
+	return s.tally.Now.Sub(s.topo.Agents[agent].Newest) > lateAfter
+}
+
+func (s *Shard) setBehind(agent string) {
+	if s.Shelf.Behind == nil {
+		s.Shelf.Behind = map[string]clock.Time{}
+	}
+	s.Shelf.Behind[agent] = s.tally.Now
+}
+
+// noteLateness takes a batch for a sign of a backlog if it is old, or ends a silence.
+func (s *Shard) noteLateness(agent topo.AgentID, b *evidence.Batch, offset time.Duration) {
+	returns := s.silent(agent) && (s.topo.Agents[agent].Newest != 0 || s.Shelf.Behind[b.ID.Agent] != 0)
+	if returns || len(b.Probes) > 0 && s.tally.Now.Sub(b.Probes[0].Time.Add(offset)) > lateAfter {
+		s.setBehind(b.ID.Agent)
+	}
+}
+
+// shelve is given each flow that is about to leave the map.
+func (s *Shard) shelve(id topo.FlowID) {
+	f := &s.topo.Flows[id]
+	name := FlowName{s.topo.Agents[f.Agent].Name, f.Incarnation, f.Ref}
+	if f.Guest || f.Loose || f.Traced == 0 || s.topo.Refs(f.Agent, f.Incarnation).Get(f.Ref) != id || len(s.Shelf.Flows) >= maxShelved {
+		return
+	}
+	if s.silent(f.Agent) {
+		s.setBehind(name.Agent)
+	} else if s.Shelf.Behind[name.Agent] == 0 {
+		return
+	}
+	kept := Shelved{
+		Tuple: f.Tuple, Retired: f.Retired, Answered: s.tally.Flows[id].Answered, Reached: f.Path.Reached,
+		Traced: f.Traced, At: s.tally.Now, Scattered: f.Path.Scattered,
+	}
+	for _, addr := range s.topo.Hops(&f.Path) {
+		kept.Hops = fields.AppendAddr(kept.Hops, addr)
+	}
+	if s.Shelf.Flows == nil {
+		s.Shelf.Flows = map[FlowName]Shelved{}
+	}
+	s.Shelf.Flows[name] = kept
+}
+
+// unshelve puts back the flows that a batch names.
+func (s *Shard) unshelve(agent topo.AgentID, b *evidence.Batch) {
+	if len(s.Shelf.Flows) == 0 || s.Shelf.Behind[b.ID.Agent] == 0 {
+		return
+	}
+	before := len(s.Shelf.Flows)
+	for i := range b.Flows {
+		s.putBack(agent, b.ID, b.Flows[i].Ref)
+	}
+	for i := range b.Traces {
+		s.putBack(agent, b.ID, b.Traces[i].Flow)
+	}
+	for i := range b.Probes {
+		s.putBack(agent, b.ID, b.Probes[i].Flow)
+	}
+	// The paths may have changed since.
+	if len(s.Shelf.Flows) < before {
+		s.tryPlanner(func() { s.planner.Restate(b.ID.Agent, b.ID.Incarnation) })
+	}
+}
+
+func (s *Shard) putBack(agent topo.AgentID, from evidence.BatchID, ref evidence.Ref) {
+	name := FlowName{from.Agent, from.Incarnation, ref}
+	kept, found := s.Shelf.Flows[name]
+	if !found {
+		return
+	}
+	delete(s.Shelf.Flows, name)
+	id := s.topo.Revive(agent, from.Incarnation, ref, kept.Tuple, kept.Retired)
+	if id == 0 {
+		return
+	}
+	s.tally.Grow()
+	s.tally.Flows[id].Answered = kept.Answered
+	s.tally.AddTrace(id, kept.trace(), kept.Traced)
+}
+
+// trace gives the path as an agent restates one: every hop is remembered.
+func (f *Shelved) trace() *evidence.Trace {
+	t := &evidence.Trace{Reached: f.Reached}
+	for in := fields.NewReader(f.Hops); len(in.Rest()) > 0; {
+		hop := evidence.Hop{TTL: uint8(len(t.Hops) + 1), Addr: in.Addr(), Flags: evidence.Inferred}
+		if f.Scattered>>len(t.Hops)&1 != 0 {
+			hop.Flags |= evidence.PerPacket
+		}
+		t.Hops = append(t.Hops, hop)
+	}
+	if f.Reached {
+		t.Hops = append(t.Hops, evidence.Hop{TTL: uint8(len(t.Hops) + 1), Addr: f.Tuple.Dst.Addr(), Flags: evidence.Inferred})
+	}
+	return t
+}
+
+// tidyShelf drops what is old, and all that is kept for agents that have caught up.
+func (s *Shard) tidyShelf() {
+	maps.DeleteFunc(s.Shelf.Behind, func(agent string, at clock.Time) bool {
+		since := s.tally.Now.Sub(at)
+		return since > keepShelved || since > caughtUpAfter && !s.silent(s.topo.FindAgent(agent))
+	})
+	maps.DeleteFunc(s.Shelf.Flows, func(name FlowName, f Shelved) bool {
+		return s.Shelf.Behind[name.Agent] == 0 || s.tally.Now.Sub(f.At) > keepShelved
+	})
+}
