@@ -46,6 +46,7 @@ type IDs struct {
 // no flow, and returns them in id order.
 // Whoever keeps tables by these ids must clear those entries before the map grows again.
 func (m *Map) Prune() (gone IDs) {
+	m.reviewHomes()
 	gone.Links = m.spentLinks()
 	for _, id := range gone.Links {
 		m.removeLink(id)

@@ -294,9 +294,14 @@ func (m *Map) setPath(id FlowID, p *Path) {
 		m.reindex(id, f.Path.Links(), p.Links())
 		m.Edits++
 	}
+	before, last := m.LastRouter(&f.Path), m.LastRouter(p)
 	f.Path, f.Edited = *p, m.Edits
-	if last := m.LastRouter(p); last != 0 {
+	if last != 0 {
 		m.joinHome(f.Dest, last)
+	}
+	// The next review sees whether any flow still comes that way.
+	if d := &m.Dests[f.Dest]; before != 0 && before != last && m.Addrs[before].Home == m.Addrs[d.Last].Home {
+		d.Last = before
 	}
 }
 
@@ -306,35 +311,4 @@ func (m *Map) LastRouter(p *Path) AddrID {
 		return 0
 	}
 	return m.Links[p.Link[p.Len-1]].Far
-}
-
-// joinHome records that last is an address of the router that serves dest.
-func (m *Map) joinHome(dest DestID, last AddrID) {
-	d := &m.Dests[dest]
-	if d.Last == 0 {
-		d.Last = last
-	}
-	keep, join := &m.Addrs[d.Last], &m.Addrs[last]
-	if keep.Home == join.Home {
-		return
-	}
-	// No router has so many addresses. Something else answers in the destinations' place.
-	const mostHousemates = 256
-	joining := m.Housemates(last)
-	if len(joining)+len(m.Housemates(d.Last)) > mostHousemates {
-		return
-	}
-	for _, a := range joining {
-		m.Addrs[a].Home = keep.Home
-	}
-	keep.NextHome, join.NextHome = join.NextHome, keep.NextHome
-}
-
-// Housemates returns the address and all others that share its Home.
-func (m *Map) Housemates(id AddrID) []AddrID {
-	ring := []AddrID{id}
-	for a := m.Addrs[id].NextHome; a != id; a = m.Addrs[a].NextHome {
-		ring = append(ring, a)
-	}
-	return ring
 }
