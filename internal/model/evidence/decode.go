@@ -33,6 +33,13 @@ func Decode(data []byte, b *Batch) error {
 	return nil
 }
 
+// DecodeFlows is Decode for a batch that has passed it before, and gives only its ID, Hello and Flows.
+func DecodeFlows(data []byte, b *Batch) error {
+	d := decoder{Reader: fields.NewReader(data)}
+	d.head(b)
+	return d.Err()
+}
+
 type decoder struct {
 	fields.Reader
 	lastRef  Ref
@@ -82,7 +89,8 @@ func rttOf(packed uint16) time.Duration {
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
-func (d *decoder) batch(b *Batch) {
+// head reads up to the end of the flows, and returns the batch's flags.
+func (d *decoder) head(b *Batch) byte {
 	d.Version(formatVersion)
 	flags := d.Byte()
 	if flags&^(batchRecorded|batchHello|batchWeights|batchAliasTests) != 0 || flags&(batchHello|batchWeights) == batchWeights {
@@ -97,6 +105,11 @@ func (d *decoder) batch(b *Batch) {
 		}
 	}
 	d.flows(b)
+	return flags
+}
+
+func (d *decoder) batch(b *Batch) {
+	flags := d.head(b)
 	d.traces(b)
 	d.probes(b)
 	b.Asks = resize(b.Asks, d.count())

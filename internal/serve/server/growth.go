@@ -23,6 +23,8 @@ type seen struct {
 	mu    sync.RWMutex
 	keys  map[uint64]uint64
 	since clock.Time
+	// logged is scratch space for follow.
+	logged evidence.Batch
 	// imports holds when their allowance is whole again, since the log trails this node's own charges.
 	imports struct {
 		sync.Mutex
@@ -48,13 +50,13 @@ func (s *seen) news(b *evidence.Batch) (news []uint64, growth state.Growth) {
 		}
 		fresh[key], news, *count = value, append(news, key, value), *count+1
 	}
-	agent := maphash.String(seenSeed, b.ID.Agent)
 	for _, def := range b.Flows {
 		if b.Recorded {
 			def.Ref = 0
 			note(maphash.Comparable(seenSeed, def), 0, &growth.Flows)
 		} else {
-			note(maphash.Comparable(seenSeed, [...]uint64{agent, b.ID.Incarnation, uint64(def.Ref)}), maphash.Comparable(seenSeed, def.Flow), &growth.Flows)
+			key, value := hashFlow(b.ID, &def)
+			note(key, value, &growth.Flows)
 		}
 	}
 	type step struct {
@@ -78,6 +80,27 @@ func (s *seen) news(b *evidence.Batch) (news []uint64, growth state.Growth) {
 		note(maphash.Comparable(seenSeed, step{far: b.Asks[i].Addr.As16()}), 0, &growth.Links)
 	}
 	return news, growth
+}
+
+// hashFlow returns the key of a live flow's ref, and what that stands for.
+func hashFlow(id evidence.BatchID, def *evidence.FlowDef) (key, value uint64) {
+	id.Seq = uint64(def.Ref)
+	return maphash.Comparable(seenSeed, id), maphash.Comparable(seenSeed, def.Flow)
+}
+
+// follow is given the log's work in order, and forgets the refs that now stand for other flows, whichever node took the batch.
+func (s *seen) follow(w *state.Work) {
+	b := &s.logged
+	if w.From.Agent == "" || evidence.DecodeFlows(w.Batch, b) != nil || len(b.Flows) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range b.Flows {
+		if key, value := hashFlow(b.ID, &b.Flows[i]); s.keys[key] != value {
+			delete(s.keys, key)
+		}
+	}
 }
 
 // add takes the news of a batch that was counted.

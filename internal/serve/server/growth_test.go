@@ -1,11 +1,9 @@
 package server
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
@@ -35,15 +33,21 @@ func TestAFlowUnderAUsedRefIsNew(t *testing.T) {
 }
 
 func TestARefThatTwoNodesKnowAsDifferentFlowsIsCharged(t *testing.T) {
-	var nodes [2]seen
-	var wrong error
+	c := startCluster(t, 2, Config{})
 	for turn := range 4 {
-		news, growth := nodes[turn%2].news(flowsTo(byte(turn % 2)))
-		if nodes[turn%2].add(news, clock.Now()); growth.Flows == 0 {
-			wrong = errors.New("the map gets a new flow, and the agent is not charged")
+		b, at := testBatch("ams", uint64(1+turn), 0), turn%2
+		b.Flows[0].Flow.SrcPort += uint16(at)
+		if _, growth := c[at].seen.news(b); growth.Flows == 0 {
+			t.Errorf("in turn %d the map gets a new flow, and the agent is not charged", turn)
+		}
+		c[at:at+1].do(post(b), nil)
+		if _, growth := c[at].seen.news(b); growth.Flows > 0 {
+			t.Errorf("in turn %d a repeat is charged", turn)
+		}
+		for i := range c {
+			c[i : i+1].settle()
 		}
 	}
-	knownbug.Shows(t, wrong)
 }
 
 // useUpImports leaves imports room for one flow.

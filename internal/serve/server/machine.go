@@ -42,6 +42,7 @@ func (m machine) apply(index uint64, entry []byte) error {
 		return out.Err
 	}
 	m.applied = index
+	m.seen.follow(&out.Work)
 	m.proposals.deliver(out)
 	if cut := out.Work.Cut; cut != nil {
 		m.cutResults.Store(cut.Results)
