@@ -19,4 +19,9 @@ number, and in the payload of a ping or a datagram. A reply may be addressed to 
 **Cost.** Pings and datagrams are two bytes longer. The agent now reads every answer to a SYN that reaches its host, so a host that opens tens of thousands of connections a second may overflow
 its ring, which makes probes not measured. `trace` marks hops behind such a firewall as past a NAT.
 
-**Left.** If the host's NAT changes ports, STAMP replies are still not seen.
+## STAMP replies
+
+If the host's NAT changed ports, the socket's filter and the agent both still dropped other agents' STAMP replies. Now any datagram of STAMP's size is read,
+and a reply on another port counts if its sender, session, id and number all agree.
+
+**Tests.** `TestStampRepliesAreSeenBeforeTheHostsNATPutsTheirPortBack`, `TestFilterLeavesOtherTrafficAlone`. **Cost.** The agent also reads its host's other datagrams of 44 bytes.

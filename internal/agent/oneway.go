@@ -26,7 +26,9 @@ type oneWay struct {
 const maxHeld = 8
 
 func (c *Core) receiveStampReply(at clock.Time, p *packet.Packet, s *packet.Stamp) {
-	asked := c.inflight.find(s.ProbeID(), func(f *flow) bool { return f.oneWay != nil && answers(&p.Flow, &f.key) })
+	asked := c.inflight.find(s.ProbeID(), func(f *flow) bool {
+		return f.oneWay != nil && (answers(&p.Flow, &f.key) || s.Session == f.oneWay.session && p.Flow.Src == f.key.Dst && p.Flow.SrcPort == f.key.DstPort)
+	})
 	if asked == nil || asked.purpose != endToEnd || asked.senderSeq != uint16(s.SenderSeq) {
 		return
 	}

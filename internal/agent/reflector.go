@@ -43,11 +43,10 @@ func (c *Core) receiveDatagram(at clock.Time, p *packet.Packet, send Send) {
 	toReflector, toSender := port == c.cfg.ReflectPort && port != 0, port >= FirstPeerPort && port < FirstPeerPort+PeerPorts
 	var s packet.Stamp
 	switch isStamp := s.Parse(p.Payload); {
-	case !toReflector && !toSender:
 	case isStamp && toReflector:
 		c.reflect(at, p, &s, send)
 	case isStamp:
-		c.receiveStampReply(at, p, &s)
+		c.receiveStampReply(at, p, &s) // The host's own NAT may have given the flow any port.
 	case c.owns(p.Flow.Dst) && (toReflector && c.inFleet(p.Flow.Src) || toSender && c.isPeer(p)):
 		// Another agent's trace ends here. It uses short probes, which leave the STAMP counters alone.
 		c.buf = packet.AppendAnswer(c.buf[:0], p, farTTL)

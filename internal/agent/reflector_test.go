@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"hopscope/internal/agent/packet"
+	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -65,6 +66,29 @@ func TestOneWayCountsAreExact(t *testing.T) {
 	}
 	if sent, lost := sender.tally(0, 60); checked < sent*98/100 || lost < sent/5 {
 		t.Errorf("%d of %d probes have a direction; %d were lost", checked, sent, lost)
+	}
+}
+
+func TestStampRepliesAreSeenBeforeTheHostsNATPutsTheirPortBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		otherSession uint16
+		heard        bool
+	}{"its own": {0, true}, "another agent's": {1, false}} {
+		t.Run(name, func(t *testing.T) {
+			w, sender, _ := pair(t)
+			w.tamper = func(at clock.Time, b []byte, deliver emu.Deliver) {
+				var p packet.Packet
+				if s := (packet.Stamp{}); p.Parse(b) == nil && p.Kind == packet.Datagram && p.Flow.SrcPort == DefaultReflectPort && s.Parse(p.Payload) {
+					p.Flow.DstPort, s.Session = p.Flow.DstPort-40000, s.Session+c.otherSession
+					b = packet.AppendStamp(nil, &p.Flow, p.TTL, &s, nil)
+				}
+				deliver(at, b)
+			}
+			w.runUntil(20)
+			if sent, lost := sender.tally(0, 20); (sent > 100 && lost == 0) != c.heard || !c.heard && lost < sent {
+				t.Errorf("%d of %d probes were lost", lost, sent)
+			}
+		})
 	}
 }
 

@@ -102,8 +102,9 @@ func (c *conn) Close() (err error) {
 }
 
 // filter passes ICMP, and UDP and TCP to the agent's ports, if addressed to this host. It comes
-// before the host's own NAT has put a port back, so it also passes any answer to a SYN.
+// before the host's own NAT has put a port back, so it also passes any answer to a SYN, and datagrams of STAMP's size.
 func filter(v6 bool, o Options) []bpf.Instruction {
+	const udpHeaderLen = 8
 	protoAt, icmp := uint32(9), uint32(unix.IPPROTO_ICMP)
 	var headerLen bpf.Instruction = bpf.LoadMemShift{Off: 0}
 	if v6 {
@@ -111,11 +112,13 @@ func filter(v6 bool, o Options) []bpf.Instruction {
 	}
 	return []bpf.Instruction{
 		bpf.LoadExtension{Num: bpf.ExtType},
-		bpf.JumpIf{Val: unix.PACKET_HOST, SkipFalse: 12},
+		bpf.JumpIf{Val: unix.PACKET_HOST, SkipFalse: 14},
 		headerLen,
 		bpf.LoadAbsolute{Off: protoAt, Size: 1},
-		bpf.JumpIf{Val: icmp, SkipTrue: 8},
-		bpf.JumpIf{Val: unix.IPPROTO_UDP, SkipTrue: 4},
+		bpf.JumpIf{Val: icmp, SkipTrue: 10},
+		bpf.JumpIf{Val: unix.IPPROTO_UDP, SkipFalse: 2},
+		bpf.LoadIndirect{Off: 4, Size: 2},
+		bpf.JumpIf{Val: udpHeaderLen + packet.StampLen, SkipTrue: 7, SkipFalse: 4},
 		bpf.JumpIf{Val: unix.IPPROTO_TCP, SkipFalse: 7},
 		bpf.LoadIndirect{Off: 13, Size: 1},
 		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: packet.ACK, SkipFalse: 1},

@@ -25,6 +25,11 @@ func TestFilterLeavesOtherTrafficAlone(t *testing.T) {
 				}
 			}
 		}
+		// The host's NAT has yet to put the port back.
+		back := evidence.Flow{Src: addr, Dst: addr.Next(), Proto: evidence.UDP, SrcPort: 8620, DstPort: 2000}
+		if n, err := vm.Run(packet.AppendStamp(nil, &back, 9, new(packet.Stamp), nil)); err != nil || n == 0 {
+			t.Errorf("a STAMP reply to %v: kept %d bytes, %v", back.Dst, n, err)
+		}
 	}
 }
 
