@@ -11,3 +11,11 @@
 **Tests.** `TestPatienceCoversAnOutageAtTheStart`, and the run of commands in `test/server`.
 
 **Cost.** A wrong address takes the whole patience to fail.
+
+## It waited for ever while throttled
+
+**Found by** an independent check (model-run), as a lead. Full disks, or inference that has stopped, throttle every request, and each refusal renewed the patience.
+
+**Fix.** It gives up, with the cluster's reason, once no request has succeeded for 15 times the patience. The plain patience would not do: one chunk of new links can rightly wait 9 minutes for its allowance.
+
+**Test.** `TestThrottlingIsBorneOnlyWhileTheImportGetsOn`. **Cost.** An import that is shut out for half an hour must be run again.

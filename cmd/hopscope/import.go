@@ -13,7 +13,7 @@ import (
 
 type importCommand struct {
 	clusterFlags
-	Patience time.Duration `default:"2m" help:"Give up when the cluster has been down for this long."`
+	Patience time.Duration `default:"2m" help:"Give up when the cluster has been down for this long, or has taken nothing for 15 times as long."`
 	Files    []string      `arg:"" name:"file" help:"Recorded evidence, or output of RIPE Atlas, scamper or mtr --json. It may be gzipped. - is standard input."`
 }
 

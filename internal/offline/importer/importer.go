@@ -20,7 +20,11 @@ import (
 	"hopscope/internal/offline/recording"
 )
 
-const inFlight = 16
+const (
+	inFlight = 16
+	// A cluster that throttles gets so many times the patience. One chunk of new links can wait 9 minutes for its allowance.
+	throttledPatience = 15
+)
 
 // Result describes a finished import.
 type Result struct {
@@ -33,7 +37,7 @@ type Result struct {
 }
 
 // Run checks every file, sends them, and waits until the watermark covers them.
-// It gives up when the cluster has taken nothing for as long as patience.
+// It gives up when the cluster has been down for as long as patience, or has taken nothing for far longer.
 func Run(ctx context.Context, c *client.Client, paths []string, patience time.Duration, meter *progress.Meter) (*Result, error) {
 	records, err := collate.Read(ctx, paths, meter)
 	if err != nil {
@@ -57,6 +61,8 @@ type sender struct {
 	patience time.Duration
 	meter    *progress.Meter
 	added    atomic.Uint64
+	// taken counts the requests that succeeded.
+	taken atomic.Uint64
 }
 
 func (s *sender) sendAll(ctx context.Context, records *collate.Records) error {
@@ -109,15 +115,23 @@ func (s *sender) send(ctx context.Context, o *offer) error {
 	return nil
 }
 
-// call repeats a request through outages, and for as long as it is throttled.
+// call repeats a request through outages, and through throttling for as long as the import gets on.
 func (s *sender) call(ctx context.Context, path string, body []byte, out any) error {
-	lastHope := time.Now()
+	lastHope, lastGain, taken := time.Now(), time.Now(), s.taken.Load()
 	for failure := 1; ; failure++ {
 		err := s.client.Do(ctx, http.MethodPost, path, body, out)
 		refused, isRefusal := errors.AsType[*api.Error](err)
+		if now := s.taken.Load(); now != taken {
+			lastGain, taken = time.Now(), now
+		}
 		switch {
-		case err == nil || ctx.Err() != nil:
+		case err == nil:
+			s.taken.Add(1)
+			return nil
+		case ctx.Err() != nil:
 			return err
+		case time.Since(lastGain)/throttledPatience > s.patience:
+			return fmt.Errorf("the cluster has taken nothing for %v: %w", time.Since(lastGain).Round(time.Second), err)
 		case isRefusal && refused.Code == api.Throttled:
 			lastHope = time.Now()
 		case isRefusal && refused.Code != api.NoQuorum && refused.Code != api.Stale:

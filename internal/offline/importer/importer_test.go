@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -202,6 +203,38 @@ func TestPatienceCoversAnOutageAtTheStart(t *testing.T) {
 		s.patience = 2 * time.Minute
 		if err := s.call(t.Context(), api.PathSettle, nil, nil); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestThrottlingIsBorneOnlyWhileTheImportGetsOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := client.New([]string{"127.0.0.1:1"}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Intercept(func(http.RoundTripper) http.RoundTripper {
+			return downFor{time.Now(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == api.PathSettle {
+					w.WriteHeader(http.StatusTooManyRequests)
+				}
+				_ = json.NewEncoder(w).Encode(api.Error{Code: api.Throttled, Message: "the disks are full", RetryAfterMs: 5000})
+			})}
+		})
+		ctx, stop := context.WithTimeout(t.Context(), 3*time.Hour)
+		defer stop()
+		s, began := sender{client: c, patience: 2 * time.Minute, meter: progress.New(io.Discard)}, time.Now()
+		go func() {
+			for range 3 {
+				time.Sleep(20 * time.Minute)
+				if err := s.call(ctx, api.PathImports, nil, nil); err != nil {
+					t.Error(err)
+				}
+			}
+		}()
+		err = s.call(ctx, api.PathSettle, nil, nil)
+		if waited := time.Since(began).Round(5 * time.Minute); waited != 90*time.Minute || !strings.Contains(fmt.Sprint(err), "the disks are full") {
+			t.Errorf("after %v: %v", waited, err)
 		}
 	})
 }
