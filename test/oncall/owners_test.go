@@ -77,7 +77,7 @@ func TestRoutersAreGivenToThoseWhoRunThem(t *testing.T) {
 	}
 	t.Logf("of %d addresses, the list alone gives %d to the wrong network. Now %d are wrong, %d of them with no doubt given; %d are in doubt",
 		all, wrongByAddress, wrong, wrongAndSure, unsure)
-	if 3*wrong > wrongByAddress || 25*wrongAndSure > all {
+	if 3*wrong > wrongByAddress || 100*wrongAndSure > all {
 		t.Fail()
 	}
 	var misled error

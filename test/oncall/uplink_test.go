@@ -3,10 +3,8 @@
 package oncall_test
 
 import (
-	"fmt"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
 )
@@ -19,11 +17,15 @@ func TestTheFirstCallForAnUplinkIsToItsProvider(t *testing.T) {
 	if len(d.seen) == 0 {
 		t.Fatal("no verdict")
 	}
-	var wrong error
+	called := 0
 	for _, v := range d.seen {
-		if parties, _ := report.Parties(&v); v.State == verdict.Named && len(parties) > 0 && parties[0].ASN != provider {
-			wrong = fmt.Errorf("the calls are to %+v", parties)
+		if parties, _ := report.Parties(&v); v.State == verdict.Named && len(parties) > 0 {
+			if called++; parties[0].ASN != provider {
+				t.Errorf("the calls are to %+v", parties)
+			}
 		}
 	}
-	knownbug.MayShow(t, wrong)
+	if called == 0 {
+		t.Error("nobody is called")
+	}
 }

@@ -166,15 +166,22 @@ func (g *graph) holder(r *router) (asn, or uint32) {
 		}
 	}
 	own, next := append(g.ranked(r.own), 0, 0), g.ranked(behind)
+	// No router before it is in these networks, so they numbered its links from this side.
+	unlent := append(slices.DeleteFunc(g.ranked(r.own), func(asn uint32) bool { return r.lent[asn] > 0 }), 0)
 	switch {
 	case len(r.hosts) == 1 && len(r.own) != 1:
 		return g.ranked(r.hosts)[0], 0
 	case len(both) > 0:
 		// Its links in and out are numbered by one network, which has it at one end of each.
 		inside := append(g.ranked(both), 0)
-		return inside[0], inside[1]
+		return inside[0], firstBut(inside[0], inside[1], unlent[0])
 	case len(next) != 1:
-		return own[0], own[1]
+		return own[0], firstBut(own[0], append([]uint32{own[1]}, next...)...)
+	case len(r.own) > 1 && unlent[0] != 0:
+		return unlent[0], next[0]
+	case len(r.own) > 1 && g.transit[next[0]]:
+		// It may as well be a customer's, whose provider numbered the link out.
+		return next[0], own[0]
 	case len(r.own) != 1:
 		// Several networks, or an exchange, lead to it, and it leads into one.
 		return next[0], 0
@@ -183,4 +190,9 @@ func (g *graph) holder(r *router) (asn, or uint32) {
 		return next[0], own[0]
 	}
 	return own[0], next[0]
+}
+
+// firstBut returns the first of the networks that is known and is not asn, or 0.
+func firstBut(asn uint32, networks ...uint32) uint32 {
+	return cmp.Or(slices.DeleteFunc(networks, func(other uint32) bool { return other == asn })...)
 }

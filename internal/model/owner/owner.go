@@ -65,4 +65,16 @@ func (m Map) Name(v *verdict.Verdict, list List) {
 			v.Networks = append(v.Networks, o.Name)
 		}
 	}
+	// Owners are called in order, and on-call staff are in the agents' network themselves.
+	if at := slices.IndexFunc(v.Owners, func(o verdict.Owner) bool { return isHome(o.ASN, v, list) }); at >= 0 {
+		v.Owners = slices.Concat(v.Owners[:at], v.Owners[at+1:], v.Owners[at:at+1])
+	}
+}
+
+// isHome reports whether the probes that suffer leave from a network.
+func isHome(asn uint32, v *verdict.Verdict, list List) bool {
+	return v.Evidence != nil && slices.ContainsFunc(v.Evidence.Flows, func(f verdict.FlowEvidence) bool {
+		n, _ := list(f.Src.Addr())
+		return f.Crosses && n.ASN == asn
+	})
 }

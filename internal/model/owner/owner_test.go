@@ -87,6 +87,35 @@ func TestABorderRouterIsKnownByWhatLiesBehindIt(t *testing.T) {
 	}
 }
 
+func TestAGuessAtARoutersNetworkIsMarked(t *testing.T) {
+	list := testList()
+	for want, c := range map[string]struct {
+		paths  []string
+		router string
+	}{
+		// AS 3 numbered one of its own links in, and AS 4 the link out.
+		"{{3 } {4 }}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.200", "1.1 1.9 2.1 3.3 4.1 4.200"}, "2.3 3.3"},
+		// Nothing behind it is numbered by AS 2.
+		"{{2 Two} {4 }}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.200", "1.1 1.9 2.1 2.3 5.1 5.200"}, "2.3"},
+		// AS 4 leads on to another network, so it may be this router's provider.
+		"{{4 } {2 Two}}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.3 5.1 5.3 5.200", "1.1 1.9 3.1 3.3 4.1 4.3 5.1 5.3 5.200"}, "2.3 3.3"},
+	} {
+		if got := fmt.Sprint(mapped(list, c.paths, c.router).Of(addr("2.3"), list)); got != want {
+			t.Errorf("%v: got %s, want %s", c.paths, got, want)
+		}
+	}
+}
+
+func TestTheAgentsOwnNetworkIsCalledLast(t *testing.T) {
+	v := verdict.Verdict{
+		Place:    verdict.Place{Links: []verdict.Link{{Near: addr("1.9"), Far: addr("2.1")}}},
+		Evidence: &verdict.Evidence{Flows: []verdict.FlowEvidence{{Src: netip.AddrPortFrom(addr("1.1"), 1), Crosses: true}}},
+	}
+	if (Map{}).Name(&v, testList()); fmt.Sprint(v.Owners, v.ASNs) != "[{2 Two} {1 }] [1 2]" {
+		t.Errorf("got %v and %v", v.Owners, v.ASNs)
+	}
+}
+
 func TestAnExchangeRunsNoRouter(t *testing.T) {
 	list := testList()
 	expect(t, mapped(list, []string{"1.1 1.9 6.2 4.1 4.200"}), list, "1.9", "6.2", "[{1 } {4 }] []")

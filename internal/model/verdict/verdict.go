@@ -89,7 +89,7 @@ type Verdict struct {
 	Networks []string `json:"networks,omitempty"`
 	// Bystanders are those of ASNs that some of its links do not touch. They may have no part in the fault.
 	Bystanders []uint32 `json:"possible_bystanders,omitempty"`
-	// Owners pairs ASNs with their names, as Networks leaves out those that have none.
+	// Owners pairs ASNs with their names, as Networks leaves out those that have none. The agents' own network comes last.
 	Owners       []Owner    `json:"owners,omitempty"`
 	Doubts       []Doubt    `json:"other_possible_owners,omitempty"`
 	Loss         float64    `json:"loss,omitempty"`
