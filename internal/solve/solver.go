@@ -80,7 +80,7 @@ func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	s.calm()
 	s.alarms = s.easing(s.ringing(append(s.alarms[:0], alarms...)))
 	s.open(s.alarms)
-	verdicts := append(s.publish(s.Now.Sub(before)), s.inherit(cut.Inherited)...)
+	verdicts := append(s.unmute(s.publish(s.Now.Sub(before))), s.inherit(cut.Inherited)...)
 	return verdicts, s.orders()
 }
 

@@ -11,8 +11,11 @@ route:
       group_interval: 10s
       repeat_interval: 4h
       routes:
-        - matchers: ['severity="warning"']
+        - matchers: ['severity="warning"', 'fault_severity!="critical"']
           receiver: tickets
+        # One incident for each verdict. It stays open when the fault is lost from sight.
+        - matchers: ['verdict!=""']
+          group_by: [cluster, verdict]
 
 inhibit_rules:
   - source_matchers: ['alertname="HopscopeBlind"']

@@ -30,13 +30,16 @@ type pager struct {
 	// first holds when each "STATUS KEY" was first heard, and last each key's latest status.
 	first map[string]time.Time
 	last  map[string]string
+	// groups has the latest status of each of Alertmanager's groups.
+	groups map[string]string
 }
 
 func newPager(t *testing.T) *pager {
-	p := &pager{first: map[string]time.Time{}, last: map[string]string{}}
+	p := &pager{first: map[string]time.Time{}, last: map[string]string{}, groups: map[string]string{}}
 	p.Server = httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var body struct {
-			Alerts []struct {
+			GroupKey, Status string
+			Alerts           []struct {
 				Status, Key string
 				Labels      struct{ Key string }
 			}
@@ -46,6 +49,7 @@ func newPager(t *testing.T) *pager {
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		p.groups[body.GroupKey] = body.Status
 		for _, a := range body.Alerts {
 			p.last[a.Key+a.Labels.Key] = a.Status
 			if news := a.Status + " " + a.Key + a.Labels.Key; p.first[news].IsZero() {

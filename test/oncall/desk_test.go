@@ -73,7 +73,11 @@ func (d *desk) hear(a verdict.Answer) {
 		if sent.Name != alert.Fault || sent.Labelled.Graded() != verdict.Critical {
 			continue
 		}
-		if i := slices.IndexFunc(d.pages, func(p page) bool { return p.Subject == sent.Subject && p.Starts == sent.Starts }); i >= 0 {
+		// An alert that is replaced only to give it a network stays in the same incident.
+		same := func(p page) bool {
+			return p.Subject == sent.Subject && (p.Starts == sent.Starts || p.Ends == sent.Starts && len(p.Labelled.ASNs) == 0 || sent.Ends == p.Starts && len(sent.Labelled.ASNs) == 0)
+		}
+		if i := slices.IndexFunc(d.pages, same); i >= 0 {
 			d.pages[i].Alert = sent
 		} else {
 			d.pages = append(d.pages, page{sent, a.Watermark.Sub(d.start).Seconds()})

@@ -4,6 +4,7 @@ package oncall_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
@@ -11,7 +12,6 @@ import (
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/verdict"
-	"hopscope/internal/serve/report"
 )
 
 func TestHarmThatBeginsWithNamedFaultsPages(t *testing.T) {
@@ -22,14 +22,26 @@ func TestHarmThatBeginsWithNamedFaultsPages(t *testing.T) {
 	if len(d.pages) == 0 {
 		t.Fatal("nothing paged")
 	}
-	wrong := fmt.Errorf("no page is for the way back: %v", d)
-	for _, p := range d.pages {
-		if p.Verdict.State == verdict.Undetermined {
-			t.Log(report.Verdict(p.Verdict))
-			wrong = nil
-		}
+	if !slices.ContainsFunc(d.pages, unnamed) {
+		t.Error("no page is for the way back")
 	}
-	knownbug.Shows(t, wrong)
+}
+
+func unnamed(p page) bool { return p.Verdict.State == verdict.Undetermined }
+
+func TestHarmFarLargerThanTheFaultThatBeganWithItPages(t *testing.T) {
+	t.Parallel()
+	d := watch(t, threeTransits(100, linkLoss(60, "c-fra~c-x2", "c-fra", 0.2), linkLoss(60, "b-fra~dsl-br", "dsl-br", 0.15)))
+	if len(d.pages) != 2 || !slices.ContainsFunc(d.pages, unnamed) {
+		t.Error("want a page for the link, and one for the way back")
+	}
+}
+
+func TestTheRepliesThatCrossARouterDoNotPage(t *testing.T) {
+	t.Parallel()
+	if d := watch(t, threeTransits(110, scenario.Event{AtS: 60, Kind: scenario.RouterLoss, Router: "a-lon", Loss: 0.1})); len(d.pages) != 1 {
+		t.Error("want one page")
+	}
 }
 
 // Few networks show it, and which do turns on small things in the solver.

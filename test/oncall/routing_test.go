@@ -4,6 +4,7 @@ package oncall_test
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"hopscope/internal/lab/scenario"
+	"hopscope/internal/serve/alert"
 )
 
 // onsetS is when the faults of a run on the wall clock begin, and watchS how long they are then watched.
@@ -28,16 +30,27 @@ type notice struct {
 	Status, Fingerprint string
 	Labels, Annotations map[string]string
 	heard               time.Time
+	// group is what a pager knows an incident by.
+	group string
+}
+
+// repeats reports whether it is an earlier alert, or only gives that one its network.
+func (a notice) repeats(p notice) bool {
+	return p.Fingerprint == a.Fingerprint || p.group == a.group && (p.Labels["asn"] == "") != (a.Labels["asn"] == "")
 }
 
 func (o *onCall) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
-	var body struct{ Alerts []notice }
+	var body struct {
+		Alerts   []notice
+		GroupKey string
+	}
 	_ = json.NewDecoder(r.Body).Decode(&body) // A broken call has no alerts.
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, a := range body.Alerts {
+		a.group = body.GroupKey
 		// A new cluster is blind until its agents start.
-		if a.Labels["alertname"] == "HopscopeFault" && !slices.ContainsFunc(o.pages, func(p notice) bool { return p.Fingerprint == a.Fingerprint }) {
+		if a.Labels["alertname"] == "HopscopeFault" && !slices.ContainsFunc(o.pages, a.repeats) {
 			a.heard = time.Now()
 			o.pages = append(o.pages, a)
 		}
@@ -53,10 +66,7 @@ func (r *rig) page(prepare func(amtool func(...string) string), events ...scenar
 	amtool = func(args ...string) string {
 		return r.run("amtool", append(args, "--alertmanager.url", alertmanager)...)
 	}
-	r.eventually("Alertmanager", func() bool {
-		response, err := http.Get(alertmanager + "/-/ready")
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	})
+	r.awaitReady(alertmanager)
 	prepare(amtool)
 	r.startCluster(1, "--alertmanager", alertmanager)
 	onset := time.Now().Add(onsetS * time.Second)
@@ -68,6 +78,39 @@ func (r *rig) page(prepare func(amtool func(...string) string), events ...scenar
 		r.Logf("paged within %.1f s: %v %s", p.heard.Sub(onset).Seconds(), p.Labels, p.Annotations["summary"])
 	}
 	return slices.Clone(staff.pages), amtool
+}
+
+func (r *rig) awaitReady(alertmanager string) {
+	r.eventually("Alertmanager", func() bool {
+		response, err := http.Get(alertmanager + "/-/ready")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+}
+
+// A pager has one incident for each group, and closes it when the group is resolved.
+func TestTheSampleRouteKeepsOneIncidentOpenUntilAFaultIsGivenUp(t *testing.T) {
+	t.Parallel()
+	r, p := newRig(t), newPager(t)
+	alertmanager := r.startAlertmanager(p.URL)
+	r.awaitReady(alertmanager)
+	send := func(name, id string, more ...string) {
+		r.run("amtool", append([]string{"alert", "add", "--alertmanager.url", alertmanager, "--start", "2020-01-01T00:00:00Z",
+			"alertname=" + name, "cluster=c", "key=" + name + "/" + id, "verdict=" + id}, more...)...)
+	}
+	const ended = "--end=2020-01-01T00:01:00Z"
+	send(alert.Fault, "v-1", "severity=critical")
+	r.awaitPage(p, "firing "+alert.Fault+"/v-1")
+	send(alert.Unconfirmed, "v-2", "severity=warning", "fault_severity=warning")
+	send(alert.Fault, "v-1", "severity=critical", "asn=7")
+	send(alert.Fault, "v-1", "severity=critical", ended)
+	send(alert.Unconfirmed, "v-1", "severity=warning", "fault_severity=critical")
+	send(alert.Fault, "v-1", "severity=critical", "asn=7", ended)
+	r.awaitPage(p, "resolved "+alert.Fault+"/v-1")
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if got := slices.Collect(maps.Values(p.groups)); !slices.Equal(got, []string{"firing"}) {
+		t.Errorf("the pager's incidents are %v", p.groups)
+	}
 }
 
 // How soon they page is held in virtual time, where a busy machine cannot matter.

@@ -22,5 +22,6 @@ const (
 	Refuted      = "the flows still suffer, but the place that was named no longer explains it"
 	Rerouted     = "round trips rose as routes changed, so this may only be a longer way"
 	MayBeEcho    = "it began with faults that are named, and may be only the replies that cross them"
+	BesideFaults = "it began with faults that are named, but may well be one more, and not just the replies that cross them"
 	Restarted    = "inference was restarted, and has yet to measure this fault again"
 )

@@ -118,7 +118,10 @@ func TestOnlyClearingIsARepair(t *testing.T) {
 func TestAFaultLostFromSightLeavesAWarning(t *testing.T) {
 	s := newStory(t)
 	s.become(verdict.Named).become(verdict.Undetermined).wait(10 * time.Minute).drop()
-	s.expect("RepairUnconfirmed/v-1 firing; Fault/v-1 ended unconfirmed")
+	alerts := s.expect("RepairUnconfirmed/v-1 firing; Fault/v-1 ended unconfirmed")
+	if l := new(Config).labels(&alerts[0]); l["severity"] != "warning" || l["fault_severity"] != "critical" || l["verdict"] != "v-1" {
+		t.Errorf("the sample route cannot put %v with its fault", l)
+	}
 	s.wait(unconfirmedFor + time.Second).expect("RepairUnconfirmed/v-1 ended unconfirmed; Fault/v-1 ended unconfirmed")
 	s.wait(remember).expect("")
 }
@@ -237,7 +240,7 @@ func TestWebhookIsRetriedAndItsAddressIsNotLogged(t *testing.T) {
 	var log bytes.Buffer
 	c := Config{Webhooks: []string{hook.URL + "/hush"}, Cluster: "west", Log: slog.New(slog.NewTextHandler(&log, nil))}
 	r, s := c.receivers(prometheus.NewRegistry())[0], newStory(t).become(verdict.Named)
-	r.posted(r.tracker.Observe(Reading{Now: s.Now}), s.Now, true) // It has heard that no condition holds.
+	r.posted(r.tracker.Observe(Reading{Now: s.Now}), s.Now, nil) // It has heard that no condition holds.
 	for _, leads := range append([]bool{false}, slices.Repeat([]bool{true}, 6)...) {
 		s.Leads = leads
 		_, err := r.deliver(t.Context(), s.Reading)
@@ -285,10 +288,31 @@ func TestLargeHarmPagesOnceWithOrWithoutAName(t *testing.T) {
 		!strings.Contains(first.Annotations["summary"], "25% of traffic") || strings.Contains(first.Annotations["summary"], "Call") {
 		t.Errorf("got %+v", first)
 	}
-	named := c.forAlertmanager(s.become(verdict.Named, hurting(0.25, 8), ownedBy(7)).expect("Fault/v-1 firing"), s.Now).([]postable)[0]
-	if !maps.Equal(named.Labels, first.Labels) || named.Annotations["call"] != "AS7" {
+	named := c.forAlertmanager(s.become(verdict.Named, hurting(0.25, 8)).expect("Fault/v-1 firing"), s.Now).([]postable)[0]
+	if !maps.Equal(named.Labels, first.Labels) || !strings.Contains(named.Annotations["summary"], "Call") {
 		t.Errorf("got %+v", named)
 	}
+}
+
+func TestAPageThatStartsUnnamedGetsItsNetwork(t *testing.T) {
+	eitherReceiver(t, func(s *story, l *listener) {
+		node := l.sender()
+		s.become(verdict.Undetermined, hurting(0.25, 8)).wait(2*patience).become(verdict.Undetermined, hurting(0.25, 8)).expect("Fault/v-1 firing")
+		node.tell()
+		// Narrowing, and losing the name again, change nothing more.
+		for _, asns := range [][]uint32{{7, 8}, {7}, nil, {7}} {
+			state := map[bool]verdict.State{true: verdict.Named, false: verdict.Undetermined}[asns != nil]
+			body := new(Config).forAlertmanager(s.become(state, hurting(0.25, 8), ownedBy(asns...)).expect("Fault/v-1 ended replaced; Fault/v-1 firing"), s.Now).([]postable)
+			if was, is := body[0].Labels, body[1].Labels; is["asn"] != "7,8" || is["scope"] != "link" || is["key"] != was["key"] {
+				s.Errorf("the labels go from %v to %v", was, is)
+			}
+			node.tell()
+			l.shows("Fault/v-1 firing")
+		}
+		if heard := describe(l.faults()); strings.Contains(heard, "ended") != (l.kind == alertmanager) || !strings.HasPrefix(heard, "Fault/v-1 firing; Fault/v-1 firing") {
+			s.Errorf("it heard %q", heard)
+		}
+	})
 }
 
 func TestAFaultThatGrowsOrChangesHandsPagesAnew(t *testing.T) {

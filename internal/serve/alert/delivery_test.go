@@ -2,6 +2,8 @@ package alert
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -82,9 +84,11 @@ func (n *sender) prepare() func() bool {
 	firing, ended := n.due(n.tracker.Observe(r), r)
 	return func() bool {
 		alerts := slices.Concat(firing, ended)
-		if n.posted(alerts, r.Now, !n.to.down); n.to.down {
+		if n.to.down {
+			n.posted(alerts, r.Now, io.EOF)
 			return false
 		}
+		n.posted(alerts, r.Now, nil)
 		for _, a := range alerts {
 			id := a.key()
 			if n.to.kind == alertmanager {
@@ -292,6 +296,81 @@ func TestAReadThatSpannedAPauseIsNotPosted(t *testing.T) {
 			return s.Reading
 		}, func() <-chan struct{} { return nil })
 	})
+}
+
+func TestAlertsGoOutWhileEveryReadIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, r := newStory(t).become(verdict.Named), newReceiver(alertmanager, "")
+		ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+		defer stop()
+		posts := 0
+		r.format = func([]Alert, clock.Time) any {
+			posts++
+			return nil
+		}
+		r.run(ctx, func(context.Context) Reading {
+			time.Sleep(readGoodFor + time.Second)
+			return s.Reading
+		}, func() <-chan struct{} { return nil })
+		if posts == 0 {
+			t.Error("nothing was posted")
+		}
+	})
+}
+
+func TestAFaultWhoseStartWasTrimmedIsEndedByANodeThatNeverSawIt(t *testing.T) {
+	for name, end := range map[string]func(*story){
+		"":                             func(s *story) { s.become(verdict.Cleared).Changes = s.Changes[1:] },
+		"RepairUnconfirmed/v-1 firing": func(s *story) { s.drop().Changes, s.Past = nil, []verdict.Verdict{s.last} },
+	} {
+		s := newStory(t).become(verdict.Named)
+		l := newListener(s, webhook)
+		l.sender().tell()
+		end(s)
+		s.wait(quietFor)
+		l.sender().tell()
+		l.shows(name)
+	}
+}
+
+// strictHook refuses a whole post for an end of a key that it never saw, or for the start of v-0.
+func strictHook(firing map[string]bool, status int) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var m Message
+		if json.NewDecoder(r.Body).Decode(&m) != nil || slices.ContainsFunc(m.Alerts, func(a Item) bool {
+			return a.Status == "resolved" && !firing[a.Key] || strings.HasSuffix(a.Key, "/v-0")
+		}) {
+			w.WriteHeader(status)
+			return
+		}
+		for _, a := range m.Alerts {
+			firing[a.Key] = a.Status == "firing"
+		}
+	}
+}
+
+func TestAnAlertThatIsRefusedHoldsUpNoOther(t *testing.T) {
+	for _, status := range []int{http.StatusNotFound, http.StatusInternalServerError} {
+		for _, others := range [][]verdict.Verdict{nil, {{ID: "v-0", State: verdict.Named}}} {
+			t.Run(fmt.Sprint(status, len(others)), func(t *testing.T) {
+				firing := map[string]bool{}
+				hook := httptest.NewServer(strictHook(firing, status))
+				defer hook.Close()
+				s, r := newStory(t), newReceiver(webhook, hook.URL)
+				s.Leads = true
+				for _, state := range []verdict.State{verdict.Named, verdict.Cleared} {
+					s.become(state).wait(quietFor)
+					s.Answer.Verdicts = append(s.Answer.Verdicts, others...)
+					for range 10 {
+						_, _ = r.deliver(t.Context(), s.Reading) // Some are refused for good.
+					}
+					if firing["/HopscopeFault/v-1"] != (state == verdict.Named) {
+						t.Errorf("when it is %s the webhook has %v", state, firing)
+					}
+				}
+			})
+		}
+	}
 }
 
 func TestEndsThatAreRefusedHoldUpNoPage(t *testing.T) {

@@ -19,7 +19,7 @@ const quietFor, quietAgainFor = time.Minute, 90 * time.Second
 // Turning undetermined does not end it, since silence is no repair.
 type episode struct {
 	// stages are the versions that gave the alert its labels. Alertmanager knows an alert by
-	// those, so new ones page again: that is right only if the fault has grown, or is another network's.
+	// those, so new ones page again: that is right only if the fault has grown, or has come to be some other network's.
 	stages []*verdict.Verdict
 	// claim is the last named version, or else the last open one.
 	claim, latest *verdict.Verdict
@@ -34,7 +34,8 @@ type episode struct {
 
 func (e *episode) starts() clock.Time { return e.stages[0].Watermark }
 
-func (e *episode) follow(v *verdict.Verdict) {
+// follow takes the next version. One that is not logged among the changes has a time that moves with each answer.
+func (e *episode) follow(v *verdict.Verdict, logged bool) {
 	if v.State == verdict.Cleared {
 		quiet := quietFor
 		if v.Recurrences > 0 {
@@ -43,7 +44,7 @@ func (e *episode) follow(v *verdict.Verdict) {
 		e.ends, e.latest = cmp.Or(e.ends, v.Watermark.Add(quiet)), v
 		return
 	}
-	if last := e.stages[len(e.stages)-1]; v.Graded().Above(last.Graded()) || otherParty(last, v) {
+	if last := e.stages[len(e.stages)-1]; v.Graded().Above(last.Graded()) || otherParty(last, v) || logged && firstParty(last, v) {
 		e.stages = append(e.stages, v)
 	}
 	if v.State == verdict.Named || e.claim.State != verdict.Named {
@@ -56,6 +57,11 @@ func (e *episode) follow(v *verdict.Verdict) {
 func otherParty(first, now *verdict.Verdict) bool {
 	named := parties(first)
 	return len(named) > 0 && len(now.ASNs) > 0 && !slices.ContainsFunc(now.ASNs, func(asn uint32) bool { return slices.Contains(named, asn) })
+}
+
+// firstParty reports whether a fault that was nobody's now has a network, by which it can be routed or silenced.
+func firstParty(first, now *verdict.Verdict) bool {
+	return len(first.ASNs) == 0 && len(parties(now)) > 0
 }
 
 // parties returns the numbers of the networks that surely have a part in the fault.
@@ -71,25 +77,32 @@ func parties(v *verdict.Verdict) (asns []uint32) {
 func faults(r Reading) (alerts []Alert) {
 	var episodes []*episode
 	latest := map[string]*episode{}
-	step := func(v *verdict.Verdict) *episode {
+	step := func(v *verdict.Verdict, logged bool) *episode {
 		e := latest[v.ID]
 		switch {
 		case e != nil && (e.ends == 0 || v.Watermark < e.ends || v.State == verdict.Cleared):
-			e.follow(v)
-		case v.State != verdict.Cleared && v.Graded() != verdict.Info:
+			e.follow(v, logged)
+		case v.Graded() != verdict.Info && (v.State != verdict.Cleared || logged):
 			previous := e
 			if e = (&episode{stages: []*verdict.Verdict{v}, claim: v, latest: v}); previous != nil {
 				e.earlier = previous.earlier + 1
 			}
+			// It begins with its end if the history has lost its start.
+			e.follow(v, logged)
 			episodes, latest[v.ID] = append(episodes, e), e
 		}
 		return e
 	}
 	for i := range r.Changes {
-		step(&r.Changes[i])
+		step(&r.Changes[i], true)
+	}
+	for i := range r.Past {
+		if v := &r.Past[i]; latest[v.ID] == nil {
+			step(v, true)
+		}
 	}
 	for i := range r.Answer.Verdicts {
-		if e := step(&r.Answer.Verdicts[i]); e != nil {
+		if e := step(&r.Answer.Verdicts[i], false); e != nil {
 			e.listed = true
 		}
 	}

@@ -77,6 +77,10 @@ func (c *Config) labels(a *Alert) map[string]string {
 	if a.Name == NoQuorum {
 		labels["node"] = a.Subject
 	}
+	if a.Name == Unconfirmed {
+		// By this a route can hold open the pager's incident for the fault.
+		labels["fault_severity"] = string(a.Labelled.Graded())
+	}
 	if v := a.Labelled; v != nil {
 		labels["verdict"], labels["symptom"] = v.ID, string(v.Symptom)
 		addPlaceLabels(labels, v)

@@ -8,17 +8,6 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-func TestAPageThatStartsUnnamedGetsItsNetwork(t *testing.T) {
-	s := newStory(t)
-	s.become(verdict.Undetermined, hurting(0.25, 8)).wait(2*patience).become(verdict.Undetermined, hurting(0.25, 8)).expect("Fault/v-1 firing")
-	alerts := s.become(verdict.Named, hurting(0.25, 8), ownedBy(7)).observe()
-	var wrong error
-	if labels := new(Config).labels(&alerts[len(alerts)-1]); labels["asn"] != "7" {
-		wrong = fmt.Errorf("AS7 is named, and the labels are %v", labels)
-	}
-	knownbug.Shows(t, wrong)
-}
-
 func TestAFaultLostFromSightIsNotShownAsResolved(t *testing.T) {
 	s := newStory(t).become(verdict.Named)
 	var wrong error

@@ -65,7 +65,7 @@ func reader(node *server.Node) func(context.Context) Reading {
 	return func(ctx context.Context) (r Reading) {
 		view, err := node.Read(ctx)
 		if r.Now = clock.Now().Add(skew); err == nil {
-			r = Reading{Now: view.Now, Answer: view.Answer(view.Now), Changes: view.Changes, Last: view.Verdict}
+			r = Reading{Now: view.Now, Answer: view.Answer(view.Now), Changes: view.Changes, Past: view.Past, Last: view.Verdict}
 			skew, err = view.Now.Sub(clock.Now()), view.Fresh()
 		}
 		r.Refusal, _ = errors.AsType[*api.Error](err)

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,6 +21,9 @@ type outbox struct {
 
 	term     uint64
 	receipts map[string]*receipt
+	// refusals counts the posts that were refused. endsNext is set while the last post was a refused one of firing alerts.
+	refusals int
+	endsNext bool
 }
 
 // receipt is the last that this node posted about an alert.
@@ -30,6 +34,8 @@ type receipt struct {
 	// settled means that a read after the delivery found it still true. Until then it may have
 	// overtaken another leader's later word, so this node sees it through, leading or not.
 	settled bool
+	// refused is the number of the post in which the receiver last refused this version, or 0.
+	refused int
 }
 
 // saysTheSame reports whether a receiver that has one of them need not hear the other.
@@ -123,12 +129,42 @@ func withdrawn(a Alert, alerts []Alert, r Reading) Alert {
 	return a
 }
 
+// next picks one post from what is due. Ends go last and apart, so that a day's backlog holds up no page.
+// A receiver may refuse a post for one alert in it, so those of a refused post go after the rest, alone and in turn.
+func (o *outbox) next(firing, ended []Alert) []Alert {
+	alerts := firing
+	if len(firing) == 0 || o.endsNext && len(ended) > 0 {
+		alerts = ended
+	}
+	var untried, retry []Alert
+	oldest := o.refusals + 1
+	for i := range alerts {
+		if told := o.receipts[o.identify(&alerts[i])]; told == nil || told.refused == 0 || !told.alert.saysTheSame(&alerts[i]) {
+			if untried = append(untried, alerts[i]); len(untried) == alertsPerPost {
+				break
+			}
+		} else if told.refused < oldest {
+			oldest, retry = told.refused, alerts[i:i+1]
+		}
+	}
+	if untried == nil {
+		return retry
+	}
+	return untried
+}
+
 // posted notes a post. One that failed may still have been acted on.
-func (o *outbox) posted(alerts []Alert, now clock.Time, taken bool) {
+func (o *outbox) posted(alerts []Alert, now clock.Time, err error) {
+	refused := errors.Is(err, errRefused)
+	if o.endsNext = refused && alerts[0].Ends == 0; refused {
+		o.refusals++
+	}
 	for _, a := range alerts {
 		id, told := o.identify(&a), &receipt{alert: a}
-		if taken {
+		if err == nil {
 			told.first, told.last = now, now
+		} else if refused {
+			told.refused = o.refusals
 		}
 		if old := o.receipts[id]; old != nil && old.first != 0 && old.alert.saysTheSame(&a) {
 			told.first = old.first

@@ -28,6 +28,9 @@ const (
 	readGoodFor = 5 * time.Second
 )
 
+// errRefused marks an answer that may be to what was posted, and not from a receiver that is down or busy.
+var errRefused = errors.New("it refused them")
+
 // A redirect would turn the POST into a GET, whose success delivers nothing.
 var poster = &http.Client{
 	Timeout:       postTimeout,
@@ -47,10 +50,13 @@ type receiver struct {
 
 // run reads before each post, and again after it. answers gives a channel that closes when there is more to read.
 func (r *receiver) run(ctx context.Context, read func(context.Context) Reading, answers func() <-chan struct{}) {
-	for ctx.Err() == nil {
+	for slow := 0; ctx.Err() == nil; {
 		next, began := answers(), time.Now()
 		reading := read(ctx)
-		if time.Since(began) > readGoodFor {
+		// One slow read may have spanned a pause. If the next is slow too, no better one is coming.
+		if time.Since(began) <= readGoodFor {
+			slow = 0
+		} else if slow++; slow == 1 {
 			continue
 		}
 		idle, err := r.deliver(ctx, reading)
@@ -69,18 +75,14 @@ func (r *receiver) run(ctx context.Context, read func(context.Context) Reading, 
 	}
 }
 
-// deliver makes at most one post. Ends go last and apart, so that a day's backlog holds up no page.
+// deliver makes at most one post.
 func (r *receiver) deliver(ctx context.Context, reading Reading) (idle bool, err error) {
-	alerts, ended := r.due(r.tracker.Observe(reading), reading)
-	if len(alerts) == 0 {
-		alerts = ended
-	}
+	alerts := r.next(r.due(r.tracker.Observe(reading), reading))
 	if len(alerts) == 0 {
 		return true, nil
 	}
-	alerts = alerts[:min(len(alerts), alertsPerPost)]
 	err = r.post(ctx, r.format(alerts, reading.Now))
-	r.posted(alerts, reading.Now, err == nil)
+	r.posted(alerts, reading.Now, err)
 	return false, err
 }
 
@@ -112,10 +114,13 @@ func (r *receiver) post(ctx context.Context, message any) error {
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<16) // Reading it only saves the connection.
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered %s", response.Status)
+	switch code := response.StatusCode; {
+	case code/100 == 2:
+		return nil
+	case code/100 == 4 && code != http.StatusTooManyRequests, code == http.StatusInternalServerError:
+		return fmt.Errorf("%w with %s", errRefused, response.Status)
 	}
-	return nil
+	return fmt.Errorf("it answered %s", response.Status)
 }
 
 // withoutURL keeps a token in a receiver's address out of the log.

@@ -81,7 +81,8 @@ type Reading struct {
 	// Refusal, if set, says why reads are refused. With api.NoQuorum the rest is empty.
 	Refusal *api.Error
 	Answer  verdict.Answer
-	Changes []verdict.Verdict
+	// Past outlasts Changes for a verdict that stood unchanged for long.
+	Changes, Past []verdict.Verdict
 	// Last finds the last version of a verdict that has left the answer.
 	Last func(id string) (verdict.Verdict, bool)
 	// Leads, Term and Outside are the node's place in the cluster.

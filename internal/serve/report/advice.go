@@ -27,6 +27,7 @@ var advice = map[string]string{
 	verdict.Refuted:      "Tell the network that you called that its link may be sound, and keep the ticket open. The search has started again.",
 	verdict.Rerouted:     "Look for a route change toward the affected prefixes, or back from them, at the time that it began.",
 	verdict.MayBeEcho:    "Deal with the named faults first. If this outlasts them it is a fault of its own, and pages if it is large.",
+	verdict.BesideFaults: "Deal with the named faults first, and steer replies off those links too. If this stays, trace toward the affected sites from a looking glass near the affected prefixes.",
 	verdict.Restarted:    "Check on Health that the agents that saw it are running. It is named again or cleared within a few minutes.",
 }
 
