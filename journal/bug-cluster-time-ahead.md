@@ -20,3 +20,9 @@ put the watermark ahead of batches that it lacked.
 If both of two voters restarted before the new one's offset was logged, the later clock still won. The log left out offsets near 0, so a voter that had been measured looked like
 one that had not. It now lists every voter that was measured, and only those break a tie (`TestANewVotersClockDoesNotMoveClusterTimeAcrossARestart`). That costs one entry when a
 cluster starts or grows.
+
+## A silent voter's old clock kept its vote
+
+Found by an independent check (model-run). A fast voter was stopped and put right. Then a second ran fast for 3 s, and cluster time stayed an hour ahead. The first one's last
+reading still counted, as would its logged offset. A silent voter now stands for cluster time as the others give it (`TestASilentVotersOldClockHasNoVote`). As a cost, `status` shows
+no offset for a node that is down.

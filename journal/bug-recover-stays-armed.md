@@ -17,3 +17,8 @@ puts the flag back.
 
 **Wrong turns and limits.** At first an admission held only once the node had seen a commit, and a late answer could shorten a lease. Seed 1295 showed a voter that the
 new leader needed going back to the roll call. It now holds from the first leader, whose entry cannot be taken back.
+
+## A recovery that succeeded exited 1
+
+Found by an independent check (model-run). If `--server` listed the lost voter, the command failed on it though the rest had recovered. A node that cannot be reached is now no error
+once another has succeeded (`TestARecoveryThatListsTheLostVoterSucceeds`).

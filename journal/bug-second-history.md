@@ -51,3 +51,5 @@ before the salvage still lets one pass. Both logs then equal those of a revocati
 
 Found by reading the code. The site's salvaged evidence even made it active again, so reads could turn stale. It is now retired after that evidence, unless the cluster has a
 later batch from it (`TestAStrayRetirementHoldsUnlessTheSiteHasReportedSince`).
+
+An independent check (model-run) found the reverse: salvaged evidence brought back a site that the cluster had retired. Such a batch is now marked, and does not. The same test covers it.

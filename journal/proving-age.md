@@ -34,3 +34,8 @@ list of targets that nobody probes is staleness. The price is an operator's comm
 The tests in `test/server/promises_test.go` all fail on c4e8eda's program (`-args -program FILE`). The clones, the three ways of holding a first batch,
 the fast backlog, the empty list and the dead witnesses each passed 20 of 20 repeats.
 The last first passed 19: with no one-way flows, the solver left the 20% fault that it starts from undetermined for over 75 s in 3 of 60 runs. With them, it named it within 11 s in 30 of 30.
+
+## What cannot be mended
+
+A sender with no bound whose requests all take 75 s sends the same bytes, arriving at the same times, as one whose clock is 75 s slow. Doubting both would leave every slow
+agent of c4e8eda without verdicts, and a challenge such as a redirect would break senders that follow the manual. So `TestASteadyDelayIsNoClockOffset` stays an expected failure.

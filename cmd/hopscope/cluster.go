@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -91,7 +92,8 @@ const recoverTries = 8
 
 func (c *clusterRecoverCommand) Run(ctx context.Context) error {
 	var all errgroup.Group
-	for _, node := range c.Server {
+	errs := make([]error, len(c.Server))
+	for i, node := range c.Server {
 		all.Go(func() error {
 			// A node that gives up a history of its own reopens in the middle of the request.
 			for try := 1; ; try++ {
@@ -99,12 +101,18 @@ func (c *clusterRecoverCommand) Run(ctx context.Context) error {
 				refusal, _ := errors.AsType[*api.Error](err)
 				reopening := errors.Is(err, client.ErrUnreachable) || refusal != nil && refusal.Code == api.NoQuorum
 				if !reopening || try == recoverTries || !wait.Sleep(ctx, client.Backoff(err, try)) {
+					errs[i] = err
 					return err
 				}
 			}
 		})
 	}
-	return all.Wait()
+	err := all.Wait()
+	if slices.Contains(errs, nil) {
+		// The voters that are lost may be listed too.
+		return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, client.ErrUnreachable) })...)
+	}
+	return err
 }
 
 type clusterRetireSiteCommand struct {

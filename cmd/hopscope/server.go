@@ -86,7 +86,6 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		if err := runNode(ctx, config, alerts); !errors.Is(err, ledger.ErrStray) || ctx.Err() != nil {
 			return err
 		}
-		config.Ledger.ForceAlone = false
 	}
 }
 

@@ -48,7 +48,7 @@ func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
 func (l *Ledger) awaitSecondCopy(ctx context.Context, addr string) error {
 	var needed bool
 	return l.until(ctx, func(c *replica.Core) { needed = c.HoldsLastCopy(addr) },
-		addr+" must stay: the other voters are still fetching its raw evidence", func(Status) bool { return !needed })
+		addr+" must stay: the other voters are still fetching its raw evidence, or it has a stray- folder to hand over", func(Status) bool { return !needed })
 }
 
 // Replace gives a new node the role of an old one, which it then removes.

@@ -44,6 +44,7 @@ func TestAnEmptyNodeJoinsALoneSurvivorThoughOldWorkersGreetIt(t *testing.T) {
 	nodes, worker := startCluster(t, 3), newNode(t)
 	worker.cfg.Peers, worker.cfg.Worker = nodes[0].cfg.Peers, true
 	worker.start()
+	worker.commit("before")
 	worker.commit("a")
 	survivor, empty := nodes[0], nodes[1]
 	survivor.expect("a")
@@ -61,8 +62,10 @@ func TestAnEmptyNodeJoinsALoneSurvivorThoughOldWorkersGreetIt(t *testing.T) {
 	empty.expect("a")
 
 	// The flag was for one outage.
-	for range 2 {
-		survivor.stop()
+	for restart := range 3 {
+		if survivor.stop(); restart == 2 {
+			survivor.corrupt("before") // which ends its log at a start that had no flag
+		}
 		survivor.start()
 		if survivor.expect("a"); survivor.Status().Cluster != empty.Status().Cluster {
 			t.Fatal("a flag that was left in the command split the cluster")

@@ -60,10 +60,10 @@ func (l *Ledger) fillGaps(ctx context.Context, disk *store.Store, fetched func(b
 func (l *Ledger) fillOne(ctx context.Context, disk *store.Store) (size int64, gaps int) {
 	l.filling.Lock()
 	defer l.filling.Unlock()
-	all := disk.Gaps(wallClock())
+	all := disk.Gaps(l.now())
 	for _, gap := range all {
 		err := l.fetch(ctx, transport.Item{From: gap.From, To: gap.To, Piece: true}, func(copied io.Reader) (err error) {
-			size, err = disk.Fill(wallClock(), gap, copied)
+			size, err = disk.Fill(l.now(), gap, copied)
 			return err
 		})
 		if err == nil {

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hopscope/internal/model/clock"
 )
 
 // WriteBuffer is a good http.Transport.WriteBufferSize for Config.Transport: a
@@ -46,6 +48,8 @@ type Config struct {
 	// Neither may call the ledger.
 	Revoked func(id string) bool
 	Revokes func(entry []byte, id string) bool
+	// Clock gives the time that --retain goes by, and whether the voters have agreed on it yet. By default it is this machine's.
+	Clock func() (clock.Time, bool)
 	// ClockSkew is added to the wall clock that the node reports, to test bad clocks.
 	ClockSkew time.Duration
 	Logger    *slog.Logger
@@ -55,6 +59,9 @@ type Config struct {
 func (c *Config) complete() (err error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.FS = cmp.Or(c.FS, vfs.Default)
+	if c.Clock == nil {
+		c.Clock = func() (clock.Time, bool) { return wallClock(), true }
+	}
 	if c.Transport == nil {
 		c.Transport = &http.Transport{WriteBufferSize: WriteBuffer} // Unlike the default one, it uses no proxy.
 	}

@@ -107,7 +107,7 @@ func Open(cfg Config, machine StateMachine) (*Ledger, error) {
 	if err := l.finishSettingAside(); err != nil {
 		return nil, err
 	}
-	if err := l.startUsingReserve(cfg.ForceAlone); err != nil {
+	if err := l.startUsingReserve(false); err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())

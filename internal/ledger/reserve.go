@@ -16,13 +16,13 @@ const (
 func (l *Ledger) reservePath() string { return l.path(reserveName) }
 
 // startUsingReserve gives up the reserve if the start fails for lack of room.
-func (l *Ledger) startUsingReserve(forceAlone bool) error {
-	err := l.start(forceAlone)
+func (l *Ledger) startUsingReserve(reopened bool) error {
+	err := l.start(reopened)
 	if !errors.Is(err, ErrNoSpace) || l.cfg.FS.Remove(l.reservePath()) != nil {
 		return err
 	}
 	l.cfg.Logger.Warn("the disk is full, so this node starts on its reserve")
-	return l.start(forceAlone)
+	return l.start(reopened)
 }
 
 // keepReserve makes the reserve, unless it is there.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hopscope/internal/base/knownbug"
 )
 
 // fillableFS creates no file while it is full, which it stays until one is removed.
@@ -46,4 +48,17 @@ func TestANodeStartsOnAFullDiskAgainAndAgain(t *testing.T) {
 		n.start()
 		n.expect("a")
 	}
+}
+
+// Something else takes the room that the first start made by giving up the reserve.
+func TestANodeStartsOnAFullDiskWithItsReserveSpent(t *testing.T) {
+	t.Parallel()
+	fs, n := &fillableFS{FS: vfs.NewMem()}, newNode(t)
+	n.cfg.FS = fs
+	n.start()
+	n.commit("a")
+	n.stop()
+	check(t, fs.RemoveAll(filepath.Join(n.cfg.Dir, "RESERVE")))
+	fs.full.Store(true)
+	knownbug.Shows(t, n.open())
 }

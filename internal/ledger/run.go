@@ -55,28 +55,35 @@ type run struct {
 	waitSince time.Time
 }
 
-func (l *Ledger) start(forceAlone bool) error {
+func (l *Ledger) start(reopened bool) error {
 	cfg := l.cfg
 	disk, err := store.Open(store.Options{FS: cfg.FS, Dir: cfg.Dir, Retain: cfg.Retain})
 	if err != nil {
 		return err
 	}
 	core, err := replica.New(clock.Now(), replica.Config{
-		Addr: cfg.Advertise, Peers: cfg.Peers, Worker: cfg.Worker, ForceAlone: forceAlone,
+		Addr: cfg.Advertise, Peers: cfg.Peers, Worker: cfg.Worker, ForceAlone: cfg.ForceAlone, Reopened: reopened,
 		Store: disk, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: cfg.Logger,
 	})
 	if err == nil {
-		err = disk.Trim(wallClock(), 0, 0)
+		err = disk.Trim(l.now(), 0, 0)
 	}
 	if err != nil {
 		return errors.Join(err, disk.Close())
 	}
+	core.SetSalvaging(l.hasStrays())
 	l.status.Store(new(core.Status()))
 	l.run.Store(&run{Ledger: l, disk: disk, core: core, toWrite: wait.NewSignal(), toApply: wait.NewSignal()})
 	return nil
 }
 
 func wallClock() clock.Time { return clock.From(time.Now()) }
+
+// now dates entries, and says how old they are.
+func (l *Ledger) now() clock.Time {
+	now, _ := l.cfg.Clock()
+	return now
+}
 
 func (l *Ledger) supervise(ctx context.Context) {
 	defer close(l.done)
@@ -94,7 +101,7 @@ func (l *Ledger) supervise(ctx context.Context) {
 		}
 		l.cfg.Logger.Warn("reopening the data directory", "cause", l.err)
 		time.Sleep(time.Second - time.Since(began))
-		l.err = l.startUsingReserve(false)
+		l.err = l.startUsingReserve(true)
 	}
 }
 
@@ -231,7 +238,7 @@ func (r *run) write(ctx context.Context) error {
 		r.writes = nil
 		r.coreMu.Unlock()
 		updates := replica.Updates(writes)
-		err := r.disk.Write(wallClock(), updates)
+		err := r.disk.Write(r.now(), updates)
 		if errors.Is(err, ErrNoSpace) {
 			r.cfg.Logger.Error("the disk is full; this node saves nothing until there is room", "error", err)
 		}
@@ -239,7 +246,7 @@ func (r *run) write(ctx context.Context) error {
 			if !wait.Sleep(ctx, trimEvery) {
 				return nil
 			}
-			err = r.disk.Write(wallClock(), updates)
+			err = r.disk.Write(r.now(), updates)
 		}
 		if err != nil {
 			return err
@@ -268,9 +275,16 @@ func (r *run) trim(ctx context.Context) error {
 		reserved = reserved || !r.disk.Disk().Full && r.keepReserve() == nil
 		applied := min(r.applied.get(), r.committed.Load())
 		status := r.status.Load()
-		if err := r.disk.Trim(wallClock(), min(status.Covered, status.Needed), applied); err != nil {
+		covered := min(status.Covered, status.Needed)
+		now, agreed := r.cfg.Clock()
+		if !agreed && !r.disk.Disk().Short {
+			covered = 0
+		}
+		if err := r.disk.Trim(now, covered, applied); err != nil {
 			return err
 		}
+		salvaging := r.hasStrays()
+		r.step(func(c *replica.Core) { c.SetSalvaging(salvaging) })
 	}
 	return nil
 }

@@ -134,7 +134,7 @@ func (p peerEvents) CopyItem(ctx context.Context, item transport.Item, w io.Writ
 		return err
 	}
 	if item.Piece {
-		return p.store().CopyPiece(wallClock(), item.From, item.To, w)
+		return p.store().CopyPiece(p.now(), item.From, item.To, w)
 	}
 	return p.store().CopyEntries(item.From, item.To, w)
 }

@@ -92,6 +92,11 @@ func (l *Ledger) Strays() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, strayPrefix) }), err
 }
 
+func (l *Ledger) hasStrays() bool {
+	strays, _ := l.Strays() // A directory that cannot be listed stops the store.
+	return len(strays) > 0
+}
+
 // ScavengeStray visits every entry that can be read in a log that was set aside, and counts the damaged places.
 func (l *Ledger) ScavengeStray(ctx context.Context, name string, visit func(data []byte)) (damaged int, err error) {
 	return store.Scavenge(l.cfg.FS, l.path(name), func(e *pb.Entry) error {

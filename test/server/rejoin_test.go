@@ -325,6 +325,14 @@ func TestTwoOldDisksWaitForTheLastCopy(t *testing.T) {
 	g.neverLess()
 }
 
+func TestARecoveryThatListsTheLostVoterSucceeds(t *testing.T) {
+	g := found(t, 3, 3)
+	g.kill(0, 1, 2)
+	g.boot(0, 1)
+	g.expect("status", 3, "accept-loss")
+	g.expect("cluster recover --accept-loss", 0, "")
+}
+
 func TestAnOperatorAcceptsTheLossOfAMajorityOfDisks(t *testing.T) {
 	g := found(t, 3, 3)
 	g.neverLess()

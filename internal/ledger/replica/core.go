@@ -41,9 +41,11 @@ type Config struct {
 	Worker bool
 	// ForceAlone makes the node a new cluster of one with whatever its disk holds.
 	ForceAlone bool
-	Store      *store.Store
-	Rand       *rand.Rand
-	Logger     *slog.Logger
+	// Reopened means that the process has run the node before, so that ForceAlone is spent.
+	Reopened bool
+	Store    *store.Store
+	Rand     *rand.Rand
+	Logger   *slog.Logger
 }
 
 // Write is an update for the store. Pass it to Written once it is durable.
@@ -104,7 +106,8 @@ type Core struct {
 	applied      uint64
 	recentCommit uint64 // the commit index at most a second ago
 
-	leaving int
+	leaving   int
+	salvaging bool
 
 	rejoin    rejoin
 	recovery  recovery

@@ -44,7 +44,10 @@ func (c *Core) isLeaving(addr string) bool {
 	return p.hello != nil && p.hello.Leaving
 }
 
-// HoldsLastCopy reports that a running node has old entries which every other running voter has yet to fetch.
+// SetSalvaging says whether the node has a log that it set aside still to hand over.
+func (c *Core) SetSalvaging(salvaging bool) { c.salvaging = salvaging }
+
+// HoldsLastCopy reports that a running node has entries to hand over, or old ones that no other voter has and some voter is fetching.
 func (c *Core) HoldsLastCopy(addr string) bool {
 	account := func(addr string) *Hello {
 		if addr == c.addr {
@@ -54,14 +57,20 @@ func (c *Core) HoldsLastCopy(addr string) bool {
 		}
 		return nil
 	}
-	holder, others := account(addr), 0
+	holder, fetching := account(addr), false
+	if holder == nil || holder.Salvaging {
+		return holder != nil
+	}
 	for _, voter := range c.known.Voters {
-		if h := account(voter); h != nil && holder != nil && voter != addr {
-			// One that has yet to reach the holder's checkpoint may be sent it, and skip the entries before.
-			if others++; h.Last.Index >= holder.Checkpoint && (!h.Filling || h.First <= holder.First) {
-				return false
-			}
+		switch h := account(voter); {
+		case h == nil || voter == addr:
+		case h.Last.Index < holder.Checkpoint: // It may be sent that checkpoint, and skip the entries before.
+			fetching = true
+		case h.First <= holder.First || !h.Filling && !h.Cramped:
+			return false
+		case h.Filling:
+			fetching = true
 		}
 	}
-	return others > 0
+	return fetching
 }

@@ -119,7 +119,7 @@ func (c *Core) rollVoters() []string {
 
 // count takes a voter for silent until it has reached minTerm.
 func (c *Core) count(minTerm uint64) tally {
-	t := tally{Roll: Roll{Voters: len(c.known.Voters), Founded: c.known.Version > 0}, term: c.state.Term}
+	t := tally{Roll: Roll{Voters: len(c.known.Voters), Founded: c.known.Version > 0 || c.owner.Cluster != 0}, term: c.state.Term}
 	for _, addr := range c.rollVoters() {
 		h := &Hello{Last: c.last, Blank: c.state.Partial, Forced: c.forced()}
 		if addr != c.addr {

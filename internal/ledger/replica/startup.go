@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,15 +13,16 @@ import (
 // latest is the last membership in the log, which may not be committed.
 func startingMembership(cfg Config, committed, latest Membership) (Membership, error) {
 	alone, owner := []string{cfg.Addr}, cfg.Store.Owner()
-	// A node that is still joining knows of the others only from its command line.
-	hasOthers := len(committed.Voters) > 1 || !committed.IsVoter(cfg.Addr) && !slices.Equal(cfg.Peers, alone)
+	// A log that is young or damaged may not name the others.
+	hasOthers := len(committed.Voters) > 1 || !slices.Equal(cfg.Peers, alone)
+	cutShort := owner.Left != 0 && committed.Cluster == owner.Left && !cfg.Store.Damaged()
 	switch state, _ := cfg.Store.Durable(); {
-	case !cfg.ForceAlone || !state.Partial && slices.Equal(committed.Voters, alone):
+	case !cfg.ForceAlone || cfg.Reopened || !state.Partial && slices.Equal(committed.Voters, alone):
 	case owner.Addr == "" && !cfg.Store.Damaged():
 		cfg.Logger.Warn("ignoring --force-alone, because the data directory is empty")
-	case owner.ForceAlone && hasOthers && (owner.Left == 0 || committed.Cluster != owner.Left):
+	case hasOthers && !owner.Unforced && !cutShort:
 		// It holds for one outage, and may have been left in the command.
-		cfg.Logger.Warn("ignoring --force-alone, because the last start had it too; if a majority is lost again, start once without it, and then with it")
+		cfg.Logger.Warn("ignoring --force-alone, because the last start may have had it too; if a majority is lost again, start once without it, and then with it")
 	default:
 		cfg.Logger.Warn("forced to become a new cluster of one; entries that this disk lacks are lost")
 		return Membership{Cluster: cfg.Rand.Uint64() | 1, Version: max(latest.Version, 1) + 1, Voters: alone}, nil
@@ -36,7 +38,8 @@ func beganAlone(owner store.Owner) bool {
 func nextOwner(cfg Config, members, latest Membership) store.Owner {
 	alone := []string{cfg.Addr}
 	growing := beganAlone(cfg.Store.Owner()) && slices.Equal(members.Voters, alone) && !slices.Equal(cfg.Peers, alone) && !cfg.ForceAlone
-	owner := store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing, ForceAlone: cfg.ForceAlone}
+	owner := store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing, Unforced: !cfg.ForceAlone}
+	owner.Cluster = cmp.Or(members.Cluster, cfg.Store.Owner().Cluster)
 	if members.Version > 0 && members.Cluster != latest.Cluster {
 		owner.Left = latest.Cluster
 	}
@@ -79,12 +82,15 @@ func checkedMembership(cfg Config, committed, latest Membership) (Membership, er
 			m = Membership{Cluster: latest.Cluster, Version: latest.Version + 1, Voters: alone}
 		}
 	case wasAlone && !damaged && (cfg.Worker || !committed.IsVoter(cfg.Addr)):
-		return m, fmt.Errorf("the data directory holds a cluster of one at %s: to grow it, start it once at this address without --peers; or use an empty directory", owner.Addr)
+		return m, fmt.Errorf("the data directory holds a cluster of one at %s: to grow it, start it once at this address without --peers, and with --advertise %s; or use an empty directory", owner.Addr, cfg.Addr)
 	case owner.Addr != "" && owner.Addr != cfg.Addr:
 		return m, fmt.Errorf("the data directory belongs to node %s of the cluster %s, not to %s",
 			owner.Addr, strings.Join(m.Voters, ","), cfg.Addr)
 	case startsAlone && m.Version == 0 && owner.Addr != "":
 		return m, fmt.Errorf("the data directory belongs to the cluster %s: give --peers", strings.Join(owner.Peers, ","))
+	}
+	if state, _ := cfg.Store.Durable(); state.Partial && !startsAlone && owner.Cluster != 0 && owner.Cluster != m.Cluster {
+		m = Membership{Voters: cfg.Peers} // What is left of its log ends in a cluster that was given up.
 	}
 	if !damaged {
 		return m, nil

@@ -59,7 +59,7 @@ func (s *State) applyBatch(body []byte) Outcome {
 	newest := min(r.Newest.Add(offset), r.Received)
 	if weighed := dated && !inc.Unmapped; !weighed && r.Results > 0 {
 		s.noteAgent(agent, &r, 0, false)
-		s.awaitSite(agent.Site, newest, r.Received)
+		s.awaitSite(agent.Site, newest, &r)
 		return out
 	}
 	s.noteAgent(agent, &r, newest, r.Results > 0)
@@ -97,7 +97,7 @@ func (s *State) noteAgent(agent *agentRecord, r *Receipt, newest clock.Time, dat
 		s.leaveSite(old)
 	}
 	if dated && r.Backlog {
-		s.awaitSite(agent.Site, newest, r.Received)
+		s.awaitSite(agent.Site, newest, r)
 	} else if dated {
 		agent.Newest, news = newest, true
 	}
@@ -107,9 +107,13 @@ func (s *State) noteAgent(agent *agentRecord, r *Receipt, newest clock.Time, dat
 }
 
 // awaitSite lists a site as behind, unless its agents have made it active already.
-func (s *State) awaitSite(site string, newest, now clock.Time) {
+// Salvaged evidence does not show that a retired site is back.
+func (s *State) awaitSite(site string, newest clock.Time, r *Receipt) {
+	if r.Salvaged && s.Overwrites[SiteSubject(site)].Number != 0 {
+		return
+	}
 	if known := s.Sites[site]; site != "" && (known == nil || !known.Live && !s.earlier()) {
-		s.noteSite(site, min(newest, now.Add(-StaleAfter)), true)
+		s.noteSite(site, min(newest, r.Received.Add(-StaleAfter)), true)
 	}
 }
 

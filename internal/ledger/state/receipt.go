@@ -35,6 +35,8 @@ type Receipt struct {
 	Targets bool
 	// Introduces means that the batch has a hello, or defines the flow that it first probes.
 	Introduces bool
+	// Salvaged means that another history had counted it.
+	Salvaged bool
 }
 
 // NewReceipt describes a decoded batch that arrived at the given cluster time.
@@ -63,8 +65,8 @@ func eachResult(b *evidence.Batch, visit func(evidence.Ref, clock.Time)) {
 }
 
 // flags are in the order of their bits in an entry.
-func (r *Receipt) flags() [5]*bool {
-	return [...]*bool{&r.Backlog, &r.Current, &r.Held, &r.Targets, &r.Introduces}
+func (r *Receipt) flags() [6]*bool {
+	return [...]*bool{&r.Backlog, &r.Current, &r.Held, &r.Targets, &r.Introduces, &r.Salvaged}
 }
 
 // BatchEntry saves an agent's batch, which must have passed evidence.Decode.

@@ -30,7 +30,7 @@ func EvidenceEntry(ticket Ticket, entry []byte) []byte {
 			r, _ = in.receipt()
 		}
 		// It was received by another cluster's clock, so it says nothing of its agent's.
-		r.Growth, r.Credential, r.Backlog, r.Current = Growth{}, "", true, false
+		r.Growth, r.Credential, r.Backlog, r.Current, r.Salvaged = Growth{}, "", true, false, true
 		return BatchEntry(ticket, r, in.Rest())
 	}
 	return nil

@@ -36,6 +36,9 @@ func (k *Timekeeper) Hear(node string, reading, at clock.Time) {
 	k.ahead[node] = reading.Sub(at)
 }
 
+// Forget drops the reading of a node that has fallen silent. Its clock may have been set since.
+func (k *Timekeeper) Forget(node string) { delete(k.ahead, node) }
+
 // SawCut notes a cut's time.
 func (k *Timekeeper) SawCut(cut, at clock.Time) {
 	if cut > k.slewed(at) {
@@ -74,7 +77,7 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 	}
 	for _, voter := range voters {
 		if _, ok := k.ahead[voter]; !ok {
-			readings = append(readings, guess+logged[voter])
+			readings = append(readings, guess)
 		}
 	}
 	slices.Sort(readings)

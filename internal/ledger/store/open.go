@@ -52,6 +52,10 @@ func (s *Store) Start(now clock.Time, owner Owner) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.owner = owner
+	// Nothing has checked this node's clock yet, and a slow one would make all entries so far look old.
+	if n := len(s.segments); n > 0 {
+		now = max(now, s.segments[n-1].created)
+	}
 	s.temporaries = s.nextSeq << 20 // unlike those of a checkpoint still being written from before a reopening
 	// A killed process leaves records that were read back but never fsynced.
 	if n := len(s.segments); n > 0 {
@@ -104,9 +108,11 @@ func (s *Store) load() error {
 		return err
 	}
 	s.log = newIndex(newest.Position)
+	last := s.lastOwner()
 	if err := s.loadSegments(newest.Index); err != nil {
 		return err
 	}
+	s.owner.Cluster, s.owner.Unforced = last.Cluster, last.Unforced
 	empty := len(s.segments) == 0
 	if !s.log.holds(newest.Position) {
 		// The node stopped while installing a checkpoint, or its log is damaged.
@@ -125,6 +131,19 @@ func (s *Store) load() error {
 		s.state.Term, s.state.Vote = s.log.last.Term, 0
 	}
 	return nil
+}
+
+// lastOwner asks only the newest segment: damage may end the log at an earlier start.
+func (s *Store) lastOwner() Owner {
+	if len(s.segments) == 0 {
+		return Owner{}
+	}
+	r, err := s.openSegment(s.segments[len(s.segments)-1])
+	if err != nil {
+		return Owner{}
+	}
+	defer r.Close()
+	return r.header.Owner
 }
 
 func (s *Store) list() error {

@@ -129,9 +129,11 @@ func (s *Store) Gaps(now clock.Time) []Gap {
 	return s.gaps(now, missing)
 }
 
+func (s *Store) cramped(missing int64) bool { return missing != 0 && missing+2*s.opts.SegmentBytes > 0 }
+
 // gaps needs mu.
 func (s *Store) gaps(now clock.Time, missing int64) (gaps []Gap) {
-	if missing != 0 && missing+2*s.opts.SegmentBytes > 0 {
+	if s.cramped(missing) {
 		return nil
 	}
 	next := s.segments[0]

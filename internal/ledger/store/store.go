@@ -35,9 +35,11 @@ type Owner struct {
 	Peers []string `json:"peers"`
 	// Growing marks a cluster of one that has been given Peers, and has yet to add them.
 	Growing bool `json:"growing,omitempty"`
-	// ForceAlone says that it was told to stand alone, and Left is the cluster that it then gave up, if any.
-	ForceAlone bool   `json:"force_alone,omitempty"`
-	Left       uint64 `json:"left,omitempty"`
+	// Cluster is the one that it belonged to at its start, if it knew.
+	Cluster uint64 `json:"cluster,omitempty"`
+	// Unforced says that it was not told to stand alone. Left is the cluster that it gave up, if it was.
+	Unforced bool   `json:"unforced,omitempty"`
+	Left     uint64 `json:"left,omitempty"`
 }
 
 // Store is an open, locked data directory.

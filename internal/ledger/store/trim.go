@@ -18,6 +18,8 @@ type Disk struct {
 	Bytes      int64  `json:"bytes"`
 	// Filling means that it lacks entries of the retention period, and has room to fetch them.
 	Filling bool `json:"filling"`
+	// Cramped means that it has no room to fetch any.
+	Cramped bool `json:"-"`
 	// Short means that room is running out, and only a newer checkpoint can make more.
 	Short bool `json:"short"`
 	// Full means that the node has stopped taking proposals for lack of room.
@@ -50,7 +52,7 @@ func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.disk = disk
-	s.disk.Filling = len(s.gaps(now, missing)) > 0
+	s.disk.Filling, s.disk.Cramped = len(s.gaps(now, missing)) > 0, s.cramped(missing)
 	s.disk.First, s.disk.Since = s.oldest().first, s.oldest().created
 	for _, g := range slices.Concat(s.past, s.segments) {
 		s.disk.Bytes += g.size

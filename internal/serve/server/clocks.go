@@ -123,6 +123,8 @@ func (c *clocks) hear(members []ledger.Member, logged map[string]time.Duration, 
 	for _, m := range members {
 		if m.ClockKnown {
 			k.Hear(m.Addr, at.Add(m.ClockOffset), at)
+		} else {
+			k.Forget(m.Addr)
 		}
 		if m.Voter {
 			voters = append(voters, m.Addr)

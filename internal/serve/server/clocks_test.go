@@ -27,3 +27,20 @@ func TestDisputedClocksWaitForTheLog(t *testing.T) {
 		t.Errorf("with the log, the time is known (%v) to be %v ahead", timed, now.Sub(clock.Now()))
 	}
 }
+
+// Only one clock is wrong at a time: the first voter's is put right while it is down.
+func TestASilentVotersOldClockHasNoVote(t *testing.T) {
+	var c clocks
+	voter := func(addr string, offset time.Duration) ledger.Member {
+		return ledger.Member{Addr: addr, Voter: true, ClockKnown: true, ClockOffset: offset}
+	}
+	c.sawCut(clock.Now())
+	logged := map[string]time.Duration{"a": time.Hour, "b": 0, "c": 0}
+	c.hear([]ledger.Member{voter("a", time.Hour), voter("b", 0), voter("c", 0)}, logged, true, clock.Now())
+	for second := range 5 {
+		c.hear([]ledger.Member{{Addr: "a", Voter: true}, voter("b", time.Hour), voter("c", 0)}, logged, true, clock.Now().Add(time.Duration(second)*time.Second))
+	}
+	if now, timed := c.now(); !timed || now.Sub(clock.Now()).Abs() > time.Minute {
+		t.Errorf("the time is known (%v) to be %v ahead", timed, now.Sub(clock.Now()))
+	}
+}

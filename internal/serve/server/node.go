@@ -147,6 +147,7 @@ func Open(config Config) (*Node, error) {
 	n.serving.Go(func() { n.fail(rounds.Serve(n.web, listener)) })
 	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers, serverTLS != nil, n.log
 	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.revoked, state.Revokes
+	ledgerConfig.Clock = n.clocks.now
 	n.applying.Lock() // The host must miss no entry.
 	defer n.applying.Unlock()
 	if n.ledger, err = ledger.Open(ledgerConfig, machine{n}); err != nil {

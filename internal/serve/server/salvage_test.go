@@ -150,6 +150,9 @@ func TestAStrayRetirementHoldsUnlessTheSiteHasReportedSince(t *testing.T) {
 		stray.do(client.Request{Method: http.MethodDelete, Path: api.PathSites + "/" + site}, nil)
 	}
 	own.do(post(testBatch("reopened", 2, 0)), nil)
+	own.do(post(testBatch("retired-here", 1, 0)), nil)
+	stray.do(post(testBatch("retired-here", 2, 0)), nil)
+	own.do(client.Request{Method: http.MethodDelete, Path: api.PathSites + "/retired-here"}, nil)
 	own[0].takeStray(stray[0])
 	own[0].inspect(func(s *state.State) {
 		if len(s.Sites) != 1 || s.Sites["reopened"] == nil {

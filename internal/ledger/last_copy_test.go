@@ -1,0 +1,57 @@
+package ledger_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"hopscope/internal/base/knownbug"
+)
+
+func TestANodeStaysUntilItHasHandedOverItsStrayLog(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	holder, ready := nodes[0], func() error { return nil }
+	holder.stop()
+	check(t, os.Mkdir(filepath.Join(holder.cfg.Dir, "stray-1"), 0o700))
+	holder.start()
+	holder.expect()
+	eventually(t, "a refusal", func() bool {
+		err := holder.Leave(briefly(t), ready, func() {})
+		if err == nil {
+			t.Fatal("it was drained")
+		}
+		return strings.Contains(err.Error(), "stray")
+	})
+	if nodes[1].Remove(briefly(t), "", holder.cfg.Listen) == nil {
+		t.Fatal("it was removed")
+	}
+	_, err := holder.Salvaged("stray-1")
+	check(t, err)
+	eventually(t, "leave to go", func() bool { return holder.Leave(t.Context(), ready, func() {}) == nil })
+}
+
+func TestSoundEntriesBeforeLastingRotAreFetched(t *testing.T) {
+	t.Parallel()
+	nodes := newCluster(t, 2)
+	old, fresh := nodes[0], nodes[1]
+	old.cfg.Peers, old.cfg.Retain, fresh.cfg.Retain = nil, time.Hour, time.Hour
+	for _, entry := range numbered(4) { // Each start begins a file.
+		old.start()
+		old.commit(entry)
+		old.checkpoint()
+		old.stop()
+	}
+	old.corrupt("entry 1")
+	old.cfg.Peers = fresh.cfg.Peers
+	old.start()
+	fresh.start()
+	old.expect()
+	check(t, old.AddVoter(t.Context(), "", fresh.cfg.Listen))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	knownbug.Shows(t, fresh.Remove(ctx, "", old.cfg.Listen))
+}
