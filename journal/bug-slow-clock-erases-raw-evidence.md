@@ -8,6 +8,6 @@ Found by an independent check (model-run), on real processes.
 
 **Fix.** They go by cluster time, and nothing is trimmed for its age until that is known. A start's file, which comes before then, is dated no earlier than the one before it.
 
-**Test.** `TestAStartOnASlowClockAgesNoEntries`, for the start. The check's script was rerun for the whole.
+**Test.** `TestAStartOnASlowClockAgesNoEntries`, `TestRetentionGoesByTheAgreedTime`. The check's script was rerun for the whole.
 
 **Cost.** After such a start, one file can go early by its own span, which is about an hour at most.

@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"hopscope/internal/base/knownbug"
+	"hopscope/internal/model/clock"
 )
 
 func TestANodeStaysUntilItHasHandedOverItsStrayLog(t *testing.T) {
@@ -54,4 +56,29 @@ func TestSoundEntriesBeforeLastingRotAreFetched(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	knownbug.Shows(t, fresh.Remove(ctx, "", old.cfg.Listen))
+}
+
+func TestRetentionGoesByTheAgreedTime(t *testing.T) {
+	t.Parallel()
+	var later, agreed atomic.Bool
+	n := newNode(t)
+	n.cfg.Retain, n.cfg.Clock = time.Hour, func() (clock.Time, bool) {
+		if later.Load() {
+			return clock.Now().Add(2 * time.Hour), agreed.Load()
+		}
+		return clock.Now(), false
+	}
+	for _, entry := range numbered(3) { // Each start begins a file.
+		n.stop()
+		n.start()
+		n.commit(entry)
+		n.checkpoint()
+	}
+	later.Store(true)
+	time.Sleep(time.Second)
+	if first := n.Status().Disk.First; first != 1 {
+		t.Fatalf("one node's clock trimmed the entries before %d", first)
+	}
+	agreed.Store(true)
+	eventually(t, "a trim", func() bool { return n.Status().Disk.First > 1 })
 }
