@@ -22,3 +22,9 @@ new leader needed going back to the roll call. It now holds from the first leade
 
 Found by an independent check (model-run). If `--server` listed the lost voter, the command failed on it though the rest had recovered. A node that cannot be reached is now no error
 once another has succeeded (`TestARecoveryThatListsTheLostVoterSucceeds`).
+
+## A recovery gave up a voter that was running
+
+Found by `TestAnOperatorAcceptsTheLossOfAMajorityOfDisks`, which failed now and then on a busy machine. Two empty voters recovered beside the one with all the data, and served 0 of 3 results
+until it was salvaged. A voter that had yet to save the new term counted as silent, and the order needed only a majority. The roll call now waits for every voter that answers
+(`TestARecoveryWaitsForARunningVoterWithASlowDisk`). As a cost, a voter that answers while its disk hangs must be stopped before a recovery.

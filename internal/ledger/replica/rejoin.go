@@ -170,7 +170,9 @@ func (c *Core) survey() {
 		r.fence, r.fenced, r.onOrder = c.fenceBeyond(t), voters, !t.Whole()
 		c.askVoters()
 	}
-	if t = c.count(r.fence); !t.Whole() && (!r.onOrder || !c.enough(t)) {
+	// An order gives up only voters that are silent, and not one that is a moment late to the fence.
+	silent := t.Silent
+	if t = c.count(r.fence); !t.Whole() && (!r.onOrder || !c.enough(t) || t.Silent > silent) {
 		return
 	}
 	floor := t.last

@@ -106,3 +106,25 @@ func TestAWorkerHandsOverToEmptyVotersThatAcceptedTheLoss(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestARecoveryWaitsForARunningVoterWithASlowDisk(t *testing.T) {
+	err := NewWorld(1, 3, 0, nil).Play(func(w *World) {
+		w.run(3 * time.Second)
+		holder := w.nodes[2]
+		w.runUntil(3*time.Second, func() bool { return holder.life.machine.index >= w.acked })
+		holder.kill()
+		for _, n := range w.nodes[:2] {
+			n.wipeAndStart()
+			n.suspect = true
+		}
+		holder.diskDelay = 300 * time.Millisecond
+		holder.start()
+		w.run(2 * time.Second)
+		w.recover(w.nodes)
+		holder.diskDelay = 0
+		w.settle()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

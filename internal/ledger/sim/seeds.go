@@ -25,16 +25,17 @@ func RecoveriesWorld(seed uint64, log io.Writer) *World {
 	return NewWorld(seed, []int{3, 3, 5}[seed%3], 1, log)
 }
 
-// Sweep plays a script on consecutive seeds until one fails, and counts what happened.
+// Sweep plays a script on consecutive seeds until one fails, and counts what happened. It reports the lowest that fails.
 func Sweep(world func(uint64, io.Writer) *World, script func(*World), first uint64, seeds int) (map[string]int, error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
-	totals, failed := map[string]int{}, false
+	totals, lowest := map[string]int{}, uint64(seeds)
+	var failure error
 	for i := range uint64(seeds) {
 		group.Go(func() error {
 			mu.Lock()
-			skip := failed
+			skip := i > lowest
 			mu.Unlock()
 			if skip {
 				return nil
@@ -49,13 +50,12 @@ func Sweep(world func(uint64, io.Writer) *World, script func(*World), first uint
 			for kind, n := range w.Faults {
 				totals[kind] += n
 			}
-			if err != nil {
-				failed = true
-				return fmt.Errorf("seed %d: %w", first+i, err)
+			if err != nil && i < lowest {
+				lowest, failure = i, fmt.Errorf("seed %d: %w", first+i, err)
 			}
 			return nil
 		})
 	}
-	err := group.Wait()
-	return totals, err
+	_ = group.Wait() // Nothing in it fails.
+	return totals, failure
 }
