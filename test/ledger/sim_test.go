@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -100,16 +101,23 @@ func plant(t testing.TB, bugs ...plantedBug) string {
 func catch(t *testing.T, bugs []plantedBug, tests string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", plant(t, bug),
-				"hopscope/internal/ledger/sim", "-failfast", "-run", tests, "-seeds", "1500").CombinedOutput()
-			caught := regexp.MustCompile(`.*seed \d+: violation: .*`).Find(out)
-			if caught == nil {
-				t.Fatalf("not caught:\n%s", out)
+			// A stall is not enough, so the search goes on past one, to a wrong answer.
+			const seeds = 1500
+			for first, overlay := 1, plant(t, bug); first < seeds/2; first++ {
+				out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "hopscope/internal/ledger/sim",
+					"-failfast", "-run", tests, "-first", strconv.Itoa(first), "-seeds", strconv.Itoa(seeds-2*(first-1))).CombinedOutput()
+				caught := regexp.MustCompile(`.*seed (\d+): violation: .*`).FindSubmatch(out)
+				if caught == nil {
+					t.Fatalf("not caught:\n%s", out)
+				}
+				if t.Logf("%s", caught[0]); !bytes.Contains(caught[0], []byte("did not recover")) {
+					return
+				}
+				stalled, err := strconv.Atoi(string(caught[1]))
+				check(t, err)
+				first = max(first, stalled)
 			}
-			if bytes.Contains(caught, []byte("did not recover")) {
-				t.Errorf("only a stall was seen, not a wrong answer")
-			}
-			t.Logf("%s", caught)
+			t.Errorf("only stalls were seen, not a wrong answer")
 		})
 	}
 }
