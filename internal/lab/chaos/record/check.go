@@ -18,14 +18,15 @@ type Promise string
 
 // The promises. Only Deadline depends on how fast the machine is.
 const (
-	ExactlyOnce  Promise = "exactly once"
-	Linearizable Promise = "linearizable reads"
-	Watermark    Promise = "watermark"
-	NoFalseBlame Promise = "no false blame"
-	NeverStale   Promise = "never stale"
-	Recovers     Promise = "recovery"
-	Bounded      Promise = "bounded under overload"
-	Deadline     Promise = "deadline"
+	ExactlyOnce     Promise = "exactly once"
+	Linearizable    Promise = "linearizable reads"
+	Watermark       Promise = "watermark"
+	NoFalseBlame    Promise = "no false blame"
+	NoFalseAllClear Promise = "no false all-clear"
+	NeverStale      Promise = "never stale"
+	Recovers        Promise = "recovery"
+	Bounded         Promise = "bounded under overload"
+	Deadline        Promise = "deadline"
 )
 
 // clockError is how far the cluster's time may be from the clients'.
@@ -89,7 +90,9 @@ func (r *Record) Check(sc *scenario.Scenario) Report {
 	c.checkFreshness()
 	c.checkRefusals()
 	c.checkRounds()
-	c.checkBlame(sc)
+	judge := score.NewJudge(sc)
+	c.checkBlame(judge)
+	c.checkEndings(judge)
 	return c.report
 }
 
@@ -116,7 +119,7 @@ func (r *Record) Describe(f Finding) string {
 
 func showTime(t clock.Time) string { return t.Std().Format("15:04:05.000") }
 
-func (c *checker) checkBlame(sc *scenario.Scenario) {
+func (c *checker) checkBlame(judge *score.Judge) {
 	var history verdict.History
 	var last *Read
 	for _, read := range c.served {
@@ -136,7 +139,7 @@ func (c *checker) checkBlame(sc *scenario.Scenario) {
 	}
 	endS := last.Return.Sub(c.Start).Seconds()
 	history.End(last.Answer, endS, nil)
-	scored := score.NewJudge(sc).Score(history.Lines)
+	scored := judge.Score(history.Lines)
 	for _, claim := range scored.Claims {
 		if claim.Outcome == score.FalseBlame {
 			c.find(NoFalseBlame, c.Start.Add(scenario.Seconds(claim.AtS)), "%s names %s: %s", claim.Verdict.ID, claim.Names, claim.Why)

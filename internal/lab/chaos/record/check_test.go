@@ -85,6 +85,30 @@ func TestBlameIsJudgedWhenItIsRead(t *testing.T) {
 	}
 }
 
+func TestAVerdictThatEndsBeforeItsFaultIsFound(t *testing.T) {
+	sc := gen.Demo(1, 1000)
+	link := sc.Links[0]
+	sc.Events = []scenario.Event{{AtS: 1, UntilS: 80, Kind: scenario.LinkLoss, Link: link.ID, From: link.A, Loss: 0.03}}
+	place := verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{{Near: link.AAddr, Far: link.BAddr}}}
+	named, cleared := verdict.Verdict{ID: "v", State: verdict.Named, Symptom: verdict.Loss, Place: place}, verdict.Verdict{ID: "v", State: verdict.Cleared}
+	for name, c := range map[string]struct {
+		end   int
+		then  []verdict.Verdict
+		wrong bool
+	}{"cleared early": {70, []verdict.Verdict{cleared}, true}, "gone early": {70, nil, true}, "cleared after the repair": {85, []verdict.Verdict{cleared}, false}} {
+		r := sound()
+		for second := 5; second < seconds; second++ {
+			if r.verdicts(second).Verdicts = c.then; second < c.end {
+				r.verdicts(second).Verdicts = []verdict.Verdict{named}
+			}
+		}
+		r.refuse(30, 60, api.NoQuorum)
+		if got := slices.ContainsFunc(r.Check(sc).Findings, func(f Finding) bool { return f.Promise == NoFalseAllClear }); got != c.wrong {
+			t.Errorf("%s: a false all-clear is %v", name, got)
+		}
+	}
+}
+
 func TestEachBreachIsFound(t *testing.T) {
 	sc := gen.Demo(1, 1000)
 	link := verdict.Link{Near: sc.Links[0].AAddr, Far: sc.Links[0].BAddr}
