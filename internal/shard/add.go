@@ -156,9 +156,11 @@ func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
 	for i := len(s.Waiting) - 1; i >= 0 && s.Waiting[i].Arrived == 0; i-- {
 		s.Waiting[i].Arrived = now
 	}
-	kept := s.Waiting[:0]
-	for i := range s.Waiting {
-		o := &s.Waiting[i]
+	// A crash must not leave any both queued and waiting.
+	waiting, kept := s.Waiting, s.Waiting[:0]
+	s.Waiting = nil
+	for i := range waiting {
+		o := &waiting[i]
 		if id := s.topo.Refs(o.Agent, o.Incarnation).Get(o.Probes.Flow); id != 0 {
 			s.tally.AddProbes(o.Agent, id, &o.Probes, o.Probes.Time)
 			continue
@@ -171,7 +173,7 @@ func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
 			kept = append(kept, *o)
 		}
 	}
-	clear(s.Waiting[len(kept):])
+	clear(waiting[len(kept):])
 	s.Waiting = kept
 	return overdue
 }

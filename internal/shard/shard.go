@@ -73,6 +73,8 @@ type own struct {
 	// Viewed is when the paths were last summed up, and Traced is set if any was traced since.
 	Viewed clock.Time
 	Traced bool
+	// Salvaged holds the times of its last crashes.
+	Salvaged []clock.Time
 	// Granted is set if a directive has renewed the agents' orders since the last cut.
 	Granted bool
 }

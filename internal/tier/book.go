@@ -174,6 +174,8 @@ type Birth struct {
 	// BlindUntil is when the solver may start to answer.
 	BlindUntil clock.Time
 	Keeps      Set
+	// Of the Overruled shards, only the copies that dissent go on.
+	Overruled Set
 }
 
 // Apply takes the outcome of the entry that s has just applied, and completes it if the entry was the tier's.

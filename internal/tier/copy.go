@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,9 +21,6 @@ import (
 	"hopscope/internal/shard"
 )
 
-// ErrDiffers means that a copy has not reproduced what its twin put in the log.
-var ErrDiffers = errors.New("the copy differs from the log")
-
 // core is what differs between the kinds of shard.
 type core interface {
 	setLists(*shard.Lists)
@@ -34,6 +30,8 @@ type core interface {
 	// overhear is take for a copy that is Listening, and resume ends that.
 	overhear(*Item) error
 	resume(*Birth)
+	// salvage follows a panic, and returns a core with what is worth keeping.
+	salvage() (core, error)
 	// snapshot is quick, and what it returns may run beside the core.
 	snapshot() func(io.Writer) error
 	// restore asks for the lists last, as they are parsed meanwhile.
@@ -55,10 +53,13 @@ type Offer struct {
 type Copy struct {
 	ID ID
 	position
-	// Unsound is why the copy must not be believed. Unless it is astray, it then ignores everything but a birth that starts it afresh.
+	// Unsound is why the copy must not be believed. Unless it is Listening, it then ignores everything but a birth that starts it afresh.
 	Unsound error
 	// Agreed counts the outputs in the log that it has reproduced.
 	Agreed uint64
+
+	// disputed is its own output in place of the one that it has not reproduced.
+	disputed *Output
 
 	shop *Shop
 	core atomic.Pointer[core]
@@ -107,14 +108,14 @@ func (c *Copy) Take(it *Item) (err error) {
 	if it.Index <= c.Index && !born {
 		return nil
 	}
-	if c.Index = it.Index; c.Unsound != nil && !errors.Is(c.Unsound, ErrAstray) && (!born || it.Birth.Keeps.Has(c.ID)) {
+	if c.Index = it.Index; c.Unsound != nil && !c.Listening && (!born || it.Birth.Keeps.Has(c.ID)) {
 		return nil
 	}
 	// Every copy meets the same entry, and meets it again after a restart, so
 	// letting a panic through would end the cluster for good.
 	defer func() {
 		if cause := recover(); cause != nil {
-			c.Unsound = fmt.Errorf("%v crashed: %v\n%s", c.ID, cause, debug.Stack())
+			c.crash(fmt.Errorf("%v crashed: %v\n%s", c.ID, cause, debug.Stack()))
 			err = c.Unsound
 		}
 	}()
@@ -149,6 +150,10 @@ func (c *Copy) Take(it *Item) (err error) {
 }
 
 func (c *Copy) begin(birth *Birth) {
+	dissents, overruled := c.Dissents(), birth.Overruled.Has(c.ID)
+	if dissents && birth.Keeps.Has(c.ID) && !overruled {
+		return
+	}
 	lineage := c.Lineage
 	c.position, c.Unsound = position{Index: c.Index, Generation: birth.Generation, Settings: birth.Settings}, nil
 	lists := must(c.shop.Lists(c.Settings))
@@ -159,7 +164,20 @@ func (c *Copy) begin(birth *Birth) {
 	c.branch(lineage)
 	core := *c.core.Load()
 	core.setLists(lists)
-	core.resume(birth)
+	if core.resume(birth); overruled && !dissents {
+		c.part(fmt.Errorf("%v: %w", c.ID, ErrOverruled))
+	}
+}
+
+// crash has the copy count on with what can be salvaged, if anything. Should its twin have crashed too, a handover lets it lead.
+func (c *Copy) crash(cause error) {
+	dissented := c.Dissents()
+	c.Unsound, c.Listening = cause, false
+	defer func() { _ = recover() }() // The wreck may be past reading.
+	if kept, err := (*c.core.Load()).salvage(); err == nil && !dissented {
+		c.core.Store(&kept)
+		c.part(cause)
+	}
 }
 
 func must[T any](value T, err error) T {
@@ -167,16 +185,6 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
-}
-
-// compare can count on the copy's own output: whatever led to the twin's came earlier in the log.
-func (c *Copy) compare(logged *Output) error {
-	if len(c.Outbox) == 0 || !c.Outbox[0].Output.same(logged) {
-		c.Unsound = fmt.Errorf("%v at %v: %w", c.ID, logged.Cut.Std(), ErrDiffers)
-		return c.Unsound
-	}
-	c.Outbox, c.Agreed = slices.Clone(c.Outbox[1:]), c.Agreed+1
-	return nil
 }
 
 // Plan returns the parts of the agent's plan that differ from those it has.

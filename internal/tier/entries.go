@@ -158,6 +158,8 @@ type Command struct {
 	Lost Set `json:"lost,omitempty"`
 	// Handover is the generation to start, since all that is left of some shard is astray.
 	Handover int `json:"handover,omitempty"`
+	// Overruled goes with Handover, and has the shards whose outputs in the log were outvoted.
+	Overruled Set `json:"overruled,omitempty"`
 }
 
 // Placement replaces some shards' hosts, if the book is still at Version.
@@ -197,7 +199,7 @@ func (b *Book) obey(c *Command, s *state.State, it *Item) (bool, error) {
 	case c.Restart == b.Generation+1:
 		b.begin(it, b.restart(c, s))
 	case c.Handover == b.Generation+1:
-		b.begin(it, &Birth{Heritage: *s.Heritage(c.Handover), Keeps: everyShard})
+		b.begin(it, &Birth{Heritage: *s.Heritage(c.Handover), Keeps: everyShard, Overruled: c.Overruled})
 	default:
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -28,14 +29,20 @@ func (p *position) listen() { p.Listening, p.Outbox = true, nil }
 // stray is listen for a copy that its generation needs.
 func (c *Copy) stray() {
 	c.listen()
-	c.Unsound = ErrAstray
+	c.Unsound = cmp.Or(c.Unsound, ErrAstray)
+}
+
+// part is stray for a copy that is no longer like its twins.
+func (c *Copy) part(why error) {
+	c.branch(c.Index)
+	c.listen()
+	c.Unsound = why
 }
 
 // Expect is for a copy that has taken all that leads to an output which the log lacks. If it has no such output, it is astray.
 func (c *Copy) Expect(seq uint64) {
 	if c.Unsound == nil && !c.Listening && (len(c.Outbox) == 0 || c.Outbox[0].Output.Seq != seq) {
-		c.branch(c.Index)
-		c.stray()
+		c.part(ErrAstray)
 	}
 }
 

@@ -1,12 +1,11 @@
 package tier
 
 import (
-	"fmt"
+	"errors"
 	"maps"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/evidence"
@@ -44,34 +43,58 @@ func TestACrashOfTheSolverKeepsTheMapUnlessItRecurs(t *testing.T) {
 	}
 }
 
+// poison gives every copy of every site shard a ruling that makes it panic.
+func (s *sim) poison() {
+	s.mayStray = true
+	s.commit(Command{}.Entry(0))
+	for _, n := range s.nodes {
+		for _, id := range Askable() {
+			if s.work(n, id); n.copies[id].Take(&Item{Index: uint64(len(s.log)), Output: &Output{Shard: Solver}}) == nil {
+				s.Fatal("it did not crash")
+			}
+		}
+	}
+}
+
 func TestACrashOfASiteShardLosesNoTotalsAndLittleTime(t *testing.T) {
 	t.Parallel()
-	s := simWithLinks(t)
+	s := newSim(t, 2, 1)
+	fly := s.fleet(gen.Schedule{Faults: 1, HoldS: 60})
+	s.flyUntil(fly, "links", func() bool { return s.now.Sub(epoch) > 6*time.Second })
+	s.runFor(time.Second)
 	totals := s.linkTotals()
-	var lost ID
-	for agent := range s.Book.Router.Agents {
-		id, _ := s.Book.PlanOf(agent, 1)
-		lost = max(lost, id)
+	s.poison()
+	if s.runFor(2 * time.Second); s.now.Sub(s.State.Latest().Time) > time.Second || !maps.Equal(totals, s.linkTotals()) || len(totals) == 0 {
+		t.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
 	}
-	var wrong error
-	if moved := s.crash(lost); len(s.linkTotals()) == 0 {
-		t.Fatal("the other shards lost their maps too")
-	} else if !moved || !maps.Equal(totals, s.linkTotals()) {
-		wrong = fmt.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
-	}
-	knownbug.Shows(t, wrong)
+	s.flyUntil(fly, "a fault named", s.named)
 }
 
 func TestOfTwoCopiesThatDifferTheSoundOneIsKept(t *testing.T) {
 	s := newSim(t, 1, 1)
 	s.runFor(time.Second)
-	sound, spoilt := s.load(0), s.load(0)
-	sound.Outbox, spoilt.Outbox = nil, nil
-	b := evidence.Batch{ID: evidence.BatchID{Agent: "a", Incarnation: 1, Seq: 1}, Probes: []evidence.Probes{{Time: s.now, Sent: 1}}}
+	spoilt, sound, third, otherwise := s.load(0), s.load(0), s.load(0), s.load(0)
 	index := sound.Index
-	must(0, sound.Take(&Item{Index: index + 1, Batch: evidence.Append(nil, &b), Route: 1}))
-	for _, c := range []*Copy{sound, spoilt} {
+	for c, sent := range map[*Copy]uint32{spoilt: 1, sound: 2, third: 2, otherwise: 3} {
+		c.Outbox = nil
+		b := evidence.Batch{ID: evidence.BatchID{Agent: "a", Incarnation: 1, Seq: 1}, Probes: []evidence.Probes{{Time: s.now, Sent: sent}}}
+		must(0, c.Take(&Item{Index: index + 1, Batch: evidence.Append(nil, &b), Route: 1}))
 		must(0, c.Take(&Item{Index: index + 2, Cut: &state.Cut{Time: s.now.Add(time.Second)}}))
 	}
-	knownbug.Shows(t, sound.Take(&Item{Index: index + 3, Output: spoilt.Outbox[0].Output}))
+	give := func(it *Item) {
+		for _, c := range []*Copy{spoilt, sound, third, otherwise} {
+			_ = c.Take(it) // Unsound says the same.
+		}
+	}
+	give(&Item{Index: index + 3, Output: spoilt.Outbox[0].Output})
+	if !third.Seconds(sound) || otherwise.Seconds(sound) || spoilt.Seconds(sound) {
+		t.Error("the wrong copies second the sound one")
+	}
+	if give(&Item{Index: index + 4, Birth: &Birth{Heritage: state.Heritage{Generation: 1}, Keeps: everyShard}}); !sound.Dissents() {
+		t.Error("a handover for another cause let a copy that differs speak")
+	}
+	give(&Item{Index: index + 5, Birth: &Birth{Heritage: state.Heritage{Generation: 2}, Keeps: everyShard, Overruled: 1}})
+	if sound.Unsound != nil || sound.Lineage != third.Lineage || !errors.Is(spoilt.Unsound, ErrOverruled) {
+		t.Errorf("the sound copy has %v, and the spoilt one %v", sound.Unsound, spoilt.Unsound)
+	}
 }

@@ -76,6 +76,11 @@ func (s *siteCore) resume(*Birth) {
 	s.shard.Resume()
 }
 
+func (s *siteCore) salvage() (core, error) {
+	kept, err := s.shard.Salvage()
+	return &siteCore{config: s.config, shard: kept}, err
+}
+
 func (s *siteCore) snapshot() func(io.Writer) error {
 	watch, snapshot := s.watch, s.shard.Snapshot()
 	return func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(watch), snapshot.Write(w)) }

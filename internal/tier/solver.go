@@ -127,6 +127,9 @@ func (s *solverCore) resume(b *Birth) {
 	s.solverState = solverState{Heir: heir{estate, b.Results, s.Heir.BlindUntil}, Resuming: true}
 }
 
+// salvage keeps nothing, since the hub has already outlived what it can.
+func (s *solverCore) salvage() (core, error) { return nil, errors.ErrUnsupported }
+
 func (s *solverCore) snapshot() func(io.Writer) error {
 	saved, hub := s.solverState, s.hub.Snapshot()
 	return func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(&saved), hub.Write(w)) }

@@ -23,13 +23,14 @@ func (t *Tally) countResults() {
 	for results := range slices.Chunk(q.Results, warmAhead) {
 		t.warm(results)
 		for i := range results {
+			t.begun.results++
 			n := results[i].timed()
 			t.countResult(&results[i], rtts[:n])
 			rtts = rtts[n:]
 		}
 	}
 	q.Results, q.RTTs = emptied(q.Results), emptied(q.RTTs)
-	q.Wholes = nil
+	q.Wholes, t.begun.results = nil, 0
 }
 
 // warm fetches flows into the cache. Go has no prefetch, but in a loop that does nothing except read, the waits for memory overlap.

@@ -66,6 +66,18 @@ func emptied[T any](list []T) []T {
 	return list[:0]
 }
 
+// Abandon follows a crash. It leaves in the queue what the cut had not started on, so nothing counts twice or crashes again.
+func (t *Tally) Abandon() {
+	q := &t.Queue
+	for _, trace := range q.Traces[:t.begun.traces] {
+		q.Hops = q.Hops[trace.Hops:]
+	}
+	for _, result := range q.Results[:t.begun.results] {
+		q.RTTs = q.RTTs[result.timed():]
+	}
+	q.Traces, q.Results = q.Traces[t.begun.traces:], q.Results[t.begun.results:]
+}
+
 // AddTrace queues a trace of the flow, taken at the given cluster time.
 func (t *Tally) AddTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 	t.Queue.Traces = append(t.Queue.Traces, QueuedTrace{at, id, len(trace.Hops), trace.Reached})

@@ -52,7 +52,9 @@ type Tally struct {
 	KeepRecorded bool
 	// Leaving, if set, is shown each flow before it is forgotten.
 	Leaving func(topo.FlowID)
-	m       *topo.Map
+	// begun counts the queued traces and results that the cut under way has started on.
+	begun struct{ traces, results int }
+	m     *topo.Map
 }
 
 // New returns a tally that takes over s, which may be empty.

@@ -10,6 +10,7 @@ func (t *Tally) applyTraces() {
 	q := &t.Queue
 	hops := q.Hops
 	for _, queued := range q.Traces {
+		t.begun.traces++
 		trace := evidence.Trace{Hops: hops[:queued.Hops], Reached: queued.Reached}
 		hops = hops[queued.Hops:]
 		if at, ok := t.dated(queued.At); ok {
@@ -19,7 +20,7 @@ func (t *Tally) applyTraces() {
 			t.News.Traced = append(t.News.Traced, queued.Flow)
 		}
 	}
-	q.Traces, q.Hops = emptied(q.Traces), emptied(q.Hops)
+	q.Traces, q.Hops, t.begun.traces = emptied(q.Traces), emptied(q.Hops), 0
 }
 
 func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {

@@ -26,11 +26,6 @@ const (
 	currentWithin = time.Second
 	// wakeBytes of batches are worth waking a copy for between cuts.
 	wakeBytes = 32 << 10
-	// restartAfter is how long a shard may be silent, with a copy that is unsound, before it starts afresh.
-	// That leaves a sound twin time to restart.
-	restartAfter = 10 * time.Second
-	// handoverAfter is the same for a copy that is astray. It comes first, since it loses nothing.
-	handoverAfter = restartAfter / 2
 )
 
 // task is an item of the log, or else a visit to the copy, which is nil unless it is sound.
@@ -77,6 +72,9 @@ type runner struct {
 	// The rest is for its own goroutine. spent is the work since the last output.
 	copy  *tier.Copy
 	spent time.Duration
+	// judged is the last dissent that was looked into, and upheld the last that was seconded, at upheldAt.
+	judged, upheld error
+	upheldAt       time.Time
 }
 
 // newRunner needs the host's lock.
@@ -125,9 +123,11 @@ func (r *runner) run() {
 		if fed && r.copy.Unsound == nil && r.copy.Index > index && time.Since(began) < currentWithin {
 			r.current.Store(true)
 		}
-		if r.checkStep(); r.copy.Unsound != nil && time.Since(tried) > time.Second {
+		if r.checkStep(); r.copy.Unsound != nil && time.Since(tried) >= time.Second {
 			r.heal()
+			// Cuts are rare while a shard is silent, so none may come to wake it.
 			tried = time.Now()
+			time.AfterFunc(time.Second, r.wake.Raise)
 		}
 	}
 }
@@ -227,54 +227,6 @@ func (r *runner) publish() {
 	r.outbox.Store(new(r.copy.Outbox))
 	if r.time.Swap(int64(r.copy.Time)) != int64(r.copy.Time) {
 		r.host.offers.Raise()
-	}
-}
-
-func (r *runner) disown(cause error) {
-	r.publish()
-	r.kept.Store(nil)
-	if errors.Is(cause, tier.ErrAstray) {
-		return
-	}
-	if r.host.complain(cause); errors.Is(cause, tier.ErrDiffers) {
-		r.alarm()
-	}
-}
-
-func (r *runner) alarm() {
-	r.host.differed.Add(1)
-	r.host.propose(tier.Command{Differed: &r.id}.Entry(0))
-}
-
-// heal replaces an unsound copy with its twin. With no twin, nothing can follow on from the outputs in the log.
-func (r *runner) heal() {
-	astray := errors.Is(r.copy.Unsound, tier.ErrAstray)
-	if twin := r.copyTwin(r.copy.Index); twin != nil {
-		// To crash where the twin has not is to differ too.
-		if !astray && !errors.Is(r.copy.Unsound, tier.ErrDiffers) {
-			r.alarm()
-		}
-		r.copy = twin
-		r.publish()
-		return
-	}
-	h := r.host
-	h.mu.Lock()
-	patience := restartAfter
-	if astray {
-		patience = handoverAfter
-	}
-	silent, next := h.silentFor(r.id, patience), h.book.Generation+1
-	h.mu.Unlock()
-	switch {
-	// A birth may be in the queue, but not in an empty one.
-	case !silent || next != r.copy.Generation+1 && r.queued.Load() > 0:
-	case astray:
-		h.Log.Warn("no copy of a shard can follow on from the log, so all go on from what they have counted", "shard", r.id)
-		h.propose(tier.Command{Handover: next}.Entry(0))
-	default:
-		h.Log.Error("a shard has no sound copy left, so it starts afresh", "shard", r.id, "cause", r.copy.Unsound)
-		h.propose(tier.Command{Restart: next, Lost: 1 << r.id}.Entry(0))
 	}
 }
 

@@ -1,0 +1,102 @@
+package host
+
+import (
+	"errors"
+	"time"
+
+	"hopscope/internal/tier"
+)
+
+const (
+	// restartAfter is how long a shard may be silent, with a copy that is unsound, before it starts afresh.
+	// That leaves a sound twin time to restart.
+	restartAfter = 10 * time.Second
+	// handoverAfter is the same for a copy that still counts. It comes first, since it loses nothing.
+	handoverAfter = restartAfter / 2
+	// overruleEvery keeps two nodes that compute differently from overruling each other without end.
+	overruleEvery = 5 * time.Minute
+)
+
+func (r *runner) disown(cause error) {
+	r.publish()
+	r.kept.Store(nil)
+	if !errors.Is(cause, tier.ErrAstray) {
+		r.host.complain(cause)
+	}
+}
+
+func (r *runner) alarm() {
+	r.host.differed.Add(1)
+	r.host.propose(tier.Command{Differed: &r.id}.Entry(0))
+}
+
+func (r *runner) replace(c *tier.Copy) {
+	r.copy = c
+	r.publish()
+}
+
+// judge has a third copy, from this node's disk, decide between one that dissents and the log.
+func (r *runner) judge() {
+	r.judged = r.copy.Unsound
+	third, err := r.host.replayed(r.ctx, r.id, r.copy.Index)
+	switch {
+	case r.ctx.Err() != nil:
+	case err == nil && third.Seconds(r.copy) && time.Since(r.upheldAt) > overruleEvery:
+		r.host.Log.Error("a replay agrees with this node's copy of a shard, so the copy that spoke is overruled", "shard", r.id)
+		r.judged, r.upheld, r.upheldAt = third.Unsound, third.Unsound, time.Now()
+		r.replace(third)
+	case err == nil && third.Unsound == nil:
+		r.replace(third)
+		fallthrough
+	default:
+		r.alarm()
+	}
+}
+
+// heal replaces an unsound copy, or has the log go on from it.
+func (r *runner) heal() {
+	if r.copy.Dissents() && !errors.Is(r.copy.Unsound, r.judged) {
+		if r.judge(); r.copy.Unsound == nil {
+			return
+		}
+	}
+	h, cause := r.host, r.copy.Unsound
+	upheld := errors.Is(cause, r.upheld)
+	if !upheld && r.takeTwin() {
+		return
+	}
+	// With no twin, nothing can follow on from the outputs in the log.
+	counts, patience := r.copy.Listening && !r.copy.Dissents(), restartAfter
+	if counts {
+		patience = handoverAfter
+	}
+	h.mu.Lock()
+	silent, next, idle := h.silentFor(r.id, patience), h.book.Generation+1, r.queued.Load() == 0
+	h.mu.Unlock()
+	switch {
+	// A birth may be in the queue, but not in an empty one.
+	case next != r.copy.Generation+1 && !idle:
+	case upheld:
+		h.propose(tier.Command{Handover: next, Overruled: 1 << r.id}.Entry(0))
+	case !silent:
+	case counts:
+		h.Log.Warn("no copy of a shard can follow on from the log, so all go on from what they have counted", "shard", r.id)
+		h.propose(tier.Command{Handover: next}.Entry(0))
+	default:
+		h.Log.Error("a shard has no sound copy left, so it starts afresh", "shard", r.id, "cause", cause)
+		h.propose(tier.Command{Restart: next, Lost: 1 << r.id}.Entry(0))
+	}
+}
+
+func (r *runner) takeTwin() bool {
+	twin := r.copyTwin(r.copy.Index)
+	if twin == nil {
+		return false
+	}
+	// To crash where the twin has not, or to be overruled, is to differ too.
+	if !errors.Is(r.copy.Unsound, tier.ErrAstray) && !errors.Is(r.copy.Unsound, tier.ErrDiffers) {
+		r.alarm()
+	}
+	r.replace(twin)
+	return true
+}
