@@ -74,7 +74,9 @@ type Host struct {
 	offers   wait.Signal
 	placed   wait.Beacon
 	planners sync.Map
-	atlas    atomic.Pointer[keptAtlas]
+	// latePlans holds tickets by their asks.
+	latePlans sync.Map
+	atlas     atomic.Pointer[keptAtlas]
 
 	draining            atomic.Bool
 	differed, pressure  atomic.Uint64

@@ -22,6 +22,10 @@ const (
 	// A request lasts longer, so that it can set up a connection. A node that fails one is then left alone for a while.
 	askTimeout = 2 * time.Second
 	restFor    = time.Second
+	// Each assignment holds the do-not-probe list. So once an answer is this large, other agents' wait for their next batch.
+	bundleBytes = 2 << 20
+	// A plan that came too late for its acknowledgement is kept this long for the agent's next.
+	keepLate = 2 * askTimeout
 )
 
 type planAsk struct {
@@ -51,14 +55,52 @@ func (h *Host) Plan(agent string, incarnation uint64, have plan.Versions) func()
 	<-h.started
 	ask := planAsk{agent: agent, incarnation: incarnation, have: have}
 	var known bool
-	if h.Inspect(func(b *tier.Book) { ask.shard, known = b.PlanOf(agent, incarnation) }); known && h.planning(ask.shard) == nil {
-		for _, addr := range h.others(ask.shard) {
-			if await := h.askFor(addr, ask); await != nil {
-				return await
+	if h.Inspect(func(b *tier.Book) { ask.shard, known = b.PlanOf(agent, incarnation) }); !known {
+		return func() plan.Update { return h.ownPlan(ask) }
+	}
+	return h.findPlan(ask, h.ledger.Status().Leader)
+}
+
+// findPlan asks the leader if no host answers. Shards are placed where the leader can reach them, which this node may not.
+func (h *Host) findPlan(ask planAsk, leader string) func() plan.Update {
+	if h.planning(ask.shard) == nil {
+		if late, found := h.latePlans.LoadAndDelete(ask); found {
+			return late.(*ticket).await
+		}
+		for _, addr := range append(h.others(ask.shard), leader) {
+			if addr == "" || addr == h.self {
+				continue
+			}
+			if t := h.askFor(addr, ask); t != nil {
+				return t.await
 			}
 		}
 	}
 	return func() plan.Update { return h.ownPlan(ask) }
+}
+
+// ticket is one ask's place in a bundle.
+type ticket struct {
+	host   *Host
+	ask    planAsk
+	bundle *bundle
+	place  int
+	asked  time.Time
+}
+
+func (t *ticket) await() plan.Update {
+	// A slow commit may have used up the wait, and the plan has then come all the same.
+	select {
+	case <-t.bundle.done:
+	case <-time.After(max(askEvery, planWait-time.Since(t.asked))):
+		t.host.latePlans.Store(t.ask, t)
+		time.AfterFunc(keepLate-time.Since(t.asked), func() { t.host.latePlans.CompareAndDelete(t.ask, t) })
+		return plan.Update{}
+	}
+	if t.place < len(t.bundle.updates) {
+		return t.bundle.updates[t.place]
+	}
+	return plan.Update{}
 }
 
 // planning returns this node's copy, if it may give plans. One that trails would undo a newer plan that the agent got elsewhere.
@@ -79,7 +121,7 @@ func (h *Host) ownPlan(ask planAsk) plan.Update {
 }
 
 // askFor returns nil if the node is not answering.
-func (h *Host) askFor(addr string, ask planAsk) func() plan.Update {
+func (h *Host) askFor(addr string, ask planAsk) *ticket {
 	found, ok := h.planners.Load(addr)
 	if !ok {
 		found, _ = h.planners.LoadOrStore(addr, new(planner))
@@ -97,20 +139,8 @@ func (h *Host) askFor(addr string, ask planAsk) func() plan.Update {
 		p.asked = now
 		go h.sendBundles(addr, p)
 	}
-	b, place := p.next, len(p.next.asks)
-	b.asks = append(b.asks, ask)
-	return func() plan.Update {
-		// A slow commit may have used up the wait, and the plan has then come all the same.
-		select {
-		case <-b.done:
-		case <-time.After(max(askEvery, planWait-time.Since(now))):
-			return plan.Update{}
-		}
-		if place < len(b.updates) {
-			return b.updates[place]
-		}
-		return plan.Update{}
-	}
+	p.next.asks = append(p.next.asks, ask)
+	return &ticket{h, ask, p.next, len(p.next.asks) - 1, now}
 }
 
 func (h *Host) sendBundles(addr string, p *planner) {
@@ -164,7 +194,8 @@ func (h *Host) servePlans(w http.ResponseWriter, r *http.Request, _ tier.ID) err
 	if err != nil {
 		return err
 	}
-	var body, one []byte
+	var awaits []func() plan.Update
+	leads := h.ledger.Status().IsLeader
 	for in := fields.NewReader(data); len(in.Rest()) > 0; {
 		ask := planAsk{
 			shard: tier.ID(in.UpTo(tier.Count-1, "the shard")), agent: string(in.Take(in.UpTo(len(in.Rest()), "the name's size"))),
@@ -173,9 +204,25 @@ func (h *Host) servePlans(w http.ResponseWriter, r *http.Request, _ tier.ID) err
 		if in.Err() != nil {
 			return in.Err()
 		}
-		one = plan.Append(one[:0], h.ownPlan(ask))
+		if leads {
+			awaits = append(awaits, h.findPlan(ask, ""))
+		} else {
+			awaits = append(awaits, func() plan.Update { return h.ownPlan(ask) })
+		}
+	}
+	writeBytes(w, packPlans(awaits))
+	return nil
+}
+
+func packPlans(awaits []func() plan.Update) (body []byte) {
+	var one []byte
+	for _, await := range awaits {
+		update := await()
+		if len(body) > bundleBytes && update.Assignment != nil {
+			update = plan.Update{}
+		}
+		one = plan.Append(one[:0], update)
 		body = append(binary.AppendUvarint(body, uint64(len(one))), one...)
 	}
-	writeBytes(w, body)
-	return nil
+	return body
 }
