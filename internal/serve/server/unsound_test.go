@@ -14,9 +14,8 @@ func tamperedPair(t *testing.T, change func(node int, it *tier.Item) *tier.Item)
 	for i, m := range c {
 		usual := m.settings.Tamper
 		m.settings.Tamper = func(c *tier.Copy, it *tier.Item) *tier.Item { return change(i, usual(c, it)) }
-		m.start()
 	}
-	c.awaitHosts(c)
+	c.start().awaitHosts(c)
 	return c
 }
 

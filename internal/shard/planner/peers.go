@@ -44,7 +44,9 @@ func (a *member) peerIn(s *site) *member {
 	var best *member
 	var bestRank uint64
 	for _, b := range s.agents {
-		if rank := pair(a.hash, b.hash); rank >= bestRank && a.reflector(b).IsValid() {
+		// One name can be in two shards, and a restore changes the order of a site's agents.
+		rank := pair(a.hash, b.hash)
+		if (best == nil || cmp.Or(cmp.Compare(rank, bestRank), cmp.Compare(b.Shard, best.Shard)) > 0) && a.reflector(b).IsValid() {
 			best, bestRank = b, rank
 		}
 	}

@@ -64,8 +64,8 @@ func (h *Host) Plan(agent string, incarnation uint64, have plan.Versions) func()
 // findPlan asks the leader if no host answers. Shards are placed where the leader can reach them, which this node may not.
 func (h *Host) findPlan(ask planAsk, leader string) func() plan.Update {
 	if h.planning(ask.shard) == nil {
-		if late, found := h.latePlans.LoadAndDelete(ask); found {
-			return late.(*ticket).await
+		if late := h.latePlan(ask); late != (plan.Update{}) {
+			return func() plan.Update { return late }
 		}
 		for _, addr := range append(h.others(ask.shard), leader) {
 			if addr == "" || addr == h.self {
@@ -77,6 +77,19 @@ func (h *Host) findPlan(ask planAsk, leader string) func() plan.Update {
 		}
 	}
 	return func() plan.Update { return h.ownPlan(ask) }
+}
+
+// latePlan returns what an earlier ask has brought since its acknowledgement. It waits for none, as that node may never answer.
+func (h *Host) latePlan(ask planAsk) plan.Update {
+	if found, ok := h.latePlans.Load(ask); ok {
+		select {
+		case <-found.(*ticket).bundle.done:
+			h.latePlans.Delete(ask)
+			return found.(*ticket).await()
+		default:
+		}
+	}
+	return plan.Update{}
 }
 
 // ticket is one ask's place in a bundle.
@@ -93,7 +106,7 @@ func (t *ticket) await() plan.Update {
 	select {
 	case <-t.bundle.done:
 	case <-time.After(max(askEvery, planWait-time.Since(t.asked))):
-		t.host.latePlans.Store(t.ask, t)
+		t.host.latePlans.LoadOrStore(t.ask, t)
 		time.AfterFunc(keepLate-time.Since(t.asked), func() { t.host.latePlans.CompareAndDelete(t.ask, t) })
 		return plan.Update{}
 	}

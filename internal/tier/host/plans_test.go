@@ -38,6 +38,7 @@ func TestTheLeaderIsAskedForAPlanIfNoHostAnswers(t *testing.T) {
 	h.book.Shards[0].Hosts = []tier.Host{{Addr: "cut off"}}
 	h.planners.Store("cut off", &planner{failed: time.Now().Add(time.Hour)})
 	h.planners.Store("leader", leader)
+	h.latePlans.Store(planAsk{agent: "a"}, &ticket{bundle: new(bundle)})
 	if h.findPlan(planAsk{agent: "a"}, "leader"); leader.next == nil {
 		t.Error("nobody was asked")
 	}
