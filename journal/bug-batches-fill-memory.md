@@ -14,5 +14,9 @@
 The two kinds of batch now take a node to 58 and 709 MiB, where they passed 2 GiB.
 
 **Cost.** Waiting results past the bound are counted, but on no link, as were those past the old one.
-Each node remembers refs for itself, so an agent that gives two nodes different flows for one ref is bounded only by the map's 800,000 flows for an agent
-(`TestARefThatTwoNodesKnowAsDifferentFlowsIsCharged`, expected to fail).
+
+## A ref that two nodes knew as different flows
+
+Each node remembered refs for itself, so an agent that gave two nodes different flows for one ref was never charged again.
+Now a node reads the flows of every batch that it applies, and forgets a ref that was given to another flow. `TestARefThatTwoNodesKnowAsDifferentFlowsIsCharged` shows it on two nodes.
+It costs the applier the decoding of each batch's head. Batches that are already on their way when the ref changes still go free.

@@ -12,5 +12,17 @@
 
 **Cost.** `analyze` holds every flow of its files until it ends.
 
-**Left.** An agent that is cut off for over 15 minutes from a running cluster still loses part of a large backlog from the totals: `TestABacklogCountsAfterItsAgentWasLongCutOff` is expected to fail.
-A cluster forgets imported flows as before.
+## An agent that was cut off from a running cluster
+
+**How it showed.** After 20 minutes, a link counted half of a backlog of 65,536 probes. An independent check (model-run) also lost a slow backlog whose flow had been retired, since fresh batches overtake it.
+
+**Cause.** The same. Asking the agent again cannot help with the flows of an earlier start, or retired ones.
+
+**Fix.** A flow that leaves the map while its agent is silent or late is shelved: its tuple and hops, with no ids. The next use of its ref puts it back.
+Keeping such flows on the map was rejected: a dead fleet's would stay in every look-up and plan, at about 1.1 KB each.
+
+**Tests.** `TestABacklogCountsAfterItsAgentWasLongCutOff`, `TestASlowBacklogCountsAfterItsFlowWasRetired` and `TestNothingIsKeptForAnAgentThatIsBackOrLongGone`.
+
+**Cost.** An estimated 300 bytes for each flow of a dead agent, for a day, in memory and in snapshots.
+
+**Left.** After a day, or past 262,144 flows in a shard, results wait for their flows as before. Replies on a way back count there only once the far agent has traced it again. A cluster forgets imported flows as before.
