@@ -18,10 +18,10 @@
 
 **Cause.** The same. Asking the agent again cannot help with the flows of an earlier start, or retired ones.
 
-**Fix.** A flow that leaves the map while its agent is silent or late is shelved: its tuple and hops, with no ids. The next use of its ref puts it back.
+**Fix.** A flow that leaves the map while its agent is silent or late, or has batches missing, is shelved: its tuple and hops, with no ids. The next use of its ref puts it back.
 Keeping such flows on the map was rejected: a dead fleet's would stay in every look-up and plan, at about 1.1 KB each.
 
-**Tests.** `TestABacklogCountsAfterItsAgentWasLongCutOff`, `TestASlowBacklogCountsAfterItsFlowWasRetired` and `TestNothingIsKeptForAnAgentThatIsBackOrLongGone`.
+**Tests.** `TestABacklogCountsAfterItsAgentWasLongCutOff`, `TestASlowBacklogCountsAfterItsFlowWasRetired`, `TestABacklogThatIsHeldBackCountsAfterItsFlowWasRetired` and `TestNothingIsKeptForAnAgentThatIsBackOrLongGone`.
 
 **Cost.** An estimated 300 bytes for each flow of a dead agent, for a day, in memory and in snapshots.
 

@@ -110,6 +110,21 @@ func TestASlowBacklogCountsAfterItsFlowWasRetired(t *testing.T) {
 	a.check()
 }
 
+func TestABacklogThatIsHeldBackCountsAfterItsFlowWasRetired(t *testing.T) {
+	a := newAbsence(t)
+	fresh := wayBack()
+	fresh.Flows[0].Ref, fresh.Traces, fresh.ID.Seq = 1, nil, 1
+	a.Add(fresh, 0, 1)
+	fresh.Retired, fresh.ID.Seq = []evidence.Ref{0}, 100
+	a.wait(30*time.Minute, 10*time.Second, func() {
+		fresh.Probes = []evidence.Probes{{Flow: 1, Time: a.now, Sent: 1}}
+		fresh.ID.Seq++
+		a.Add(fresh, 0, 1)
+	})
+	a.backlog()
+	a.check()
+}
+
 func TestNothingIsKeptForAnAgentThatIsBackOrLongGone(t *testing.T) {
 	back, gone := newAbsence(t), newAbsence(t)
 	back.wait(20*time.Minute, 30*time.Second, func() {})

@@ -16,8 +16,10 @@ const (
 	// An agent is behind from when its evidence is lateAfter old, until none has been for caughtUpAfter.
 	lateAfter     = 30 * time.Second
 	caughtUpAfter = 15 * time.Minute
-	keepShelved   = keepSite
-	maxShelved    = 1 << 18
+	// So it is while batches of its are missing, unless none has come or gone missing for lostAfter.
+	lostAfter   = time.Hour
+	keepShelved = keepSite
+	maxShelved  = 1 << 18
 )
 
 // Shelf holds the flows that results may still come for.
@@ -25,6 +27,28 @@ type Shelf struct {
 	// Behind has when each such agent was last found to be.
 	Behind map[string]clock.Time
 	Flows  map[FlowName]Shelved
+	Runs   map[string]Run
+}
+
+// Run follows the numbers of the batches of an agent's present start.
+type Run struct {
+	Incarnation, Last, Missing uint64
+	// Changed is when Missing last did.
+	Changed clock.Time
+}
+
+// take relies on the log to give no number twice.
+func (r Run) take(id evidence.BatchID, now clock.Time) Run {
+	switch {
+	case id.Incarnation != r.Incarnation || r.Last == 0:
+		return Run{Incarnation: id.Incarnation, Last: id.Seq}
+	case id.Seq > r.Last+1:
+		r.Missing, r.Changed = r.Missing+id.Seq-r.Last-1, now
+	case id.Seq < r.Last && r.Missing > 0:
+		r.Missing, r.Changed = r.Missing-1, now
+	}
+	r.Last = max(r.Last, id.Seq)
+	return r
 }
 
 // FlowName is how batches name a flow.
@@ -44,7 +68,9 @@ type Shelved struct {
 	Scattered uint64
 }
 
-func (s *Shelf) clone() Shelf { return Shelf{maps.Clone(s.Behind), maps.Clone(s.Flows)} }
+func (s *Shelf) clone() Shelf {
+	return Shelf{maps.Clone(s.Behind), maps.Clone(s.Flows), maps.Clone(s.Runs)}
+}
 
 func (s *Shard) silent(agent topo.AgentID) bool {
 	return s.tally.Now.Sub(s.topo.Agents[agent].Newest) > lateAfter
@@ -60,8 +86,15 @@ func (s *Shard) setBehind(agent string) {
 // noteLateness takes a batch for a sign of a backlog if it is old, or ends a silence.
 func (s *Shard) noteLateness(agent topo.AgentID, b *evidence.Batch, offset time.Duration) {
 	returns := s.silent(agent) && (s.topo.Agents[agent].Newest != 0 || s.Shelf.Behind[b.ID.Agent] != 0)
-	if returns || len(b.Probes) > 0 && s.tally.Now.Sub(b.Probes[0].Time.Add(offset)) > lateAfter {
+	late := len(b.Probes) > 0 && s.tally.Now.Sub(b.Probes[0].Time.Add(offset)) > lateAfter
+	if returns || late {
 		s.setBehind(b.ID.Agent)
+	}
+	if s.Shelf.Runs == nil {
+		s.Shelf.Runs = map[string]Run{}
+	}
+	if run := s.Shelf.Runs[b.ID.Agent]; !late || run.Incarnation == b.ID.Incarnation {
+		s.Shelf.Runs[b.ID.Agent] = run.take(b.ID, s.tally.Now)
 	}
 }
 
@@ -145,6 +178,13 @@ func (f *Shelved) trace() *evidence.Trace {
 
 // tidyShelf drops what is old, and all that is kept for agents that have caught up.
 func (s *Shard) tidyShelf() {
+	for agent, run := range s.Shelf.Runs {
+		if s.topo.FindAgent(agent) == 0 {
+			delete(s.Shelf.Runs, agent)
+		} else if run.Missing > 0 && s.tally.Now.Sub(run.Changed) < lostAfter {
+			s.setBehind(agent)
+		}
+	}
 	maps.DeleteFunc(s.Shelf.Behind, func(agent string, at clock.Time) bool {
 		since := s.tally.Now.Sub(at)
 		return since > keepShelved || since > caughtUpAfter && !s.silent(s.topo.FindAgent(agent))
