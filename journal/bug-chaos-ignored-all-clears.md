@@ -7,3 +7,8 @@
 **Fix.** Endings are scored on a history of their own, which holds only what was served. **Test.** `TestAVerdictThatEndsBeforeItsFaultIsFound`.
 
 **Cost.** None seen: 308 rounds on three clusters, with 27 of 91 link faults named, had no false all-clear.
+
+## Its first round could begin too soon
+
+One run at 100,000 results/s on three cores failed on a `stale` read 6 ms into its first round. The refusal was right: the agents had said hello and measured nothing yet,
+and an import had made the cluster fresh before that. The first round now waits for fresh reads again. No test shows it, and no limit has changed.

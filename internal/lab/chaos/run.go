@@ -206,6 +206,8 @@ func (r *run) rigConfig() rig.Config {
 func (r *run) playRounds() {
 	r.recover()
 	r.sleep(time.Second, 4*time.Second)
+	// An import can make a new cluster fresh, until agents say hello and have yet to measure anything.
+	r.recover()
 	end := time.Now().Add(r.Duration)
 	for pass := 0; pass == 0 || time.Now().Before(end); pass++ {
 		for _, i := range r.random.Perm(len(r.Faults)) {
