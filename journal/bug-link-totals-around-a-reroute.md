@@ -16,3 +16,13 @@ When a trace moves a flow, what was counted after the trace's time moves with it
 **Cost.** About 150 bytes for each flow that has moved in the last two minutes.
 
 **Left.** Totals can still be off where a flow has over 64 paths in one backlog, where a backlog pauses for over two minutes, or where results overtake a trace by longer than that.
+
+## An import's probes overtook their traces
+
+**Found by** an independent check (model-run). One file in order of time, whose branches each had 8,000 probes, left 15,456 on one and 544 on the next.
+
+**Cause.** 16 chunks were in flight, and what overtook a trace can be moved only if it is under two minutes old.
+
+**Fix.** A chunk with probes waits for the earlier chunks with traces. **Test.** `TestProbesDoNotOvertakeEarlierTraces`. That file now gives 8,000 on all 20 branches.
+
+**Cost.** A file that has both throughout goes one chunk at a time. **Left.** Probes that are imported before the file with their trace.

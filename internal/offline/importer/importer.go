@@ -69,15 +69,17 @@ func (s *sender) sendAll(ctx context.Context, records *collate.Records) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	var open offer
+	var turns order
 	formers := formerIDs{}
 	flush := func() {
 		full, theirs := open, formers
 		open, formers = offer{}, formerIDs{}
+		inTurn := turns.next(&full)
 		group.Go(func() error {
 			if err := s.dropFormer(ctx, &full, theirs); err != nil {
 				return err
 			}
-			return s.send(ctx, &full)
+			return inTurn(ctx, func() error { return s.send(ctx, &full) })
 		})
 	}
 	err := records.Each(ctx, "sending", func(ids []api.RecordID, packed []byte) error {
