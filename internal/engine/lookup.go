@@ -252,10 +252,10 @@ func (l Lookup) LastProbed(near, far netip.Addr) clock.Time {
 	return last.At
 }
 
-// EachProbed is LastProbed for many links in one question.
-func (l Lookup) EachProbed(links []verdict.Link) []shard.Crossing {
+// EachProbed is LastProbed for many links in one question. If live is set, imported probes do not count.
+func (l Lookup) EachProbed(links []verdict.Link, live bool) []shard.Crossing {
 	last := make([]shard.Crossing, len(links))
-	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutEachProbed, Links: links}) {
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutEachProbed, Links: links, Live: live}) {
 		for i, c := range f.Each {
 			last[i] = surer(last[i], c)
 		}

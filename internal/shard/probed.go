@@ -18,10 +18,13 @@ const recentEnough = 5 * time.Second
 
 // lastProbed returns, to within recentEnough, when a probe was last seen to cross the link, or 0.
 // With one end unset, it takes any link at the other. So it does with both the same.
-func (s *Shard) lastProbed(near, far netip.Addr) (at clock.Time, exact bool) {
+func (s *Shard) lastProbed(near, far netip.Addr, live bool) (at clock.Time, exact bool) {
 	witnesses, exact := s.witnesses(near, far)
 	var newest tally.Second
 	for id := range witnesses {
+		if live && s.topo.Flows[id].Recorded {
+			continue
+		}
 		if newest = s.lastThrough(id, newest); s.tally.Now.Sub(newest.Time()) < recentEnough {
 			break
 		}

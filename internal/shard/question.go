@@ -41,6 +41,8 @@ type Question struct {
 	Flows  []verdict.FlowEvidence
 	Links  []verdict.Link
 	Places []verdict.Place
+	// Live leaves out imported flows when it asks of probes.
+	Live bool
 	// Owners has the networks of the addresses that the operator's list gives to another.
 	Owners map[netip.Addr]uint32
 }
@@ -94,11 +96,11 @@ func (s *Shard) Answer(q *Question) *Finding {
 	case AboutReplies:
 		f.Answered = s.answered()
 	case AboutProbed:
-		f.Probed, f.Found = s.lastProbed(q.Query.Near, q.Query.Far)
+		f.Probed, f.Found = s.lastProbed(q.Query.Near, q.Query.Far, q.Live)
 	case AboutEachProbed:
 		f.Each = make([]Crossing, len(q.Links))
 		for i, l := range q.Links {
-			f.Each[i].At, f.Each[i].Exact = s.lastProbed(l.Near, l.Far)
+			f.Each[i].At, f.Each[i].Exact = s.lastProbed(l.Near, l.Far, q.Live)
 		}
 	}
 	return f

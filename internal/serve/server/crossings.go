@@ -71,8 +71,10 @@ func (c *crossings) ask(n *Node, round *crossingRound) {
 	c.mu.Unlock()
 
 	began, links := time.Now(), slices.Collect(maps.Keys(round.links))
+	var fleet bool
+	n.inspect(func(s *state.State) { fleet = s.HasFleet() })
 	round.err = n.look(round.cut, false, func(e engine.Lookup) {
-		for i, last := range e.EachProbed(links) {
+		for i, last := range e.EachProbed(links, fleet) {
 			round.links[links[i]] = last.At
 		}
 	})
