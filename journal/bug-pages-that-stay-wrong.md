@@ -1,6 +1,6 @@
 # Four faults in what pages
 
-**Found by** reading [the journal](paging-by-impact.md), and an independent check of verdicts by a model. Two are fixed, one is eased, and one is open.
+**Found by** reading [the journal](paging-by-impact.md), and an independent check of verdicts by a model. Two are fixed, and two are eased.
 
 ## Harm with no name that began with named faults did not page
 
@@ -36,6 +36,12 @@ The warning that follows now has `fault_severity`. With it the sample route puts
 
 ## A router's links page one by one
 
-Still open: `TestARouterPagesOnce` is expected to fail. None of 103 other router faults showed it.
-In that run the router answers from 13 addresses, and the two first claims start at different ones. The router is named 17 s later, and a link from an address that is not joined to it keeps a verdict to the end.
-Nothing in the verdicts ties them together, and holding back every second page that begins with another would break the promise that a name pages at once.
+**Cause.** The solver names each link before the router, and a name pages at once. That showed in 1 of 66 router faults on tiny generated networks, and in one known case.
+
+**Fix.** A verdict that began within 3 s of one that has paged, and shares an address or a link with it, waits 20 s. If it is merged meanwhile it never pages. It pages at once if the first goes, or if it is the louder.
+That mended the one in 66, and held no other page in the 48 runs that were repeated.
+
+**Test.** `TestASecondLinkAtARouterThatHasPagedWaitsToBeMerged`. **Cost.** The second of two real faults that begin together at one router pages 20 s late.
+
+**Left.** `TestARouterPagesOnce` is still expected to fail. Its router answers from 13 addresses, and the two first claims start at different ones. The router is named 17 s later,
+and a link from an address that is not joined to it keeps a verdict to the end. Nothing in the verdicts ties them together, and holding back every page that begins with another would delay faults that have nothing in common.

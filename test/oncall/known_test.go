@@ -44,7 +44,7 @@ func TestTheRepliesThatCrossARouterDoNotPage(t *testing.T) {
 	}
 }
 
-// Few networks show it, and which do turns on small things in the solver.
+// Few networks show it, and which do turns on small things in the solver. Here the links start at addresses that are not joined.
 func TestARouterPagesOnce(t *testing.T) {
 	t.Parallel()
 	sc, d := must(gen.Quirks{}.New("mesh", "tiny", 7)).Scenario, newDesk(lab.VirtualStart)

@@ -3,6 +3,7 @@ package alert
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -359,4 +360,36 @@ func TestASegmentPagesAtOnceAndNoBystanderCanSilenceIt(t *testing.T) {
 		t.Errorf("got %v", l)
 	}
 	s.become(verdict.Named, hurting(0.25, 8), ownedBy(2)).expect("Fault/v-1 firing")
+}
+
+func TestASecondLinkAtARouterThatHasPagedWaitsToBeMerged(t *testing.T) {
+	// start names a link out of 10.0.0.1, and five seconds later one from near that began so long after it.
+	start := func(near string, after time.Duration) *story {
+		s := newStory(t)
+		began, gone := s.Now, map[string]verdict.Verdict{}
+		for i, from := range []string{"10.0.0.1", near} {
+			s.last = verdict.Verdict{}
+			s.wait(4*time.Second).become(verdict.Named, func(v *verdict.Verdict) {
+				v.ID, v.Since = fmt.Sprint("v-", i+1), began.Add(time.Duration(i)*after)
+				v.Links = []verdict.Link{{Near: netip.MustParseAddr(from), Far: netip.AddrFrom4([4]byte{10, 1, byte(i), 1})}}
+			})
+			gone[s.last.ID] = s.last
+		}
+		s.Answer.Verdicts, s.Last = slices.Clone(s.Changes), func(id string) (verdict.Verdict, bool) { return gone[id], true }
+		return s
+	}
+	const one, both = "Fault/v-1 firing", "Fault/v-1 firing; Fault/v-2 firing"
+	start("10.9.0.1", 0).expect(both)
+	start("10.0.0.1", 4*time.Second).expect(both)
+	start("10.1.0.0", 0).expect(one)
+	start("10.0.0.1", 0).wait(holdFor - time.Second).expect(one)
+	start("10.0.0.1", 0).wait(holdFor).expect(both)
+
+	merged := start("10.0.0.1", 0)
+	merged.Answer.Verdicts = merged.Changes[:1]
+	merged.wait(time.Hour).expect(one)
+	// Something must fire at every moment.
+	survives := start("10.0.0.1", 0)
+	survives.Answer.Verdicts = survives.Changes[1:]
+	survives.expect("Fault/v-1 ended merged; Fault/v-2 firing")
 }

@@ -30,6 +30,8 @@ type episode struct {
 	listed bool
 	// earlier counts the verdict's episodes before this one.
 	earlier int
+	// behind is an episode that covered it when it began.
+	behind *episode
 }
 
 func (e *episode) starts() clock.Time { return e.stages[0].Watermark }
@@ -86,6 +88,9 @@ func faults(r Reading) (alerts []Alert) {
 			previous := e
 			if e = (&episode{stages: []*verdict.Verdict{v}, claim: v, latest: v}); previous != nil {
 				e.earlier = previous.earlier + 1
+			}
+			if logged && previous == nil {
+				e.behind = covering(episodes, v)
 			}
 			// It begins with its end if the history has lost its start.
 			e.follow(v, logged)
@@ -157,6 +162,9 @@ func (e *episode) alerts(r Reading, all []*episode) (alerts []Alert) {
 		}
 	}
 	a.Summary, a.Outcome = e.summary(a.Ends, all)
+	if e.held(r) && a.Outcome != outcomeUnconfirmed {
+		return nil
+	}
 	if a.Ends == 0 {
 		a.news = fmt.Sprint(e.earlier, len(e.stages), e.claim.Place, e.claim.ASNs, e.latest.State == verdict.Undetermined && e.claim.State == verdict.Named)
 	}
