@@ -3,8 +3,10 @@
 package oncall_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -14,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,11 +35,19 @@ type pager struct {
 	last  map[string]string
 	// groups has the latest status of each of Alertmanager's groups.
 	groups map[string]string
+	// closed holds when each key's incident was first closed.
+	closed map[string]time.Time
+	// answer, if set, is the status with which calls are turned away.
+	answer atomic.Int32
 }
 
 func newPager(t *testing.T) *pager {
-	p := &pager{first: map[string]time.Time{}, last: map[string]string{}, groups: map[string]string{}}
-	p.Server = httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	p := &pager{first: map[string]time.Time{}, last: map[string]string{}, groups: map[string]string{}, closed: map[string]time.Time{}}
+	p.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if status := p.answer.Load(); status != 0 {
+			w.WriteHeader(int(status))
+			return
+		}
 		var body struct {
 			GroupKey, Status string
 			Alerts           []struct {
@@ -52,6 +63,9 @@ func newPager(t *testing.T) *pager {
 		p.groups[body.GroupKey] = body.Status
 		for _, a := range body.Alerts {
 			p.last[a.Key+a.Labels.Key] = a.Status
+			if cmp.Or(body.Status, a.Status) == "resolved" && p.closed[a.Key+a.Labels.Key].IsZero() {
+				p.closed[a.Key+a.Labels.Key] = time.Now()
+			}
 			if news := a.Status + " " + a.Key + a.Labels.Key; p.first[news].IsZero() {
 				p.first[news] = time.Now()
 			}
@@ -71,6 +85,23 @@ func (p *pager) shows(key string) string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.last[key]
+}
+
+func (p *pager) firing() (keys []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for key, status := range p.last {
+		if status == "firing" {
+			keys = append(keys, key)
+		}
+	}
+	return pagesAmong(keys)
+}
+
+func (p *pager) closings() map[string]time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return maps.Clone(p.closed)
 }
 
 func (r *rig) awaitPage(p *pager, news string) time.Time {
@@ -121,13 +152,15 @@ func hasSeries(prometheus, query string) bool {
 	return json.NewDecoder(response.Body).Decode(&answer) == nil && len(answer.Data.Result) > 0
 }
 
-func (r *rig) killLeader() {
+func (r *rig) leader() string {
 	var status api.Status
 	r.eventually("a leader", func() bool {
 		return r.reader.Do(r.Context(), http.MethodGet, api.PathStatus, nil, &status) == nil && r.nodes[status.Leader] != nil
 	})
-	r.kill(status.Leader)
+	return status.Leader
 }
+
+func (r *rig) killLeader() { r.kill(r.leader()) }
 
 func (r *rig) kill(addr string) {
 	r.nodes[addr].Kill()

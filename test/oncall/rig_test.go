@@ -58,13 +58,20 @@ type rig struct {
 
 	addrs []string
 	nodes map[string]*proc.Process
+	// running has the last process that was started under each label.
+	running map[string]started
 	// reader has only a reader's credential, and token is that credential's.
 	reader *client.Client
 	token  string
 }
 
+type started struct {
+	*proc.Process
+	command []string
+}
+
 func newRig(t *testing.T) *rig {
-	return &rig{TB: t, dir: t.TempDir(), nodes: map[string]*proc.Process{}}
+	return &rig{TB: t, dir: t.TempDir(), nodes: map[string]*proc.Process{}, running: map[string]started{}}
 }
 
 func (r *rig) path(name string) string { return filepath.Join(r.dir, name) }
@@ -89,6 +96,7 @@ func (r *rig) run(name string, args ...string) string {
 
 func (r *rig) start(label, name string, args ...string) *proc.Process {
 	p := must(proc.Start(label, r.path(label+".log"), name, args...))
+	r.running[label] = started{p, append([]string{name}, args...)}
 	r.Cleanup(func() {
 		if err := p.Err(); err != nil {
 			r.Error(err)
