@@ -31,6 +31,8 @@ type Config struct {
 	Addrs []netip.Addr
 	// Source, if set, picks the address to probe dst from instead.
 	Source func(dst netip.Addr) netip.Addr
+	// Holds, if set, reports whether the host still has an address.
+	Holds func(netip.Addr) bool
 	// Clock, if set, is read as each packet leaves. On a real network sending
 	// takes time, which would otherwise count toward the RTT of the packets after.
 	Clock func() clock.Time
@@ -238,6 +240,7 @@ func (c *Core) upkeep() {
 		c.coldUntil = min(max(c.coldUntil, c.now.Add(2*every)), max(c.coldUntil, c.coldLimit))
 	}
 	c.tracer.shrink()
+	c.followAddresses()
 	c.reviewTargets()
 	// Little changes in a warm graph, so its fans are gone round less often.
 	if c.cold() || c.rng.IntN(4) == 0 {

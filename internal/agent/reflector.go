@@ -47,7 +47,7 @@ func (c *Core) receiveDatagram(at clock.Time, p *packet.Packet, send Send) {
 		c.reflect(at, p, &s, send)
 	case isStamp:
 		c.receiveStampReply(at, p, &s) // The host's own NAT may have given the flow any port.
-	case c.owns(p.Flow.Dst) && (toReflector && c.inFleet(p.Flow.Src) || toSender && c.isPeer(p)):
+	case c.owns(p.Flow.Dst) && (toReflector && c.mayAnswer(p.Flow.Src) || toSender && c.isPeer(p)):
 		// Another agent's trace ends here. It uses short probes, which leave the STAMP counters alone.
 		c.buf = packet.AppendAnswer(c.buf[:0], p, farTTL)
 		send(max(at, c.now), c.buf)
@@ -61,7 +61,10 @@ func (c *Core) owns(addr netip.Addr) bool {
 	return slices.Contains(c.cfg.Addrs, addr) || c.cfg.Source != nil && addr.IsGlobalUnicast()
 }
 
-func (c *Core) inFleet(addr netip.Addr) bool { return slices.Contains(c.orders.assignment.Fleet, addr) }
+// mayAnswer reports whether addr is an agent's of this cluster, and may be sent to.
+func (c *Core) mayAnswer(addr netip.Addr) bool {
+	return slices.Contains(c.orders.assignment.Fleet, addr) && c.mayProbe(addr)
+}
 
 func (c *Core) isPeer(p *packet.Packet) bool {
 	return c.targets.byKey[targetKey{addr: netip.AddrPortFrom(p.Flow.Src, p.Flow.SrcPort)}] != nil
@@ -92,7 +95,7 @@ func (c *Core) reflect(at clock.Time, p *packet.Packet, test *packet.Stamp, send
 func (c *Core) openSession(f evidence.Flow) *session {
 	all := &c.sessions
 	// Two reflectors must not be set answering each other.
-	if !c.inFleet(f.Src) || !c.owns(f.Dst) || f.SrcPort == f.DstPort || len(all.list) >= maxSessions {
+	if !c.mayAnswer(f.Src) || !c.owns(f.Dst) || f.SrcPort == f.DstPort || len(all.list) >= maxSessions {
 		return nil
 	}
 	s := &session{flow: f}
@@ -121,7 +124,7 @@ func (c *Core) expireSessions() {
 
 // dropStrangers ends the sessions that a new assignment does not allow.
 func (c *Core) dropStrangers() {
-	c.closeSessions(func(s *session) bool { return !c.inFleet(s.flow.Src) || s.way != nil && !c.mayProbe(s.flow.Src) })
+	c.closeSessions(func(s *session) bool { return !c.mayAnswer(s.flow.Src) })
 }
 
 func (c *Core) closeSessions(over func(*session) bool) {

@@ -120,6 +120,20 @@ func TestReflectorIgnoresStrangers(t *testing.T) {
 	}
 }
 
+func TestReflectorSendsNothingToAForbiddenAgent(t *testing.T) {
+	for _, fromS := range []float64{0, 10} {
+		w, sender, reflector := pair(t)
+		w.runUntil(fromS)
+		from := sender.cfg.Addrs[0]
+		reflector.Apply(w.now, plan.Update{Assignment: &plan.Assignment{Version: 2, Fleet: sender.cfg.Addrs, Forbidden: []netip.Prefix{netip.PrefixFrom(from, 32)}}})
+		log := reflector.log()
+		w.runUntil(20)
+		if n := count(log, 0, 20, func(p sentPacket) bool { return p.flow.Dst == from }); n > 0 {
+			t.Errorf("forbidden at %v s, it was sent %d packets", fromS, n)
+		}
+	}
+}
+
 func TestReflectorRestartInventsNoForwardLoss(t *testing.T) {
 	w, sender, reflector := pair(t)
 	w.runUntil(10)

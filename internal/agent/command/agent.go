@@ -35,7 +35,7 @@ func (f *ProbeFlags) Load() (cfg agent.Config, err error) {
 	if !(f.Rate >= 1 && f.Rate <= agent.MaxRate) {
 		return cfg, fmt.Errorf("--rate is %v; it must be from 1 to %d", f.Rate, agent.MaxRate)
 	}
-	cfg = agent.Config{Rate: f.Rate, Incarnation: rand.Uint64(), Source: rawsock.Source, Clock: clock.Now, NoOptions: f.NoIPOptions}
+	cfg = agent.Config{Rate: f.Rate, Incarnation: rand.Uint64(), Source: rawsock.Source, Holds: rawsock.Holds, Clock: clock.Now, NoOptions: f.NoIPOptions}
 	if cfg.Targets, err = listfile.Load(f.Targets, listfile.Targets); err != nil {
 		return cfg, err
 	}

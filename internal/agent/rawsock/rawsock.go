@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 )
 
 // ErrPermission means that the process may not open raw sockets.
@@ -31,6 +32,15 @@ func Source(dst netip.Addr) netip.Addr {
 	}
 	defer conn.Close()
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap().WithZone("")
+}
+
+// Holds reports whether the host has an address, or may have.
+func Holds(addr netip.Addr) bool {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, 0)))
+	if err == nil {
+		_ = conn.Close() // It was only bound.
+	}
+	return !errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
 // Addrs lists the host's addresses that other machines might reach. The ones

@@ -1,0 +1,16 @@
+# An agent did not follow its host to a new address
+
+**Found by** an independent check of the clients (model-run).
+
+**How it showed.** After an IPv6 address changed, the agent never probed IPv6 again, and its site read healthy through 30% loss. After an IPv4 address changed, it reported 99% loss of its own for 90 s.
+
+**Cause.** A target was aimed again only once its flows had been dead for a minute. A failed send is no loss, so the IPv6 flows never died.
+
+**Fix.** Every 2 s the agent asks whether its host still has each address that it probes from. If not, and another has a route, it retires those flows, discards the probes under way, traces anew and tells the cluster.
+Asking whether the route's source has changed would not do: a host with two uplinks may pick either.
+
+**Test.** `TestAnAgentFollowsItsHostToANewAddress`. **Cost.** One socket every 2 s for each address. **Left:** a host with `ip_nonlocal_bind` seems to hold every address.
+
+## The reflector answered forbidden addresses
+
+The same check counted 2,122 packets in 50 s to an agent in `--forbidden`. The reflector asked only whether the sender was in the fleet, and now asks the list too (`TestReflectorSendsNothingToAForbiddenAgent`).
