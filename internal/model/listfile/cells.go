@@ -33,7 +33,9 @@ func (l *list) splitAt(text string, separator rune) (r row, err error) {
 		return r, errors.New("this is not text: it holds a NUL byte; save the file as UTF-8")
 	}
 	// Each is told how much of the line is left.
-	comment := func(left int) bool { return !l.named || !inName(whole[:len(whole)-left], whole[len(whole)-left:]) }
+	comment := func(left int) bool {
+		return !l.named && (l.byName == nil || separator == ' ') || !inName(whole[:len(whole)-left], whole[len(whole)-left:])
+	}
 	line := whole
 	for line != "" && (line[0] != '#' || !comment(len(line))) && !strings.HasPrefix(line, "//") {
 		quoted, rest, closed := cutQuoted(line)

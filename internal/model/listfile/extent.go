@@ -35,7 +35,7 @@ func maskBits(text string) (int, bool) {
 func extent(addr netip.Addr, word string) netipx.IPRange {
 	word = strings.TrimPrefix(word, "/")
 	// A spreadsheet may give a length decimals.
-	if length, cut := strings.CutSuffix(word, ".0"); cut && whole.MatchString(length) {
+	if length, decimals, cut := strings.Cut(word, "."); cut && decimals != "" && strings.Trim(decimals, "0") == "" && whole.MatchString(length) {
 		word = length
 	}
 	bits, sized := maskBits(word)

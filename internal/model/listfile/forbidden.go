@@ -55,7 +55,7 @@ var (
 	shortPrefix = regexp.MustCompile(`^(\d{1,3}(?:\.\d{1,3}){0,3})(?:\.?/([89]|[1-3]\d)|(?:\.[*xX%]+)+(?:/\d+)?|\.)$`)
 	dotted      = regexp.MustCompile(`\d\.\d+\.[\d*xX\[]|::|[[:xdigit:]]{4}:[[:xdigit:]:]+(/\d|\*)`)
 	// These match the end of a range that is cut short, as in 192.0.2.0-3.255 and 2001:db8::1-ff.
-	rangeEnd    = regexp.MustCompile(`^\d[\d.]*$`)
+	rangeEnd    = regexp.MustCompile(`^\.?\d[\d.]*$`)
 	hexGroup    = regexp.MustCompile(`^[[:xdigit:]]{1,4}(:[[:xdigit:]]{1,4})*$`)
 	smallNumber = regexp.MustCompile(`^/?\d{1,3}$`)
 )
@@ -109,8 +109,11 @@ func (l *forbiddenLine) take(word string) {
 		l.doubt = cmp.Or(l.doubt, fmt.Errorf("%.80q may make %s stand for more; write %s if so, and else put it on a line of its own, or after a #", word, l.last.Addr(), spell(span)))
 	}
 	ends := l.ranging && rangeEnd.MatchString(word) && !dateLike.MatchString(word) || l.ranging && l.last.Addr().Is6() && hexGroup.MatchString(word)
-	l.ranging, l.adjacent = l.adjacent && through.MatchString(word), err == nil
+	l.ranging, l.adjacent = l.adjacent && through.MatchString(word), err == nil || l.adjacent && strings.EqualFold(word, "up")
 	switch {
+	case err == nil && prefix.Bits() == 0 && prefix.Addr().Is4() && strings.Contains(word, ":"):
+		// Lists of IPv6 bogons have ::ffff:0:0/96, and do not mean all of IPv4 by it. No packet goes there.
+		l.last, l.bare = netip.PrefixFrom(netip.AddrFrom16(prefix.Addr().As16()), 96), false
 	case err == nil:
 		l.prefixes, l.last, l.bare = append(l.prefixes, prefix.Masked()), prefix, !strings.Contains(word, "/")
 	case !l.last.IsValid() || resemblesAddress(word, !l.noted) || l.bare && smallNumber.MatchString(word) || ends:

@@ -15,6 +15,7 @@ func TestNotesAndCommentsForbidNothingMore(t *testing.T) {
 		"203.0.113.7 - asked by phone (ticket 4711)":              "[203.0.113.7/32]",
 		"24x7 NOC opt-outs\n203.0.113.0/24 24/7 NOC, 3/1 opt-out": "[203.0.113.0/24]",
 		"203.0.113.0/24 - 12.03.2026":                             "[203.0.113.0/24]",
+		"::ffff:0:0/96 IPv4-mapped\n::ffff:192.0.2.0/120\n::1":    "[192.0.2.0/24 ::1/128]",
 		"192.0.2.7, 203.0.113.9":                                  "[192.0.2.7/32 203.0.113.9/32]",
 		"203.0.113.0/24, and also (198.51.100.0/24)":              "[203.0.113.0/24 198.51.100.0/24]",
 		"Block list\nprefix,reason\n203.0.113.0/24,by phone":      "[203.0.113.0/24]",
@@ -42,6 +43,7 @@ func TestALineThatMaySayMoreIsRefusedOrElseReadWhole(t *testing.T) {
 		"2001:db8:: 2001:db8::ffff": v6, "2001:db8/32": v6, "2001:db8:*": v6, "2001:db8:: ffff:ffff::": v6,
 		"3405803776": "", "AS64500": "", "*.example.net": "", "203.0.113.0/255.255.255.0": "", "203.0.113": "",
 		"2001:db8::1-ff": "", "2001:db8::1000-2000": "", "203.0.110.0-113.255": "", "203.0.0.0,16.0": v4, "8/5": "",
+		"203.0.113.1-.250": "", "203.0.110.0/24 up to 203.0.115.0/24": v4, "203.0.0.0,16.00": v4,
 	} {
 		for text, at := range map[string]string{line + "\n198.18.0.1": "f:1: ", "A title\n" + line + "\n198.18.0.1": "f:2: ", "198.18.0.1\n" + line: "f:2: "} {
 			if got := forbidden(text); !strings.HasPrefix(got, at) {

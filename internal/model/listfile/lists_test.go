@@ -92,3 +92,18 @@ func TestErrorsNameTheLineAndCause(t *testing.T) {
 		}
 	}
 }
+
+func TestALineInsideARangeWinsItsAddresses(t *testing.T) {
+	const parent, child = "10.0.0.0 10.2.255.255 1\n", "10.2.0.0 10.2.255.255 2\n"
+	for _, text := range []string{parent + child, child + parent, parent + child + parent + "10.2.0.0/16 3"} {
+		if got := reader(Networks)(text); !strings.Contains(got, "{10.2.0.0/16 2 }") || strings.Count(got, "{") != 2 {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+}
+
+func TestANumberedNameHidesNoWeight(t *testing.T) {
+	if got := reader(Targets)("prefix,name,weight\n10.0.0.0/24,PoP #1,500 #2\n10.1.0.0/24,old # gone,7"); got != "[{10.0.0.0/24 invalid IP 500} {10.1.0.0/24 invalid IP 1}]" {
+		t.Error(got)
+	}
+}

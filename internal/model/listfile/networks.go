@@ -28,7 +28,8 @@ func StoredNetworks(name string, r io.Reader) ([]Network, error) { return readNe
 
 func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
 	var networks []Network
-	seen := map[netip.Prefix]bool{}
+	// seen has each prefix's place in networks, and pieceOf the range of one that is only a part of its line.
+	seen, pieceOf := map[netip.Prefix]int{}, map[netip.Prefix]netipx.IPRange{}
 	// A line with no AS is passed over, but a file of only those lacks a column.
 	var lacking error
 	add := func(r row, f fields) error {
@@ -40,8 +41,17 @@ func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
 		}
 		prefixes, asn, err := parseNetwork(f)
 		for _, prefix := range prefixes {
-			if !seen[prefix] {
-				seen[prefix], networks = true, append(networks, Network{prefix, asn, f[nameColumn]})
+			span := netipx.IPRangeFrom(prefixes[0].Addr(), netipx.PrefixLastIP(prefixes[len(prefixes)-1]))
+			// The more specific line wins, though a wider range happens to be cut into the same piece.
+			if at, known := seen[prefix]; !known {
+				seen[prefix], networks = len(networks), append(networks, Network{prefix, asn, f[nameColumn]})
+			} else if wider := pieceOf[prefix]; wider != span && wider.Contains(span.From()) && wider.Contains(span.To()) {
+				networks[at] = Network{prefix, asn, f[nameColumn]}
+			} else {
+				continue
+			}
+			if delete(pieceOf, prefix); len(prefixes) > 1 {
+				pieceOf[prefix] = span
 			}
 		}
 		if len(networks) > maxRows {

@@ -52,6 +52,16 @@ type atlasPacket struct {
 	} `json:"icmpext"`
 }
 
+// packetOf returns a packet without the nulls that a table's export has for absent fields.
+func (p *parser) packetOf(a atlasPacket) *atlasPacket {
+	for _, field := range []*json.RawMessage{&a.Lost, &a.Late, &a.Duplicate, &a.Unreachable, &a.TCPFlags, &a.Rewritten, &a.TooBig} {
+		if string(*field) == "null" && p.reading == current {
+			*field = nil
+		}
+	}
+	return &a
+}
+
 type icmpExtension struct {
 	AtlasLabels   json.RawMessage `json:"mpls"`
 	ScamperLabels json.RawMessage `json:"mpls_labels"`
@@ -126,7 +136,7 @@ func (p *parser) atlasPing(def evidence.FlowDef, result *atlasResult) error {
 		return p.addTotals(def, probes, *result.Received, result.rttTotals)
 	}
 	for i := range result.Result {
-		if packet := &result.Result[i].atlasPacket; p.measured(packet) {
+		if packet := p.packetOf(result.Result[i].atlasPacket); p.measured(packet) {
 			probes.Sent++
 			if packet.RTT != nil {
 				probes.RTTs = append(probes.RTTs, fromMs(*packet.RTT))
@@ -156,7 +166,7 @@ func (p *parser) atlasTrace(def evidence.FlowDef, result *atlasResult) {
 			p.skip("hop that the Atlas probe failed to send")
 		}
 		for i := range entry.Packets {
-			packet := &entry.Packets[i]
+			packet := p.packetOf(entry.Packets[i])
 			if packet.Late != nil {
 				hops.add(evidence.Hop{TTL: entry.Hop})
 			}

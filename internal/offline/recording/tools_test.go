@@ -157,3 +157,13 @@ func TestPacketTooBigIsNoAnswerFromTheHop(t *testing.T) {
 	expectRecords(t, strings.ReplaceAll(scamperHead+`"type":"trace","method":"udp-paris","hops":[{"addr":"192.0.2.5","probe_ttl":2,"icmp_type":2},`+
 		`{"addr":"192.0.2.6","probe_ttl":2,"icmp_type":3}]}`, "192.0.2.", "2001:db8::"), "loose=false reached=false 2=2001:db8::6/0")
 }
+
+func TestANullInAnAtlasPacketIsAnAbsentField(t *testing.T) {
+	for _, text := range []string{atlasTrace, atlasPing} {
+		plain, _, err := read(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectRecords(t, strings.ReplaceAll(strings.ReplaceAll(text, `{"from"`, `{"err":null,"mtu":null,"late":null,"from"`), `{"rtt"`, `{"dup":null,"x":null,"rtt"`), describe(plain)...)
+	}
+}
