@@ -27,8 +27,9 @@ A short number after two tabs and before a space is refused too, since it may st
 | --- | --- | --- | --- |
 | `::ffff:0:0/96` in a do-not-probe list, as lists of IPv6 bogons have it | All of IPv4, so a dual-stack fleet showed no IPv4 fault | Nothing, in a stored list too | `TestNotesAndCommentsForbidNothingMore` |
 | `192.0.2.1-.50`, `A up to B`, a length of `16.00` | Only the addresses written | Refused | `TestALineThatMaySayMoreIsRefusedOrElseReadWhole` |
+| A do-not-probe table headed `start,end` or `start,count` | Only the addresses written | Refused | `TestATableOfRangesIsRefused` |
 | A network inside an earlier range, and equal to one of its prefixes | The range's | Its own | `TestALineInsideARangeWinsItsAddresses` |
 | A target named `PoP #1` before its weight | Weight 1 | Its weight | `TestANumberedNameHidesNoWeight` |
 | `"dup":null` or `"err":null` in an Atlas packet | Set, so the packet was skipped | Absent. A trace keeps its former id. | `TestANullInAnAtlasPacketIsAnAbsentField` |
 
-**Cost.** None known. **Left:** a do-not-probe list's header is not read, so columns `start,end` of two prefixes, or `start,count`, forbid only what is written. A row whose first cell starts with `#` is a comment.
+**Cost.** None known. **Left:** such a table that is already stored gets the warning, but is not widened. A row whose first cell starts with `#` is a comment.

@@ -15,7 +15,7 @@ The rule is in the solver, so a released log replays as it did.
 
 **Tests.** `TestHarmThatBeginsWithNamedFaultsPages`, `TestHarmFarLargerThanTheFaultThatBeganWithItPages`; `TestTheRepliesThatCrossARouterDoNotPage` holds the other side.
 
-**Cost.** The replies that cross several faults at once can page too. **Left:** a real fault that begins with one larger named fault still waits until that ends.
+**Cost.** The replies that cross several faults at once can page too. **Left:** a real fault that begins with one larger named fault still waits until that ends. `TestHarmThatBeginsWithALargerNamedFaultPages` is expected to fail.
 
 ## A page that started unnamed never got its `asn`
 

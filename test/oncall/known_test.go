@@ -37,6 +37,19 @@ func TestHarmFarLargerThanTheFaultThatBeganWithItPages(t *testing.T) {
 	}
 }
 
+func TestHarmThatBeginsWithALargerNamedFaultPages(t *testing.T) {
+	t.Parallel()
+	d := watch(t, threeTransits(110, linkLoss(60, "a-ams~k-ams", "k-ams", 0.2), linkLoss(60, "b-nyc~fib-br", "fib-br", 0.15)))
+	if len(d.pages) == 0 {
+		t.Fatal("nothing paged")
+	}
+	var wrong error
+	if len(d.pages) < 2 {
+		wrong = fmt.Errorf("two faults gave %v", d)
+	}
+	knownbug.MayShow(t, wrong)
+}
+
 func TestTheRepliesThatCrossARouterDoNotPage(t *testing.T) {
 	t.Parallel()
 	if d := watch(t, threeTransits(110, scenario.Event{AtS: 60, Kind: scenario.RouterLoss, Router: "a-lon", Loss: 0.1})); len(d.pages) != 1 {

@@ -2,6 +2,7 @@ package listfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -40,10 +41,20 @@ func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error
 		}
 		return line.doubt
 	}
-	if err := (&list{byPosition: add, stored: stored}).read(name, r); err != nil {
+	if err := (&list{byPosition: add, doubtHeader: doubtRanges, stored: stored}).read(name, r); err != nil {
 		return nil, err
 	}
 	return prefixes, nil
+}
+
+var rangeHeader = regexp.MustCompile(`^(range|ip|addr)?(start|first|from|begin)(ip|addr|address|prefix)?(range|ip|addr)?(end|last|to|stop|count|size)`)
+
+// doubtRanges refuses a table whose first two columns make a range, since each line would be read as its ends alone.
+func doubtRanges(header row) error {
+	if len(header.cells) > 1 && rangeHeader.MatchString(letters(strings.Join(header.cells, ""))) {
+		return errors.New("these columns make each line a range; write the ranges as prefixes")
+	}
+	return nil
 }
 
 var (

@@ -68,3 +68,14 @@ func TestAListTooLongForEveryAgentIsRefusedUnlessStored(t *testing.T) {
 		t.Errorf("%d are kept", len(stored))
 	}
 }
+
+func TestATableOfRangesIsRefused(t *testing.T) {
+	if got := forbidden("prefix,start,end\n198.19.0.0/24,2027-01-05,2027-02-05"); got != "[198.19.0.0/24]" {
+		t.Error(got)
+	}
+	for _, text := range []string{"start,end\n198.19.0.0/24,198.19.9.0/24", "first ip;last ip\n198.19.0.7;203.0.113.9", "start,count\n198.19.0.64,1024"} {
+		if got := forbidden(text); !strings.HasPrefix(got, "f:") {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+}

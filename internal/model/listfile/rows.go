@@ -70,6 +70,8 @@ type list struct {
 	// byPosition reads an entry that has no header, and byName one that has.
 	byPosition func(row) error
 	byName     func(row, fields) error
+	// doubtHeader, if set, may refuse the last line before the first entry.
+	doubtHeader func(row) error
 	// named lists have names, which may hold a # or a quote.
 	named bool
 	// stored lists were taken by a cluster already, perhaps under a release that refused less.
@@ -142,6 +144,12 @@ func (f *reading) take(text string, line int) (int, error) {
 		return 0, nil
 	case f.rows == maxRows && !f.stored:
 		return line, errTooLong
+	}
+	if f.rows == 0 && f.headings != nil && f.doubtHeader != nil {
+		header := f.headings[len(f.headings)-1]
+		if err := f.refuse(f.doubtHeader(header)); err != nil {
+			return header.line, err
+		}
 	}
 	if f.rows++; f.rows == 1 && f.heading != "" {
 		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); f.refuse(err) != nil {
