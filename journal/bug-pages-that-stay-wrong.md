@@ -6,16 +6,19 @@
 
 **Cause.** It may be only the replies that cross them, and no probe tells. All such harm was muted, even 15% of traffic beside a link that carried 2%.
 
-**Fix.** It is muted only where one fault could be behind it: the named ones meet at a router, and one hurts at least half as much traffic. Other such harm has a reason of its own, which is graded like any.
+**Fix.** It is muted only up to twice the traffic of one named fault, or a third of that of several that lie apart. Other such harm has a reason of its own, which is graded like any.
 The rule is in the solver, so a released log replays as it did.
 
-**Tried before.** Paging all of it added a page in 7 of 16 router faults. Paging when it hurts more than the named faults together missed a real fault on 4% of traffic beside others on 27%.
+**Tried before.** Paging all of it added a page in 7 of 16 router faults. Paging only when it hurts more than the named faults together missed a way back on 20% of traffic beside others on 27%.
 
-**Figures.** On three-transits, 10 of 10 runs with such a fault now page for it, where none did. It added no page in 2 runs with two named faults alone, nor in 37 router faults.
+**A bug that the fix made.** At first any harm beside several faults paged. `TestASilenceOnOneNetworkHidesItsFaultsAndNoOthers` then got a page for an echo, as did 4 of 40 seeds in virtual time.
+Those echoes were at most 15% of their causes' traffic, and the way back 63% or more. The third lies between, and was chosen from these runs.
 
-**Tests.** `TestHarmThatBeginsWithNamedFaultsPages`, `TestHarmFarLargerThanTheFaultThatBeganWithItPages`; `TestTheRepliesThatCrossARouterDoNotPage` holds the other side.
+**Figures.** On three-transits, 8 of 10 runs with such a fault now page for it, where none did. It adds no page in 40 runs with two named faults alone, nor in 37 router faults.
 
-**Cost.** The replies that cross several faults at once can page too. **Left:** a real fault that begins with one larger named fault still waits until that ends. `TestHarmThatBeginsWithALargerNamedFaultPages` is expected to fail.
+**Tests.** `TestHarmThatBeginsWithNamedFaultsPages`, `TestHarmFarLargerThanTheFaultThatBeganWithItPages`; `TestTheRepliesThatCrossARouterDoNotPage` and `TestTheRepliesThatCrossTwoFaultsDoNotPage` hold the other side.
+
+**Cost.** An unusually large echo pages. **Left:** a real fault that is small beside the named ones that began with it still waits until they end. `TestHarmThatBeginsWithALargerNamedFaultPages` is expected to fail.
 
 ## A page that started unnamed never got its `asn`
 

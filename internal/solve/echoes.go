@@ -8,11 +8,12 @@ import (
 )
 
 // No probe tells the replies that cross a named fault from another fault on their way back. Such harm
-// goes without a page only where one fault is by far the likelier: it alone began then, and is large enough.
+// goes without a page only while it is small beside the named faults that began with it.
 
 const (
-	// A link may carry more replies than probes, and a worry's share is rough.
-	echoMargin = 2
+	// These are the most traffic that an echo is taken to hurt, for each part that its causes do. A link may carry
+	// more replies than probes. But where several faults have begun together, one more is no surprise.
+	echoOfOne, echoOfSeveral = 2, 1. / 3
 	// A fault's share is counted within this of its naming.
 	countedAfter = 2 * time.Second
 )
@@ -32,7 +33,7 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 				}
 			}
 		}
-		if s.severalFaults(causes) || len(causes) > 0 && !slices.ContainsFunc(causes, func(in *incident) bool { return s.mayEcho(in, v.Impact) }) {
+		if len(causes) > 0 && v.Impact.TrafficShare > s.mostEcho(causes) {
 			v.Reason = verdict.BesideFaults
 		}
 	}
@@ -48,9 +49,18 @@ func (s *Solver) severalFaults(causes []*incident) bool {
 	})
 }
 
-// mayEcho reports whether a fault is large enough for the harm to be its replies, or may yet be counted so.
-func (s *Solver) mayEcho(in *incident, harm *verdict.Impact) bool {
-	own := in.Verdict.Impact
-	return own == nil || harm.TrafficShare <= echoMargin*own.TrafficShare ||
-		slices.ContainsFunc(s.Trials, func(t *trial) bool { return t.Incident == in.ID && s.Now.Sub(t.Finding.At) < countedAfter })
+// mostEcho returns the largest share of traffic that is put down to the faults' replies. It is all, until each has been counted.
+func (s *Solver) mostEcho(causes []*incident) float64 {
+	var largest, sum float64
+	for _, in := range causes {
+		fresh := func(t *trial) bool { return t.Incident == in.ID && s.Now.Sub(t.Finding.At) < countedAfter }
+		if in.Verdict.Impact == nil || slices.ContainsFunc(s.Trials, fresh) {
+			return 1
+		}
+		largest, sum = max(largest, in.Verdict.Impact.TrafficShare), sum+in.Verdict.Impact.TrafficShare
+	}
+	if s.severalFaults(causes) {
+		return echoOfSeveral * sum
+	}
+	return echoOfOne * largest
 }

@@ -50,6 +50,13 @@ func TestHarmThatBeginsWithALargerNamedFaultPages(t *testing.T) {
 	knownbug.MayShow(t, wrong)
 }
 
+func TestTheRepliesThatCrossTwoFaultsDoNotPage(t *testing.T) {
+	t.Parallel()
+	if d := watch(t, threeTransits(130, linkLoss(70, "atl0", "a-lon", 0.2), linkLoss(70, "c-fra~c-x2", "c-fra", 0.2))); len(d.pages) != 2 {
+		t.Error("want two pages")
+	}
+}
+
 func TestTheRepliesThatCrossARouterDoNotPage(t *testing.T) {
 	t.Parallel()
 	if d := watch(t, threeTransits(110, scenario.Event{AtS: 60, Kind: scenario.RouterLoss, Router: "a-lon", Loss: 0.1})); len(d.pages) != 1 {
