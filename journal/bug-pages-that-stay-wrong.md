@@ -1,21 +1,24 @@
 # Four faults in what pages
 
-**Found by** reading [the journal](paging-by-impact.md), and an independent check of verdicts by a model. Two are fixed, one is eased, and one is open.
+**Found by** reading [the journal](paging-by-impact.md), and an independent check of verdicts by a model. Two are fixed, and two are eased.
 
 ## Harm with no name that began with named faults did not page
 
 **Cause.** It may be only the replies that cross them, and no probe tells. All such harm was muted, even 15% of traffic beside a link that carried 2%.
 
-**Fix.** It is muted only where one fault could be behind it: the named ones meet at a router, and one hurts at least half as much traffic. Other such harm has a reason of its own, which is graded like any.
+**Fix.** It is muted only up to twice the traffic of one named fault, or a third of that of several that lie apart. Other such harm has a reason of its own, which is graded like any.
 The rule is in the solver, so a released log replays as it did.
 
-**Tried before.** Paging all of it added a page in 7 of 16 router faults. Paging when it hurts more than the named faults together missed a real fault on 4% of traffic beside others on 27%.
+**Tried before.** Paging all of it added a page in 7 of 16 router faults. Paging only when it hurts more than the named faults together missed a way back on 20% of traffic beside others on 27%.
 
-**Figures.** On three-transits, 10 of 10 runs with such a fault now page for it, where none did. It added no page in 2 runs with two named faults alone, nor in 37 router faults.
+**A bug that the fix made.** At first any harm beside several faults paged. `TestASilenceOnOneNetworkHidesItsFaultsAndNoOthers` then got a page for an echo, as did 4 of 40 seeds in virtual time.
+Those echoes were at most 15% of their causes' traffic, and the way back 63% or more. The third lies between, and was chosen from these runs.
 
-**Tests.** `TestHarmThatBeginsWithNamedFaultsPages`, `TestHarmFarLargerThanTheFaultThatBeganWithItPages`; `TestTheRepliesThatCrossARouterDoNotPage` holds the other side.
+**Figures.** On three-transits, 8 of 10 runs with such a fault now page for it, where none did. It adds no page in 40 runs with two named faults alone, nor in 37 router faults.
 
-**Cost.** The replies that cross several faults at once can page too. **Left:** a real fault that begins with one larger named fault still waits until that ends.
+**Tests.** `TestHarmThatBeginsWithNamedFaultsPages`, `TestHarmFarLargerThanTheFaultThatBeganWithItPages`; `TestTheRepliesThatCrossARouterDoNotPage` and `TestTheRepliesThatCrossTwoFaultsDoNotPage` hold the other side.
+
+**Cost.** An unusually large echo pages. **Left:** a real fault that is small beside the named ones that began with it still waits until they end. `TestHarmThatBeginsWithALargerNamedFaultPages` is expected to fail.
 
 ## A page that started unnamed never got its `asn`
 
@@ -36,6 +39,12 @@ The warning that follows now has `fault_severity`. With it the sample route puts
 
 ## A router's links page one by one
 
-Still open: `TestARouterPagesOnce` is expected to fail. None of 103 other router faults showed it.
-In that run the router answers from 13 addresses, and the two first claims start at different ones. The router is named 17 s later, and a link from an address that is not joined to it keeps a verdict to the end.
-Nothing in the verdicts ties them together, and holding back every second page that begins with another would break the promise that a name pages at once.
+**Cause.** The solver names each link before the router, and a name pages at once. That showed in 1 of 66 router faults on tiny generated networks, and in one known case.
+
+**Fix.** A verdict that began within 3 s of one that has paged, and shares an address or a link with it, waits 20 s. If it is merged meanwhile it never pages. It pages at once if the first goes, or if it is the louder.
+That mended the one in 66, and held no other page in the 48 runs that were repeated.
+
+**Test.** `TestASecondLinkAtARouterThatHasPagedWaitsToBeMerged`. **Cost.** The second of two real faults that begin together at one router pages 20 s late.
+
+**Left.** `TestARouterPagesOnce` is still expected to fail. Its router answers from 13 addresses, and the two first claims start at different ones. The router is named 17 s later,
+and a link from an address that is not joined to it keeps a verdict to the end. Nothing in the verdicts ties them together, and holding back every page that begins with another would delay faults that have nothing in common.

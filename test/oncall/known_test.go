@@ -37,6 +37,26 @@ func TestHarmFarLargerThanTheFaultThatBeganWithItPages(t *testing.T) {
 	}
 }
 
+func TestHarmThatBeginsWithALargerNamedFaultPages(t *testing.T) {
+	t.Parallel()
+	d := watch(t, threeTransits(110, linkLoss(60, "a-ams~k-ams", "k-ams", 0.2), linkLoss(60, "b-nyc~fib-br", "fib-br", 0.15)))
+	if len(d.pages) == 0 {
+		t.Fatal("nothing paged")
+	}
+	var wrong error
+	if len(d.pages) < 2 {
+		wrong = fmt.Errorf("two faults gave %v", d)
+	}
+	knownbug.MayShow(t, wrong)
+}
+
+func TestTheRepliesThatCrossTwoFaultsDoNotPage(t *testing.T) {
+	t.Parallel()
+	if d := watch(t, threeTransits(130, linkLoss(70, "atl0", "a-lon", 0.2), linkLoss(70, "c-fra~c-x2", "c-fra", 0.2))); len(d.pages) != 2 {
+		t.Error("want two pages")
+	}
+}
+
 func TestTheRepliesThatCrossARouterDoNotPage(t *testing.T) {
 	t.Parallel()
 	if d := watch(t, threeTransits(110, scenario.Event{AtS: 60, Kind: scenario.RouterLoss, Router: "a-lon", Loss: 0.1})); len(d.pages) != 1 {
@@ -44,7 +64,7 @@ func TestTheRepliesThatCrossARouterDoNotPage(t *testing.T) {
 	}
 }
 
-// Few networks show it, and which do turns on small things in the solver.
+// Few networks show it, and which do turns on small things in the solver. Here the links start at addresses that are not joined.
 func TestARouterPagesOnce(t *testing.T) {
 	t.Parallel()
 	sc, d := must(gen.Quirks{}.New("mesh", "tiny", 7)).Scenario, newDesk(lab.VirtualStart)
