@@ -24,8 +24,10 @@ type claim struct {
 	ends  []bounds
 	// beside leads to the routers that other traces show where it has a hole, and akin to those that only seem to be its own.
 	beside, akin []place
-	// unfilled is set if one of its hops is a guess.
-	unfilled bool
+	// alike leads to the addresses that may be those of its far routers, and whose flows have yet to show whether they suffer.
+	alike []place
+	// unfilled is set if one of its hops is a guess, and unlisted if the fault may be on a parallel link that no trace shows.
+	unfilled, unlisted bool
 }
 
 // bounds says where a claim starts and ends on a flow that suffers.
@@ -39,6 +41,8 @@ const (
 	mostPaths = 32
 	// surelyRouter is how likely a router must be to be named, while the link into it is open too.
 	surelyRouter = 0.95
+	// surelyInside is how likely a segment must still hold the fault to be cut down.
+	surelyInside = 0.95
 )
 
 // allowed is the chance that a claim may leave to the rivals outside it.
@@ -297,16 +301,57 @@ func (v *view) addParallels(c *claim) {
 		had := len(c.Links)
 		for _, far := range v.kinOf(l.Far) {
 			if harm := v.harmAt(near, far); follows(far) && harm > -v.Sure {
-				c.list(v.atlas, verdict.Link{Near: l.Near, Far: far, HiddenHops: l.HiddenHops})
-				if harm < 0 && v.router(far).ID != v.router(l.Far).ID {
+				parallel, _ := v.asTraced(verdict.Link{Near: l.Near, Far: far, HiddenHops: l.HiddenHops})
+				if c.list(v.atlas, parallel); harm < 0 && v.router(far).ID != v.router(l.Far).ID {
 					c.akin = append(c.akin, place{Kind: arrival, Far: far})
 				}
 			}
 		}
-		// Its replies may never leave by the link at fault. An address on none of these links stands for them all.
-		others := v.kinOf(l.Far)
-		if i := slices.IndexFunc(others, func(far netip.Addr) bool { return !follows(far) }); i >= 0 && len(c.Links) == had && !surelyEven && (answers == seam.ByLinkOut || !isEven(v.cell)) {
-			c.list(v.atlas, verdict.Link{Near: l.Near, Far: others[i], HiddenHops: l.HiddenHops})
+		if !surelyEven {
+			v.addLookalikes(c, l)
+		}
+		// Its replies may never leave by the link at fault, which then has no address to be named by.
+		byLinkOut := answers == seam.ByLinkOut || !isEven(v.cell) && slices.ContainsFunc(v.kinOf(l.Far), v.followsSeveral)
+		c.unlisted = c.unlisted || len(c.Links) == had && !surelyEven && byLinkOut && len(v.kinOf(l.Far)) > 1
+	}
+}
+
+// followsSeveral reports whether traces show an address right after more than one router, as that of a link in never is.
+func (c *court) followsSeveral(addr netip.Addr) bool {
+	var nears []netip.Addr
+	for _, in := range c.gauges.into[addr] {
+		if in.Step.Gap == 0 {
+			nears = including(nears, c.router(in.Step.Near).Kin)
+		}
+	}
+	return len(nears) > 1
+}
+
+// addLookalikes adds the addresses that have not been joined to a link's far one, though they follow and lead to the same routers, if their flows suffer too.
+func (v *view) addLookalikes(c *claim, l verdict.Link) {
+	leadsTo := func(addr netip.Addr) (nexts []netip.Addr) {
+		for _, out := range v.gauges.from[addr] {
+			if out.Step.Far.IsValid() {
+				nexts = including(nexts, out.Step.Far)
+			}
+		}
+		return nexts
+	}
+	nexts := leadsTo(l.Far)
+	for _, near := range v.aliasesOf(l.Near) {
+		for _, out := range v.gauges.from[near] {
+			far := out.Step.Far
+			if !far.IsValid() || int(out.Step.Gap) != l.HiddenHops || len(out.Rates) == 0 || v.router(far).Kin == v.router(l.Far).Kin || v.router(far).Answers == seam.ByLinkIn ||
+				!slices.ContainsFunc(leadsTo(far), func(next netip.Addr) bool { return slices.Contains(nexts, next) }) {
+				continue
+			}
+			// Even if all flows at one address suffer, only some may at the next.
+			sum := v.gainsAt(v.router(near).Kin, far)
+			if harm := max(sum[v.cell], sum[v.cell%len(rates)+len(rates)]); harm >= v.Bracket {
+				c.list(v.atlas, verdict.Link{Near: near, Far: far, HiddenHops: l.HiddenHops})
+			} else if harm > -v.Witness {
+				c.alike = including(c.alike, place{Kind: span, Near: v.router(near).ID, Far: far})
+			}
 		}
 	}
 }
@@ -325,13 +370,15 @@ func (v *view) answersTwoWays(addr netip.Addr) bool {
 }
 
 // harmAt is the evidence that the flows suffer which meet a likely router and an address.
-func (v *view) harmAt(kin, addr netip.Addr) (gain float64) {
+func (v *view) harmAt(kin, addr netip.Addr) float64 { return v.gainsAt(kin, addr)[v.cell] }
+
+func (v *view) gainsAt(kin, addr netip.Addr) (sum gains) {
 	for _, w := range slices.Concat(v.panel, v.others) {
 		if w.meet(kin) >= 0 && slices.ContainsFunc(w.path, func(n node) bool { return n.addr == addr }) {
-			gain += w.gain[v.cell]
+			sum.add(&w.gain)
 		}
 	}
-	return gain
+	return sum
 }
 
 // addLink adds one step. A hole in it may be a router that is only short of replies, which other traces then show.
@@ -345,6 +392,9 @@ func (v *view) addLink(c *claim, b bounds) {
 			if v.harmAt(v.router(l.Near).Kin, l.Far) <= -v.Sure {
 				continue
 			}
+			// What no trace shows may not be there, and cannot be left out either.
+			l, traced := v.asTraced(l)
+			c.unfilled = c.unfilled || !traced
 			c.list(v.atlas, l)
 			if hidden := v.router(way[max(1, i)].Near).Kin; !slices.Contains(between, hidden) {
 				between, c.beside = append(between, hidden), append(c.beside, place{Kind: span, Near: v.router(l.Near).ID, Far: l.Far})
@@ -418,7 +468,7 @@ func (v *view) narrow(all []*rival) {
 	}
 	for _, best := range all {
 		i := slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w && x.ttl > f.From && x.ttl <= f.To })
-		if i < 0 || best.against > 0 || inside < 0.5 || best.isEnd() {
+		if i < 0 || best.against > 0 || inside < surelyInside || best.isEnd() {
 			continue
 		}
 		c := claim{}
@@ -446,7 +496,7 @@ func (v *view) narrow(all []*rival) {
 func (v *view) mayNotNarrow(c *claim, near float64) bool {
 	f := &v.Finding
 	return near >= v.Bracket && c.along.from > f.From || c.along.to < f.To && v.runsOn(c) ||
-		c.unfilled || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
+		c.unfilled || c.unlisted || len(c.alike) > 0 || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 
 // narrowing reports whether a finding may yet be cut down. That costs few probes, and limited routers take long.

@@ -93,7 +93,7 @@ func (r *rival) prior() float64 {
 		// It takes a hidden tunnel, or a router whose addresses have not been joined, as those of links out often have not.
 		return -3 + 1.5*oneIf(r.Kind == fan && slices.ContainsFunc(r.on, func(c crossing) bool { return c.path[c.ttl].Answers == seam.ByLinkOut }))
 	case rung:
-		return -2.2 - 1.2*float64(r.width)
+		return -1 - 1.2*float64(r.width)
 	case stub:
 		return -0.5 * float64(1+min(5, len(r.targets))) // Many hosts seldom suffer just alike.
 	case cable, router, site:
@@ -272,7 +272,7 @@ func (v *view) weigh(r *rival) {
 		r.beside += r.parts[i].in * r.parts[i].others[r.cell%len(rates)]
 	}
 	r.byFlows = v.corroborated(r, max(0, r.fit-fit)) * v.uneased()
-	if r.Kind == exit || r.Kind == void || r.Kind == rung {
+	if r.Kind == exit || r.Kind == void {
 		r.byFlows += min(kinWrong, v.clearedByKin(r))
 	}
 	if r.cleared = r.byFlows + r.byHops; r.Kind == router {

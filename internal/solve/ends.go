@@ -15,7 +15,7 @@ func (v *view) blameEnd(all, open []*rival) {
 	alone := !slices.ContainsFunc(open, func(r *rival) bool { return r != end })
 	news := v.isNews(end)
 	if end.Kind == target && news {
-		alone = v.neighboursWell(end) && alone
+		alone = v.neighboursWell(end) && !v.lastRouterSuffers(end) && !v.picksAgents(end) && alone
 	}
 	v.atLast = lastReason(end, inside)
 	switch {
@@ -80,6 +80,28 @@ func (v *view) neighboursWell(end *rival) bool {
 	}
 	beside := total(keep(v.others, func(w *witness) bool { return !w.oneWay && slices.Contains(from, w.ends()) }))
 	return beside[v.cell%len(rates)] <= -v.Witness && unevenBy(end.on) <= 0
+}
+
+// lastRouterSuffers reports whether the router before a target loses replies at a rate like the target's. No sick host does that, but a way back does.
+func (v *view) lastRouterSuffers(end *rival) bool {
+	var replies count
+	for _, c := range end.on {
+		replies.add(c.hopAt(len(c.Flow.Hops)), 1)
+	}
+	return v.p < 0.9 && replies.rate() < v.over(2*v.p) && replies.versus(v.over(v.p/3), v.base) >= v.Witness
+}
+
+// picksAgents reports whether a target is not seen to hurt several agents, and all alike.
+// A router that hashes addresses alone sends all replies between two hosts one way, and their neighbours' another.
+func (v *view) picksAgents(end *rival) bool {
+	each, _ := v.voices(keep(v.panel, func(w *witness) bool { return w.Flow.Tuple.Dst == end.Far }), whole)
+	var some, loudest, sum float64
+	for _, a := range each {
+		hurt := a.versus(v.over(v.least), v.base)
+		some, loudest, sum = some+either(0, -hurt)-math.Ln2, max(loudest, hurt), sum+hurt
+	}
+	all, _ := v.voices(slices.Concat(v.panel, v.others), whole)
+	return some >= v.Witness || len(all) > 1 && sum-loudest < v.Bracket
 }
 
 // lastReason says more than mayBeEnds does of harm to all the targets of one router, if it can.

@@ -262,7 +262,8 @@ func (v *view) track(open []*rival) {
 		if r.isEnd() {
 			return 2
 		}
-		return max(r.offsets[0], -r.offsets[0])
+		// A rung shares its flows with the likelier rivals beside it, and must not crowd those out.
+		return max(r.offsets[0], -r.offsets[0]) + 2*int(oneIf(r.Kind == rung))
 	}
 	open = slices.Clone(open)
 	slices.SortStableFunc(open, func(a, b *rival) int { return cmp.Compare(distance(a), distance(b)) })

@@ -74,7 +74,8 @@ func (w *witness) reach(ttl int, s symptom, retraces bool) (likely, possible int
 			}
 			return likely, to - 1
 		}
-		if goesOn = goesOn && (hop.Tunnel || sameLink || !retraces); goesOn {
+		// Replies that are as long as they would be by either way may take either.
+		if goesOn = goesOn && (hop.Tunnel || sameLink || !retraces || longer && int(hop.Back-next.Back) == to-ttl); goesOn {
 			likely = to
 		}
 		ttl = to

@@ -18,7 +18,7 @@ type rival struct {
 	// targets are those of a stub that suffer.
 	targets []netip.Addr
 	bad     float64
-	// width is how many routers a rung takes for one.
+	// width is how many pieces of the map a rung takes for one link.
 	width int
 
 	// on holds the panel's flows that may cross it, and off the other flows that tell of it.
@@ -92,7 +92,7 @@ func (v *view) rivals(harm func(*witness) float64) []*rival {
 		r.locate(harm)
 		v.addUnsure(r)
 	}
-	return append(all, v.rungs(harm)...)
+	return append(all, v.rungs(all, harm)...)
 }
 
 // harmByPlace sums the panel's harm for each place on the chart, and in all. Seen lists the places that have any, as they were met.
@@ -112,46 +112,6 @@ func (v *view) harmByPlace(harm func(*witness) float64) (sums []float64, seen []
 		}
 	}
 	return sums, seen, bad
-}
-
-// A rung has at most rungWidth routers at its narrower end, and lies within rungReach hops of the suspect.
-const rungWidth, rungReach = 4, 4
-
-// rungs stand for the links that no place tells, since their routers' addresses have not been joined.
-// Without them, the link next to such a one would take the blame.
-func (v *view) rungs(harm func(*witness) float64) (rungs []*rival) {
-	for offset := -rungReach; offset <= rungReach; offset++ {
-		var nears, fars []netip.Addr
-		bad, intoSilence := 0.0, 0.0
-		inside := func(w *witness) bool { return w.anchor+offset >= 2 && w.anchor+offset < len(w.path)-1 }
-		for _, w := range v.panel {
-			if ttl := w.anchor + offset; inside(w) && harm(w) > 0 {
-				bad, intoSilence = bad+harm(w), intoSilence+harm(w)*oneIf(w.path[ttl].hole() && !w.path[ttl-1].hole())
-				if within := w.legs[ttl].within; min(len(nears), len(fars)) <= rungWidth {
-					nears, fars = including(nears, w.path[within.from].Kin), including(fars, w.path[within.to].Kin)
-				}
-			}
-		}
-		r := v.scratch.rival(place{Kind: rung, Offset: offset})
-		if r.width = min(len(nears), len(fars)); len(nears) > 1 && intoSilence > 0.8*bad {
-			r.width = 0 // Nothing joins a router's addresses when only silence follows it.
-		} else if r.width < 2 || r.width > rungWidth {
-			continue
-		}
-		taken := make([]bool, len(v.chart.sections))
-		for _, w := range keep(v.panel, inside) {
-			r.join(w, w.anchor+offset, true)
-			taken[w.legs[w.anchor+offset].section] = true
-		}
-		for _, w := range v.others {
-			if i := slices.IndexFunc(w.legs[1:], func(l leg) bool { return taken[l.section] }); i >= 0 && w.N > 0 {
-				r.join(w, i+1, true)
-			}
-		}
-		r.locate(harm)
-		rungs = append(rungs, r)
-	}
-	return rungs
 }
 
 // dropRepeats zeroes the harm of each place that is there to join several links, but has that of just one.

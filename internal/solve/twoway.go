@@ -32,6 +32,9 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	// One-way counts may come from another fault on a few flows, if siblings suffer as much as the flows across the claim.
 	out, unblocked := b.outward(), b.without >= min(v.Outward-v.Bracket, b.outward()-0.5) && (b.controls < v.Witness || b.siblings >= v.Bracket)
 	out -= v.luck(b)
+	if b.controls >= v.Hurt && b.second()+b.twins/2 < v.Bracket {
+		return true, false // Something hurts the siblings too. A way back that takes more of one than of the other would do all of it.
+	}
 	// A recording may never hold the second witness, without which the fault may be on the same link's way back.
 	if second := b.second() >= v.Witness-1; unblocked && out >= v.Outward && (second || !v.Live) {
 		return !second, true

@@ -14,6 +14,27 @@ func (at *atlas) sameLink(a, b verdict.Link) bool {
 		(at.router(a.Near).ID == at.router(b.Near).ID || far.oneLink() && a.HiddenHops == 0 && at.router(a.Near).Kin == at.router(b.Near).Kin)
 }
 
+// asTraced returns a link by the addresses that traces show it with, if any does. Its own may only seem to be the same routers'.
+func (c *court) asTraced(l verdict.Link) (verdict.Link, bool) {
+	if c.isTraced(l) {
+		return l, true
+	}
+	for _, far := range slices.Concat([]netip.Addr{l.Far}, c.kinOf(l.Far)) {
+		for _, in := range c.gauges.into[far] {
+			if int(in.Step.Gap) == l.HiddenHops && c.router(in.Step.Near).Kin == c.router(l.Near).Kin {
+				return verdict.Link{Near: in.Step.Near, Far: far, HiddenHops: l.HiddenHops}, true
+			}
+		}
+	}
+	return l, false
+}
+
+func (c *court) isTraced(l verdict.Link) bool {
+	return slices.ContainsFunc(c.gauges.into[l.Far], func(in *lane) bool {
+		return int(in.Step.Gap) == l.HiddenHops && c.router(in.Step.Near).ID == c.router(l.Near).ID
+	})
+}
+
 // oftenShown reports whether traces often show a router right before an address.
 func (c *court) oftenShown(addr netip.Addr) bool {
 	all, _ := steady(c.gauges.into[addr])

@@ -132,6 +132,7 @@ func (w *World) newRun(config Run) *run {
 	r.newLimits()
 	for number := range w.shards {
 		t := w.newTracer(uint64(number))
+		t.weather = &r.weather
 		t.random = rand.New(rand.NewPCG(w.Scenario.Seed^config.Seed<<20, uint64(1000+number)))
 		r.shards = append(r.shards, &shard{tracer: t, run: r, number: number, layout: &w.shards[number]})
 	}

@@ -61,6 +61,8 @@ type tracer struct {
 	random *rand.Rand
 	it     emu.Itinerary
 	path   truePath
+	// weather is nil until a run begins.
+	weather *weather
 }
 
 func (w *World) newTracer(stream uint64) *tracer {
@@ -160,9 +162,21 @@ func (t *tracer) trueHop(tuple evidence.Flow, ttl uint8, at clock.Time) (hop sea
 	case !it.From.IsValid():
 		hop.Unheard = true
 	default:
-		hop = seam.Hop{Addr: it.From, RTT: it.RTT, Back: hopsBack(it.ReplyTTL), Fresh: true, Tunnel: t.Scenario.Routers[it.Router].LabelSwitched}
+		hop = seam.Hop{Addr: it.From, RTT: it.RTT + t.added(), Back: hopsBack(it.ReplyTTL), Fresh: true, Tunnel: t.Scenario.Routers[it.Router].LabelSwitched}
 	}
 	return hop, it.Arrived
+}
+
+// added is the delay that slow links add to the quickest way of the last itinerary.
+func (t *tracer) added() (sum time.Duration) {
+	for _, leg := range t.it.Legs {
+		for i := 0; t.weather != nil && i < len(leg.Arcs); i++ {
+			if slow := t.weather.arcs[leg.Arcs[i]]; slow != nil && (len(leg.Shares) == 0 || leg.Shares[i] > 0.999) {
+				sum += slow.added
+			}
+		}
+	}
+	return sum
 }
 
 // firstTrace gives a flow that nobody has seen yet its path, with the usual holes.

@@ -1,0 +1,130 @@
+package solve
+
+import (
+	"net/netip"
+	"slices"
+
+	"hopscope/internal/model/verdict"
+)
+
+// Every other rival trusts the map to say which addresses are one router's. A rung is a link as it would be if the map were wrong.
+// Without one, the link next to it would take the blame.
+
+// A rung takes at most rungWidth pieces of the map for one link, and lies within rungReach hops of the suspect.
+const rungWidth, rungReach = 4, 4
+
+// A step is a flow's leg that ends at ttl.
+type step struct {
+	*witness
+	ttl int
+}
+
+func (s step) near() *node { return &s.path[s.legs[s.ttl].within.from] }
+
+func (s step) far() *node { return &s.path[s.legs[s.ttl].within.to] }
+
+func (s step) section() int32 { return s.legs[s.ttl].section }
+
+// before returns the router from which the flow comes to the step.
+func (s step) before() netip.Addr {
+	return s.path[s.legs[s.legs[s.ttl].within.from].within.from].Kin
+}
+
+// rungs returns one for each distance from the suspect at which no other rival stands for all the flows that suffer.
+func (v *view) rungs(rivals []*rival, harm func(*witness) float64) (rungs []*rival) {
+	for offset := -rungReach; offset <= rungReach; offset++ {
+		var all, hurt []step
+		bad, intoSilence := 0.0, 0.0
+		for _, w := range v.panel {
+			ttl := w.anchor + offset
+			if ttl < 2 || ttl >= len(w.path)-1 {
+				continue
+			}
+			if all = append(all, step{w, ttl}); harm(w) > 0 {
+				hurt = append(hurt, step{w, ttl})
+				bad, intoSilence = bad+harm(w), intoSilence+harm(w)*oneIf(w.path[ttl].hole() && !w.path[ttl-1].hole())
+			}
+		}
+		if len(hurt) == 0 {
+			continue
+		}
+		others, abreast := v.onSameSteps(all)
+		width := pieces(hurt)
+		if intoSilence > 0.8*bad {
+			width = 1 // Nothing joins a router's addresses when only silence follows it.
+		}
+		oneStep := !slices.ContainsFunc(hurt, func(s step) bool { return s.section() != hurt[0].section() })
+		covered := slices.ContainsFunc(rivals, func(r *rival) bool {
+			return (r.Kind == fan || r.Kind == exit || r.Kind == funnel && width > 1) && r.bad > 0.999*bad && slices.Contains(r.offsets, offset)
+		})
+		if width > rungWidth || (oneStep || covered) && !abreast {
+			continue
+		}
+		r := v.scratch.rival(place{Kind: rung, Offset: offset})
+		for _, s := range slices.Concat(all, others) {
+			r.join(s.witness, s.ttl, true)
+		}
+		r.width = width + int(oneIf(oneStep || covered))
+		r.locate(harm)
+		rungs = append(rungs, r)
+	}
+	return rungs
+}
+
+// onSameSteps returns the other flows that surely take one of the panel's steps. It leaves out those that run abreast, and reports whether any do:
+// they come from the same router by another address. That may be a parallel link, or a branch whose meeting with the panel's no trace shows.
+func (v *view) onSameSteps(panel []step) (others []step, abreast bool) {
+	taken := make([][]step, len(v.chart.sections))
+	for _, s := range panel {
+		ways := &taken[s.section()]
+		if !slices.ContainsFunc(*ways, func(o step) bool { return o.near().addr == s.near().addr }) {
+			*ways = append(*ways, s)
+		}
+	}
+	for _, w := range v.others {
+		i := slices.IndexFunc(w.legs[1:], func(l leg) bool { return taken[l.section] != nil })
+		if i < 0 || w.N == 0 {
+			continue
+		}
+		s, ways := step{w, i + 1}, taken[w.legs[i+1].section]
+		if slices.ContainsFunc(ways, func(o step) bool { return o.near().addr == s.near().addr }) ||
+			!slices.ContainsFunc(ways, func(o step) bool { return o.before() == s.before() }) {
+			others = append(others, s)
+		} else {
+			abreast = true
+		}
+	}
+	return others, abreast
+}
+
+// pieces counts the groups that some steps fall into. One link's steps hang together,
+// since any address of its near router leads to any of its far one's.
+func pieces(steps []step) (n int) {
+	type end struct {
+		addr netip.Addr
+		kind int
+	}
+	joined := map[end]end{}
+	root := func(e end) end {
+		for next, ok := joined[e]; ok; next, ok = joined[e] {
+			e = next
+		}
+		return e
+	}
+	seen := map[end]bool{}
+	for _, s := range steps {
+		near, far := end{s.near().Kin, 0}, end{s.far().addr, 1}
+		if slices.Contains(verdict.Mates(far.addr), s.near().addr) {
+			near = end{s.before(), 2} // Its address is that of the link out, and so says nothing of which router it is.
+		}
+		for _, e := range [...]end{near, far} {
+			if !seen[e] {
+				seen[e], n = true, n+1
+			}
+		}
+		if near, far = root(near), root(far); near != far {
+			joined[far], n = near, n-1
+		}
+	}
+	return n
+}
