@@ -24,10 +24,10 @@ type claim struct {
 	ends  []bounds
 	// beside leads to the routers that other traces show where it has a hole, and akin to those that only seem to be its own.
 	beside, akin []place
-	// alike leads to the addresses that may be those of its far routers, and whose flows have yet to show whether they suffer.
-	alike []place
-	// unfilled is set if one of its hops is a guess, and unlisted if the fault may be on a parallel link that no trace shows.
-	unfilled, unlisted bool
+	// awaited leads to the parallel links whose flows have yet to show whether they suffer.
+	awaited []place
+	// unfilled is set if its links cannot be listed yet: one of its hops is a guess, or a parallel link is in doubt.
+	unfilled bool
 }
 
 // bounds says where a claim starts and ends on a flow that suffers.
@@ -73,17 +73,37 @@ func (v *view) claimOf(rivals []*rival, best *rival) claim {
 	for _, r := range rivals {
 		total += r.chance
 	}
-	least, shown := math.Inf(1), v.shownOutward()
+	least, shown, harms := math.Inf(1), v.shownOutward(), v.harmByAddresses()
 	for _, x := range paths {
 		along, doubt := x.enclose(chances[x.witness], total, v.allowed())
 		// A flow that goes on into silence as far as its target may suffer there, whatever hurts the other sections.
 		toTarget := best.several && !best.isWhole() && along.to == len(along.path)-1
-		if cost := v.cost(along, doubt) + along.unshown(shown) + 10*oneIf(toTarget); cost < least {
+		if cost := v.cost(along, doubt) + along.unshown(shown) + v.borrowed(along, harms) + 10*oneIf(toTarget); cost < least {
 			c.along, c.doubt, least = along, doubt, cost
 		}
 	}
 	v.spell(&c, rivals, best)
 	return c
+}
+
+// harmByAddresses sums the panel's evidence for each step, by the very addresses at its ends.
+func (v *view) harmByAddresses() map[verdict.Link]float64 {
+	harms := map[verdict.Link]float64{}
+	for _, w := range v.panel {
+		for ttl := 1; ttl < len(w.legs); ttl = w.legs[ttl].within.to + 1 {
+			harms[bounds{w, w.legs[ttl].within}.link()] += w.gain[v.cell]
+		}
+	}
+	return harms
+}
+
+// borrowed is the cost of a stretch whose harm is shown only under other addresses of its routers. Those may be wrongly joined.
+func (v *view) borrowed(b bounds, harms map[verdict.Link]float64) float64 {
+	least := v.Hurt
+	for _, l := range b.legs[b.from+1 : b.to+1] {
+		least = min(least, harms[bounds{b.witness, l.within}.link()])
+	}
+	return min(2, (1-least/v.Hurt)/2)
 }
 
 // shownOutward marks the sections of the suffering flows on which the test of direction rests.
@@ -283,92 +303,6 @@ func (c *claim) list(at *atlas, l verdict.Link) {
 	}
 }
 
-// addParallels adds the other addresses of a far router, if some flows may be spared and it may answer from the link out.
-// Its address then says nothing of which parallel link a probe came in by.
-func (v *view) addParallels(c *claim) {
-	// Half of the flows at twice the rate look the same at first.
-	surelyEven := v.sum.evenness() >= v.Witness
-	for _, l := range slices.Clone(c.Links) {
-		near, answers := v.router(l.Near).Kin, v.router(l.Far).Answers
-		if answers == seam.ByLinkIn || surelyEven && !v.answersTwoWays(l.Far) {
-			continue
-		}
-		follows := func(far netip.Addr) bool {
-			return slices.ContainsFunc(v.gauges.into[far], func(in *lane) bool {
-				return v.router(in.Step.Near).Kin == near && int(in.Step.Gap) == l.HiddenHops
-			})
-		}
-		had := len(c.Links)
-		for _, far := range v.kinOf(l.Far) {
-			if harm := v.harmAt(near, far); follows(far) && harm > -v.Sure {
-				parallel, _ := v.asTraced(verdict.Link{Near: l.Near, Far: far, HiddenHops: l.HiddenHops})
-				if c.list(v.atlas, parallel); harm < 0 && v.router(far).ID != v.router(l.Far).ID {
-					c.akin = append(c.akin, place{Kind: arrival, Far: far})
-				}
-			}
-		}
-		if !surelyEven {
-			v.addLookalikes(c, l)
-		}
-		// Its replies may never leave by the link at fault, which then has no address to be named by.
-		byLinkOut := answers == seam.ByLinkOut || !isEven(v.cell) && slices.ContainsFunc(v.kinOf(l.Far), v.followsSeveral)
-		c.unlisted = c.unlisted || len(c.Links) == had && !surelyEven && byLinkOut && len(v.kinOf(l.Far)) > 1
-	}
-}
-
-// followsSeveral reports whether traces show an address right after more than one router, as that of a link in never is.
-func (c *court) followsSeveral(addr netip.Addr) bool {
-	var nears []netip.Addr
-	for _, in := range c.gauges.into[addr] {
-		if in.Step.Gap == 0 {
-			nears = including(nears, c.router(in.Step.Near).Kin)
-		}
-	}
-	return len(nears) > 1
-}
-
-// addLookalikes adds the addresses that have not been joined to a link's far one, though they follow and lead to the same routers, if their flows suffer too.
-func (v *view) addLookalikes(c *claim, l verdict.Link) {
-	leadsTo := func(addr netip.Addr) (nexts []netip.Addr) {
-		for _, out := range v.gauges.from[addr] {
-			if out.Step.Far.IsValid() {
-				nexts = including(nexts, out.Step.Far)
-			}
-		}
-		return nexts
-	}
-	nexts := leadsTo(l.Far)
-	for _, near := range v.aliasesOf(l.Near) {
-		for _, out := range v.gauges.from[near] {
-			far := out.Step.Far
-			if !far.IsValid() || int(out.Step.Gap) != l.HiddenHops || len(out.Rates) == 0 || v.router(far).Kin == v.router(l.Far).Kin || v.router(far).Answers == seam.ByLinkIn ||
-				!slices.ContainsFunc(leadsTo(far), func(next netip.Addr) bool { return slices.Contains(nexts, next) }) {
-				continue
-			}
-			// Even if all flows at one address suffer, only some may at the next.
-			sum := v.gainsAt(v.router(near).Kin, far)
-			if harm := max(sum[v.cell], sum[v.cell%len(rates)+len(rates)]); harm >= v.Bracket {
-				c.list(v.atlas, verdict.Link{Near: near, Far: far, HiddenHops: l.HiddenHops})
-			} else if harm > -v.Witness {
-				c.alike = including(c.alike, place{Kind: span, Near: v.router(near).ID, Far: far})
-			}
-		}
-	}
-}
-
-// answersTwoWays reports whether a router gives one site's suffering flows an address and another: its links back may be parallel.
-func (v *view) answersTwoWays(addr netip.Addr) bool {
-	var with, without []string
-	for _, w := range v.hurt(v.panel) {
-		if ttl := w.meet(v.router(addr).Kin); ttl >= 0 && w.path[ttl].addr == addr {
-			with = including(with, w.Flow.Site)
-		} else if ttl >= 0 {
-			without = including(without, w.Flow.Site)
-		}
-	}
-	return slices.ContainsFunc(with, func(site string) bool { return slices.Contains(without, site) })
-}
-
 // harmAt is the evidence that the flows suffer which meet a likely router and an address.
 func (v *view) harmAt(kin, addr netip.Addr) float64 { return v.gainsAt(kin, addr)[v.cell] }
 
@@ -496,7 +430,7 @@ func (v *view) narrow(all []*rival) {
 func (v *view) mayNotNarrow(c *claim, near float64) bool {
 	f := &v.Finding
 	return near >= v.Bracket && c.along.from > f.From || c.along.to < f.To && v.runsOn(c) ||
-		c.unfilled || c.unlisted || len(c.alike) > 0 || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
+		c.unfilled || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 
 // narrowing reports whether a finding may yet be cut down. That costs few probes, and limited routers take long.

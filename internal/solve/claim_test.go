@@ -58,3 +58,35 @@ func TestALongGapIsNoSilentRegionIfOtherTracesShowARouterInIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimWaitsRatherThanListALinkThatNoTraceShows(t *testing.T) {
+	// A few traces show the limited router b before c, but none after a.
+	v, flows := viewOf(map[string]float64{"a*c": 20, "w*c": 0, "x*c": 0, "y*c": 0, "zbc": 0})
+	v.Limits = map[netip.Addr]float32{hopAddr('b'): 1}
+	var c claim
+	if v.addLink(&c, bounds{flows["a*c"], stretch{1, 3}}); !c.unfilled {
+		t.Errorf("it lists %v", c.Links)
+	}
+}
+
+func TestATargetIsNamedOnlyIfItHurtsSeveralAgentsAlike(t *testing.T) {
+	for _, c := range []struct {
+		lost  []float64
+		picks bool
+	}{{[]float64{15, 15, 15}, false}, {[]float64{30, 15, 0}, true}, {[]float64{15}, true}} {
+		v, _ := viewOf(nil)
+		v.odds, v.least = newOdds(0.001), 0.03
+		flow := func(agent string, target rune, lost float64) *witness {
+			f := &seam.Flow{Agent: agent}
+			f.Tuple.Dst = hopAddr(target)
+			return &witness{member: &member{Flow: f}, flowOdds: &flowOdds{}, count: count{500, lost}}
+		}
+		v.others = []*witness{flow("other", 'n', 0)}
+		for i, lost := range c.lost {
+			v.panel = append(v.panel, flow(string(rune('a'+i)), 't', lost))
+		}
+		if got := v.picksAgents(&rival{place: place{Kind: target, Far: hopAddr('t')}}); got != c.picks {
+			t.Errorf("agents that lose %v of 500 are picked: %v, want %v", c.lost, got, c.picks)
+		}
+	}
+}

@@ -27,8 +27,8 @@ func (v *view) objection(c *claim, all []*rival, best *rival) string {
 		v.near, v.far = v.bracket(c.ends)
 	}
 	switch _, farToCome := v.toCome(c.ends); {
-	case v.routers(c.along)+len(c.akin) > v.MaxRouters, len(c.beside) > 0 && c.along.to-c.along.from+len(c.beside) > v.MaxRouters, len(c.alike) > 0, c.unlisted:
-		for _, p := range slices.Concat(c.beside, c.akin, c.alike) {
+	case v.routers(c.along)+len(c.akin) > v.MaxRouters, len(c.beside) > 0 && c.along.to-c.along.from+len(c.beside) > v.MaxRouters, len(c.awaited) > 0:
+		for _, p := range slices.Concat(c.beside, c.akin, c.awaited) {
 			v.Open = including(v.Open, p)
 		}
 		return tooWide

@@ -33,6 +33,14 @@ func (v *view) grewAtOnset() bool {
 	return early && 5*young > 2*len(v.panel)
 }
 
+// outgrewCalm reports whether the suspect's load is well over any that it has borne without loss. A panel shows only the flows that were there when it was drawn.
+func (v *view) outgrewCalm() bool {
+	// A gauge that has borne next to nothing began after the onset, as in a restarted solver. The flows' own past must then do.
+	const borne, nothing = 0.8, 0.125
+	load, carried := steady(v.gauges.across(v.selector(v.Suspect)))
+	return !v.Suspect.isEnd() && carried > nothing*load && carried < borne*load
+}
+
 // alwaysFull reports whether a link's loss has no calm before it. A recording has no other way to tell it from a policer.
 func (v *view) alwaysFull() bool {
 	var before count

@@ -160,7 +160,7 @@ func (c *court) waysAcross(l verdict.Link, known map[verdict.Link][][]verdict.Li
 }
 
 // plainLinks reports whether each of a rival's far addresses follows one router on the whole map, and leads on to addresses of its own.
-// Several routers would reach a hidden one, and one router's addresses would lead to the same next hops.
+// Several routers would reach a hidden one, though they then seem to be kin, and one router's addresses would lead to the same next hops.
 func (v *view) plainLinks(r *rival) bool {
 	var fars []netip.Addr
 	for _, c := range r.on {
@@ -172,8 +172,10 @@ func (v *view) plainLinks(r *rival) bool {
 	for _, far := range fars {
 		var nears []netip.Addr
 		for _, l := range v.gauges.into[far] {
-			if l.Step.Gap == 0 {
-				nears = including(nears, v.router(l.Step.Near).Kin)
+			if near := v.router(l.Step.Near); l.Step.Gap == 0 && r.Kind == fan {
+				nears = including(nears, near.ID)
+			} else if l.Step.Gap == 0 {
+				nears = including(nears, near.Kin)
 			}
 		}
 		if len(nears) != 1 || v.router(far).Answers == seam.ByLinkOut {

@@ -1,0 +1,86 @@
+package solve
+
+import (
+	"net/netip"
+	"slices"
+
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+// A router that answers from the link out gives an address that says nothing of which parallel link a probe came in by.
+// The sign is a fault that spares some of the flows at that address. The claim must then list the router's other addresses too.
+
+// addParallels adds those whose flows suffer, and waits for the ones in doubt.
+func (v *view) addParallels(c *claim) {
+	// Half of the flows at twice the rate look the same at first.
+	surelyEven := v.sum.evenness() >= v.Witness
+	for _, l := range slices.Clone(c.Links) {
+		answers := v.router(l.Far).Answers
+		// One hash that picks both the way in and the way back makes a link out pass for a link in.
+		if answers == seam.ByLinkIn && isEven(v.cell) || surelyEven && !v.answersTwoWays(l.Far) {
+			continue
+		}
+		had := len(c.Links)
+		for _, p := range v.parallels(l, !surelyEven) {
+			v.addParallel(c, l, p)
+		}
+		// Its replies may never leave by the link at fault, which then has no address to be named by.
+		byLinkOut := answers == seam.ByLinkOut || answers == seam.Unknown && !isEven(v.cell)
+		c.unfilled = c.unfilled || len(c.Links) == had && !surelyEven && byLinkOut && len(v.kinOf(l.Far)) > 1
+	}
+	c.unfilled = c.unfilled || len(c.awaited) > 0 || len(c.akin) > 0 && v.routers(c.along)+len(c.akin) > v.MaxRouters
+}
+
+// addParallel adds the link p beside l, unless its flows come back.
+func (v *view) addParallel(c *claim, l, p verdict.Link) {
+	// Even if all flows at one address suffer, only some may at the next.
+	sum := v.gainsAt(v.router(p.Near).Kin, p.Far)
+	flows := place{Kind: span, Near: v.router(p.Near).ID, Far: p.Far}
+	switch harm := max(sum[v.cell], sum[v.cell%len(rates)+len(rates)]); {
+	case harm <= -v.Witness:
+	case harm >= v.Bracket:
+		c.list(v.atlas, p)
+	case v.age() < 2*v.Patience:
+		c.awaited = including(c.awaited, flows)
+	default:
+		if c.list(v.atlas, p); v.router(p.Far).ID != v.router(l.Far).ID {
+			c.akin = including(c.akin, flows)
+		}
+	}
+}
+
+// parallels returns the traced links from a link's near router to the other addresses of its far one.
+// With lookalikes it takes in the addresses that have not been joined to that, but lead to the same next hops.
+func (c *court) parallels(l verdict.Link, lookalikes bool) (links []verdict.Link) {
+	leadsAlike := func(far netip.Addr) bool {
+		return slices.ContainsFunc(c.gauges.from[far], func(out *lane) bool {
+			return out.Step.Far.IsValid() && c.gauges.lanes[seam.Step{Near: l.Far, Far: out.Step.Far, Gap: out.Step.Gap}] != nil
+		})
+	}
+	for _, near := range slices.Concat([]netip.Addr{l.Near}, c.kinOf(l.Near)) {
+		for _, out := range c.gauges.from[near] {
+			far := out.Step.Far
+			if !far.IsValid() || far == l.Far || int(out.Step.Gap) != l.HiddenHops || slices.ContainsFunc(links, func(o verdict.Link) bool { return o.Far == far }) {
+				continue
+			}
+			if c.router(far).Kin == c.router(l.Far).Kin || lookalikes && c.router(far).Answers != seam.ByLinkIn && leadsAlike(far) {
+				links = append(links, verdict.Link{Near: near, Far: far, HiddenHops: l.HiddenHops})
+			}
+		}
+	}
+	return links
+}
+
+// answersTwoWays reports whether a router gives one site's suffering flows an address and another: its links back may be parallel.
+func (v *view) answersTwoWays(addr netip.Addr) bool {
+	var with, without []string
+	for _, w := range v.hurt(v.panel) {
+		if ttl := w.meet(v.router(addr).Kin); ttl >= 0 && w.path[ttl].addr == addr {
+			with = including(with, w.Flow.Site)
+		} else if ttl >= 0 {
+			without = including(without, w.Flow.Site)
+		}
+	}
+	return slices.ContainsFunc(with, func(site string) bool { return slices.Contains(without, site) })
+}
