@@ -17,3 +17,12 @@ The mark is lent between flows, as hop counts were.
 **What did not work.** Likelier priors for links between unjoined routers only delayed the false claims. Letting any cleared rival stop the widening did nothing, since the wrongly joined branches cleared one.
 
 **Left.** A lossy router whose addresses are not joined is still no rival. `TestKnownClaims` shows that.
+
+## Two scripts that no solver can pass
+
+In "delay in a tunnel whose routers answer by way of its end", the tunnel's routers quote no label, and their hop counts and usual round trips are those of plain routers. Their replies just become 40 ms late as the last link does.
+Every probe, at every TTL, then fares as it would with 40 ms on the link into the tunnel. A tunnel that really sends its replies on is named whole, as "delay on the last link of a tunnel that quotes its labels" shows.
+
+In "two faults at one router", the router's own replies lose 3% on the link back, and all that it forwards loses 3% on the next link. Every probe fares as it would with 3% on the link into the router.
+
+To pass either, a solver would have to widen every claim on links in series, whatever the replies show. Both stay as expected failures.

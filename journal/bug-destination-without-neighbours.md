@@ -16,3 +16,10 @@ The trial calls for those flows. Without them the verdict is `undetermined`, wit
 **Cost.** A target behind a silent router is never named, even if it is dead.
 
 **What did not work.** The review's experiment asked for 2 nats of evidence that all flows suffer, and had no case for total loss. Here it is enough that nothing speaks against that.
+
+## A way back that one target takes
+
+`lab sweep --noiseless --family chain --seed 9008 --only link:l69:r42` still named a target. Routers that hash only addresses send all replies between two hosts one way, and the neighbours' another.
+
+A target is now named only if it hurts two agents or more, and all alike, and if its last router's replies do not lose at a like rate. A trial that sees just one agent skips the first test.
+The tests are `TestATargetIsNamedOnlyIfItHurtsSeveralAgentsAlike` and a replay in `TestMendedClaims`. The cost is that a target which only one agent of a fleet probes stays `undetermined`.

@@ -19,5 +19,13 @@ A true fault that is tried late can lose its name too, as one of the six in `Tes
 **What did not work.** We first applied both tests in full to any loss, which mended four written policers of four. But a true fault that began 30 s into a recording, while flows were still starting, then lost its name.
 Six tests of the engine showed that, and we took it back. That brought back the false claim of seed 9522, until the second share was added.
 
-**Left.** A policer that bears a recording's first flows and fills later is still named: the script "a policer that bears the first flows of a recording" is an expected failure.
-Loss over 98% skips both tests, so that a dead link is named. With live agents about one full policer in 250 is still named.
+## A policer that fills later
+
+One that bore a recording's first flows was still named. The test of growth looked at the panel, which holds only the flows that were there when it was drawn.
+Now the link's own gauge must have carried four fifths of its present load without loss, and the test is made afresh at each look until there is a name.
+Three written pairs of policers gave false blame in 8 runs of 9 before, and in none after. The script "a policer that bears the first flows of a recording" is a plain test.
+Stricter rules on the panel's flows mended one run of the eight, or made it worse.
+
+The cost is that a fault gets no name if it begins while its link's load is growing fast.
+
+**Left.** A policer that fills just as the load stops growing looks like a fault that begins then. Loss over 98% skips these tests, so that a dead link is named. With live agents about one full policer in 250 is still named.

@@ -13,3 +13,8 @@
 **Cost.** Such claims list more links, and wait if that makes them too wide.
 
 **What did not work.** Nine written networks with limited routers, on three seeds each, never showed the bug. A claim prefers a flow without holes, and a small network soon has one. So the test builds the evidence by hand.
+
+## A router that faded from the map
+
+`lab bench --loop --class plain --runs 1 --family scatter --seed 5124` named a hole with the faulty link in it, and a minute later the hole alone. The limited router had dropped out of the traces, and the shorter list passed for a narrower claim.
+A link in a hole now stays listed until its own flows clear it. The test is `TestALinkInAHoleStaysListedUntilItsOwnFlowsClearIt`.

@@ -430,7 +430,7 @@ func (v *view) narrow(all []*rival) {
 func (v *view) mayNotNarrow(c *claim, near float64) bool {
 	f := &v.Finding
 	return near >= v.Bracket && c.along.from > f.From || c.along.to < f.To && v.runsOn(c) ||
-		c.unfilled || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
+		c.unfilled || v.forgets(c) || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 
 // narrowing reports whether a finding may yet be cut down. That costs few probes, and limited routers take long.

@@ -90,3 +90,14 @@ func TestATargetIsNamedOnlyIfItHurtsSeveralAgentsAlike(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkInAHoleStaysListedUntilItsOwnFlowsClearIt(t *testing.T) {
+	hole := verdict.Link{Near: hopAddr('a'), Far: hopAddr('c'), HiddenHops: 1}
+	for other, want := range map[string]bool{"xyc": false, "xbc": true} {
+		v, flows := viewOf(map[string]float64{"a*c": 20, other: -40})
+		v.Finding.Links = []verdict.Link{hole, {Near: hopAddr('b'), Far: hopAddr('c')}}
+		if got := v.narrower(&claim{Place: verdict.Place{Links: []verdict.Link{hole}}, along: bounds{witness: flows["a*c"]}}); got != want {
+			t.Errorf("with %s clean the hole alone is narrower: %v, want %v", other, got, want)
+		}
+	}
+}

@@ -192,7 +192,11 @@ func (v *view) isLimit(all dose, fresh, mapping bool) bool {
 	// Heavy loss may be more than a swing can move. It is then taken for a limit, and tried again once the traces have died down.
 	// Loss that struck a settled place before the trial did gets the whole test, and is shown by its end.
 	struck := fresh && !mapping && v.Alarmed > heavy
-	hopeless := swung > 8 && lean < 2*v.Witness || swung > 3 && !struck && lean < v.Bracket*(1-2*oneIf(fresh)) || v.Chronic && v.Swing.Doubted == nil && v.neverWell(all)
+	giveUpAt := v.Bracket
+	if fresh {
+		giveUpAt = -v.Witness // The place was well, and a limit gets no verdict. One unlucky swing must not hide a fault.
+	}
+	hopeless := swung > 8 && lean < 2*v.Witness || swung > 3 && !struck && lean < giveUpAt || v.Chronic && v.Swing.Doubted == nil && v.neverWell(all)
 	return hopeless && all.rate() > heavy && v.Suspect.Kind != target && !v.Dosed
 }
 

@@ -415,7 +415,7 @@ func (v *view) narrower(c *claim) bool {
 	if c.Scope == verdict.ScopeRouter || f.Scope == verdict.ScopeRouter {
 		return f.Scope != verdict.ScopeRouter || c.Scope == f.Scope && len(c.Links) > len(f.Links)
 	}
-	return len(c.Links) < len(f.Links)
+	return len(c.Links) < len(f.Links) && !v.forgets(c)
 }
 
 // stands reports whether some part of the finding is still among the likeliest rivals.

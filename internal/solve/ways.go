@@ -51,6 +51,19 @@ func (v *view) waysThrough(b bounds) [][]verdict.Link {
 	return ways[:min(len(ways), 1)]
 }
 
+// forgets reports whether a claim keeps a hole of the finding, but drops a link in it that no flows clear.
+// A router that is short of replies fades from the map while it is still on the way.
+func (v *view) forgets(c *claim) bool {
+	return slices.ContainsFunc(v.Finding.Links, func(l verdict.Link) bool {
+		if c.along.meet(v.router(l.Near).Kin) >= 0 && c.along.meet(v.router(l.Far).Kin) >= 0 {
+			return false // It lies on the claim's own flow, and so in no hole.
+		}
+		around := func(o verdict.Link) bool { return o.HiddenHops > l.HiddenHops && (o.Near == l.Near || o.Far == l.Far) }
+		listed := func(o verdict.Link) bool { return v.sameLink(l, o) }
+		return slices.ContainsFunc(c.Links, around) && !slices.ContainsFunc(c.Links, listed) && v.harmAt(v.router(l.Near).Kin, l.Far) > -v.Sure
+	})
+}
+
 // glimpses returns the ways over routers that are short of replies, and that a few traces show right before a link's far end.
 // Its last hole may be one of them, though no trace shows that router and the near end too.
 func (c *court) glimpses(l verdict.Link) (ways [][]verdict.Link) {

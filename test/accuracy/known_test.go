@@ -30,15 +30,23 @@ type replay func(*testing.T) []string
 func TestMendedClaims(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{
-		"equal hop counts":                swept("scatter", 9074, "link:l126:r60"),
-		"a way back by another provider":  played("way-back-by-another-provider"),
-		"a destination with no neighbour": swept("mesh", 9006, "router:r68"),
-		"lost replies pull a claim early": swept("chain", 9018, "link:l19:r11"),
-		"a policer in a recording":        benched("analyze", "plain-one", "clos", 9522),
-		"direction in a recording":        benched("analyze", "plain-one", "clos", 9507),
-		"siblings on the same link":       swept("mesh", 9021, "link:l144:r5"),
-		"a way out that spares flows":     swept("scatter", 9014, "link:l16:r0"),
-		"a reroute named as a way back":   played("reroute-named-as-way-back"),
+		"equal hop counts":                     swept("scatter", 9074, "link:l126:r60"),
+		"a way back by another provider":       played("way-back-by-another-provider"),
+		"a destination with no neighbour":      swept("mesh", 9006, "router:r68"),
+		"lost replies pull a claim early":      swept("chain", 9018, "link:l19:r11"),
+		"a policer in a recording":             benched("analyze", "plain-one", "clos", 9522),
+		"direction in a recording":             benched("analyze", "plain-one", "clos", 9507),
+		"siblings on the same link":            swept("mesh", 9021, "link:l144:r5"),
+		"a way out that spares flows":          swept("scatter", 9014, "link:l16:r0"),
+		"a reroute named as a way back":        played("reroute-named-as-way-back"),
+		"a way back that one target takes":     swept("chain", 9008, "link:l69:r42"),
+		"a way back that siblings take too":    swept("chain", 9133, "link:l69:r0"),
+		"a link into unjoined addresses":       swept("chain", 9151, "link:l13:r7"),
+		"replies as long by either way":        swept("chain", 9178, "link:l41:r21"),
+		"narrowed while the rest is open":      swept("chain", 9163, "router:r32"),
+		"one address stands for several links": benched("loop", "plain", "internet", 5010),
+		"a link out that passes for a link in": benched("loop", "plain", "internet", 5075),
+		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -53,14 +61,13 @@ func TestMendedClaims(t *testing.T) {
 func TestKnownClaims(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{
-		"a router with unjoined addresses":     swept("chain", 9038, "router:r24"),
-		"a way back that one target takes":     swept("chain", 9008, "link:l69:r42"),
-		"a way out named as a way back":        swept("mesh", 9031, "link:l109:r38"),
-		"a way back that fools siblings":       swept("chain", 9206, "link:l34:r20"),
-		"one address stands for several links": benched("loop", "plain", "internet", 5010),
-		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
-		"a hole hides a limited router":        played("reroutes-2"),
-		"a link that other probes clear":       benched("loop", "plain", "chain", 5013),
+		"a router with unjoined addresses": swept("chain", 9038, "router:r24"),
+		"a way out named as a way back":    swept("mesh", 9031, "link:l109:r38"),
+		"a way back that fools siblings":   swept("chain", 9206, "link:l34:r20"),
+		"a parallel link with no address":  swept("mesh", 9167, "link:l133:r50"),
+		"a full policer":                   swept("internet", 9134, "link:l348:r131"),
+		"a hole hides a limited router":    played("reroutes-2"),
+		"a link that other probes clear":   benched("loop", "plain", "internet", 5005),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
