@@ -8,3 +8,5 @@
 Turning off the rule for tunnels won back none of the four lost names that we tried.
 
 **Not fixed.** `TestClosedLoop/the_floor` is an expected failure. `TestClosedLoop/as_many_as_were_reached` wants 63%, which leaves three faults for luck. The ceiling on false blame is unchanged.
+
+**Later.** After the mends to [wrong joins](bug-branches-joined-as-one-router.md) it names 60, which may be luck. So the floor stays an expected failure that need not show, and the guard wants 64%. No false blame is allowed now.

@@ -20,4 +20,4 @@ These doubts are marked on the claim as it is spelt, so naming, narrowing and wi
 
 **What did not work.** We first named such a link by its one address, unless the router was known to answer from the link out. That script then gave false blame on every seed.
 
-**Left.** A trial weighs only its own flows. So a segment can still list a link that the fleet's other probes clear. `TestKnownClaims` shows that.
+**Left.** A trial weighs only its own flows. So a segment can still list a link that the fleet's other probes clear. `TestKnownClaims` replays a run that has shown that.

@@ -22,4 +22,13 @@ Waiting for the replies of the router between still left 3 seeds of 8 false, and
 
 These figures are for this mend with those of [wrong joins](bug-branches-joined-as-one-router.md), [links that no trace shows](bug-link-that-no-trace-shows.md) and [ways back](bug-siblings-suffer-too.md).
 
-COSTS
+| run | faults | named | vague | false | contradicted |
+| --- | --- | --- | --- | --- | --- |
+| 128 plain runs from seed 5000, before | 499 | 72.3% | 24 | 8 | 9 |
+| the same with most of the mends; its seeds guided them | 499 | 72.1% | 25 | 3 | 1 |
+| the first 41 to end of 128 from seed 6000, with all but the last two | 156 | 73.1% | 5 | 0 | 0 |
+| single faults with no noise, cut off 30 s after the onset, before | 3,624 | 1,195 | 52 | 9 | |
+| the same with all mends; its seeds guided them too | 3,624 | 1,134 | 42 | 5 | |
+
+In the plain runs the median time to a name rose from 8.8 to 10.2 s, and names by one link fell from 61% to 58%. Faults with no verdict in 30 s rose from 65 to 81, and we have not found out why.
+Two of the three false claims led to further mends. The third names a destination in the first seconds of a calm network (`mesh`, 5126), and was not traced.

@@ -13,4 +13,4 @@
 **Cost.** A fault whose siblings meet another one is named later, or not at all.
 
 **What did not work.** Where routers hash a flow and its reply alike, 2.5 nats of hop replies pick the direction, and luck gives that now and then. Asking for 3.5 or 4.5 left two scripted faults in both directions for good:
-once a trial has moved to the link, routers that answer from one address leave it no pairs. We took it back, and `TestKnownClaims` still shows such a case.
+once a trial has moved to the link, routers that answer from one address leave it no pairs. We took it back, and `TestKnownClaims` replays a case in which siblings have been fooled.

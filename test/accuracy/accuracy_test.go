@@ -19,34 +19,28 @@ import (
 )
 
 const (
-	leastNamed    = 0.68
-	mostFalseRuns = 0.025
+	leastNamed = 0.68
 	// Recordings fall short of leastNamed, since they seldom prove the way out. They reach 52%.
-	leastNamedInRecordings = 0.46
-	// The closed loop reaches 67%, one fault short of leastNamed. Any change to the solver moves that by a few faults.
-	leastNamedInLoop = 0.63
+	leastNamedInRecordings = 0.48
+	// The closed loop reaches leastNamed with no fault to spare. Any change to the solver moves that by a few faults.
+	leastNamedInLoop = 0.64
 )
 
-// run runs each class twice, and checks the ceiling on false blame.
+// run runs each class twice, and allows no false blame.
 func run(t *testing.T, cfg bench.Config) ([]*bench.Result, score.Summary) {
 	t.Helper()
 	cfg.Classes, cfg.Runs, cfg.Families, cfg.Seed, cfg.Jobs = gen.Classes, 2, gen.FamilyNames(), 1, runtime.GOMAXPROCS(0)
 	var all score.Report
-	falseRuns := 0
 	results, err := bench.Run(t.Context(), cfg, func(r *bench.Result) {
 		all.Add(r.Report)
 		if r.Report.Summary().FalseBlame > 0 {
-			falseRuns++
-			t.Logf("%s\n%s", r.Replay, strings.Join(r.Problems(), "\n"))
+			t.Errorf("%s\n%s", r.Replay, strings.Join(r.Problems(), "\n"))
 		}
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Log("\n" + bench.Tables(results))
-	if float64(falseRuns) > mostFalseRuns*float64(len(results)) {
-		t.Errorf("%d of %d runs have false blame", falseRuns, len(results))
-	}
 	return results, all.Summary()
 }
 
