@@ -24,7 +24,9 @@ type claim struct {
 	ends  []bounds
 	// beside leads to the routers that other traces show where it has a hole, and akin to those that only seem to be its own.
 	beside, akin []place
-	// unfilled is set if one of its hops is a guess.
+	// awaited leads to the parallel links whose flows have yet to show whether they suffer.
+	awaited []place
+	// unfilled is set if its links cannot be listed yet: one of its hops is a guess, or a parallel link is in doubt.
 	unfilled bool
 }
 
@@ -39,6 +41,8 @@ const (
 	mostPaths = 32
 	// surelyRouter is how likely a router must be to be named, while the link into it is open too.
 	surelyRouter = 0.95
+	// surelyInside is how likely a segment must still hold the fault to be cut down.
+	surelyInside = 0.95
 )
 
 // allowed is the chance that a claim may leave to the rivals outside it.
@@ -69,17 +73,37 @@ func (v *view) claimOf(rivals []*rival, best *rival) claim {
 	for _, r := range rivals {
 		total += r.chance
 	}
-	least, shown := math.Inf(1), v.shownOutward()
+	least, shown, harms := math.Inf(1), v.shownOutward(), v.harmByAddresses()
 	for _, x := range paths {
 		along, doubt := x.enclose(chances[x.witness], total, v.allowed())
 		// A flow that goes on into silence as far as its target may suffer there, whatever hurts the other sections.
 		toTarget := best.several && !best.isWhole() && along.to == len(along.path)-1
-		if cost := v.cost(along, doubt) + along.unshown(shown) + 10*oneIf(toTarget); cost < least {
+		if cost := v.cost(along, doubt) + along.unshown(shown) + v.borrowed(along, harms) + 10*oneIf(toTarget); cost < least {
 			c.along, c.doubt, least = along, doubt, cost
 		}
 	}
 	v.spell(&c, rivals, best)
 	return c
+}
+
+// harmByAddresses sums the panel's evidence for each step, by the very addresses at its ends.
+func (v *view) harmByAddresses() map[verdict.Link]float64 {
+	harms := map[verdict.Link]float64{}
+	for _, w := range v.panel {
+		for ttl := 1; ttl < len(w.legs); ttl = w.legs[ttl].within.to + 1 {
+			harms[bounds{w, w.legs[ttl].within}.link()] += w.gain[v.cell]
+		}
+	}
+	return harms
+}
+
+// borrowed is the cost of a stretch whose harm is shown only under other addresses of its routers. Those may be wrongly joined.
+func (v *view) borrowed(b bounds, harms map[verdict.Link]float64) float64 {
+	least := v.Hurt
+	for _, l := range b.legs[b.from+1 : b.to+1] {
+		least = min(least, harms[bounds{b.witness, l.within}.link()])
+	}
+	return min(2, (1-least/v.Hurt)/2)
 }
 
 // shownOutward marks the sections of the suffering flows on which the test of direction rests.
@@ -279,59 +303,16 @@ func (c *claim) list(at *atlas, l verdict.Link) {
 	}
 }
 
-// addParallels adds the other addresses of a far router, if some flows may be spared and it may answer from the link out.
-// Its address then says nothing of which parallel link a probe came in by.
-func (v *view) addParallels(c *claim) {
-	// Half of the flows at twice the rate look the same at first.
-	surelyEven := v.sum.evenness() >= v.Witness
-	for _, l := range slices.Clone(c.Links) {
-		near, answers := v.router(l.Near).Kin, v.router(l.Far).Answers
-		if answers == seam.ByLinkIn || surelyEven && !v.answersTwoWays(l.Far) {
-			continue
-		}
-		follows := func(far netip.Addr) bool {
-			return slices.ContainsFunc(v.gauges.into[far], func(in *lane) bool {
-				return v.router(in.Step.Near).Kin == near && int(in.Step.Gap) == l.HiddenHops
-			})
-		}
-		had := len(c.Links)
-		for _, far := range v.kinOf(l.Far) {
-			if harm := v.harmAt(near, far); follows(far) && harm > -v.Sure {
-				c.list(v.atlas, verdict.Link{Near: l.Near, Far: far, HiddenHops: l.HiddenHops})
-				if harm < 0 && v.router(far).ID != v.router(l.Far).ID {
-					c.akin = append(c.akin, place{Kind: arrival, Far: far})
-				}
-			}
-		}
-		// Its replies may never leave by the link at fault. An address on none of these links stands for them all.
-		others := v.kinOf(l.Far)
-		if i := slices.IndexFunc(others, func(far netip.Addr) bool { return !follows(far) }); i >= 0 && len(c.Links) == had && !surelyEven && (answers == seam.ByLinkOut || !isEven(v.cell)) {
-			c.list(v.atlas, verdict.Link{Near: l.Near, Far: others[i], HiddenHops: l.HiddenHops})
-		}
-	}
-}
-
-// answersTwoWays reports whether a router gives one site's suffering flows an address and another: its links back may be parallel.
-func (v *view) answersTwoWays(addr netip.Addr) bool {
-	var with, without []string
-	for _, w := range v.hurt(v.panel) {
-		if ttl := w.meet(v.router(addr).Kin); ttl >= 0 && w.path[ttl].addr == addr {
-			with = including(with, w.Flow.Site)
-		} else if ttl >= 0 {
-			without = including(without, w.Flow.Site)
-		}
-	}
-	return slices.ContainsFunc(with, func(site string) bool { return slices.Contains(without, site) })
-}
-
 // harmAt is the evidence that the flows suffer which meet a likely router and an address.
-func (v *view) harmAt(kin, addr netip.Addr) (gain float64) {
+func (v *view) harmAt(kin, addr netip.Addr) float64 { return v.gainsAt(kin, addr)[v.cell] }
+
+func (v *view) gainsAt(kin, addr netip.Addr) (sum gains) {
 	for _, w := range slices.Concat(v.panel, v.others) {
 		if w.meet(kin) >= 0 && slices.ContainsFunc(w.path, func(n node) bool { return n.addr == addr }) {
-			gain += w.gain[v.cell]
+			sum.add(&w.gain)
 		}
 	}
-	return gain
+	return sum
 }
 
 // addLink adds one step. A hole in it may be a router that is only short of replies, which other traces then show.
@@ -345,6 +326,9 @@ func (v *view) addLink(c *claim, b bounds) {
 			if v.harmAt(v.router(l.Near).Kin, l.Far) <= -v.Sure {
 				continue
 			}
+			// What no trace shows may not be there, and cannot be left out either.
+			l, traced := v.asTraced(l)
+			c.unfilled = c.unfilled || !traced
 			c.list(v.atlas, l)
 			if hidden := v.router(way[max(1, i)].Near).Kin; !slices.Contains(between, hidden) {
 				between, c.beside = append(between, hidden), append(c.beside, place{Kind: span, Near: v.router(l.Near).ID, Far: l.Far})
@@ -418,7 +402,7 @@ func (v *view) narrow(all []*rival) {
 	}
 	for _, best := range all {
 		i := slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w && x.ttl > f.From && x.ttl <= f.To })
-		if i < 0 || best.against > 0 || inside < 0.5 || best.isEnd() {
+		if i < 0 || best.against > 0 || inside < surelyInside || best.isEnd() {
 			continue
 		}
 		c := claim{}
@@ -446,7 +430,7 @@ func (v *view) narrow(all []*rival) {
 func (v *view) mayNotNarrow(c *claim, near float64) bool {
 	f := &v.Finding
 	return near >= v.Bracket && c.along.from > f.From || c.along.to < f.To && v.runsOn(c) ||
-		c.unfilled || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
+		c.unfilled || v.forgets(c) || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 
 // narrowing reports whether a finding may yet be cut down. That costs few probes, and limited routers take long.

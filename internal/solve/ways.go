@@ -14,6 +14,27 @@ func (at *atlas) sameLink(a, b verdict.Link) bool {
 		(at.router(a.Near).ID == at.router(b.Near).ID || far.oneLink() && a.HiddenHops == 0 && at.router(a.Near).Kin == at.router(b.Near).Kin)
 }
 
+// asTraced returns a link by the addresses that traces show it with, if any does. Its own may only seem to be the same routers'.
+func (c *court) asTraced(l verdict.Link) (verdict.Link, bool) {
+	if c.isTraced(l) {
+		return l, true
+	}
+	for _, far := range slices.Concat([]netip.Addr{l.Far}, c.kinOf(l.Far)) {
+		for _, in := range c.gauges.into[far] {
+			if int(in.Step.Gap) == l.HiddenHops && c.router(in.Step.Near).Kin == c.router(l.Near).Kin {
+				return verdict.Link{Near: in.Step.Near, Far: far, HiddenHops: l.HiddenHops}, true
+			}
+		}
+	}
+	return l, false
+}
+
+func (c *court) isTraced(l verdict.Link) bool {
+	return slices.ContainsFunc(c.gauges.into[l.Far], func(in *lane) bool {
+		return int(in.Step.Gap) == l.HiddenHops && c.router(in.Step.Near).ID == c.router(l.Near).ID
+	})
+}
+
 // oftenShown reports whether traces often show a router right before an address.
 func (c *court) oftenShown(addr netip.Addr) bool {
 	all, _ := steady(c.gauges.into[addr])
@@ -28,6 +49,19 @@ func (v *view) waysThrough(b bounds) [][]verdict.Link {
 	}
 	ways := slices.DeleteFunc(v.glimpses(b.link()), func(way []verdict.Link) bool { return v.harmAt(b.path[b.to].Kin, way[1].Near) <= -v.Sure })
 	return ways[:min(len(ways), 1)]
+}
+
+// forgets reports whether a claim keeps a hole of the finding, but drops a link in it that no flows clear.
+// A router that is short of replies fades from the map while it is still on the way.
+func (v *view) forgets(c *claim) bool {
+	return slices.ContainsFunc(v.Finding.Links, func(l verdict.Link) bool {
+		if c.along.meet(v.router(l.Near).Kin) >= 0 && c.along.meet(v.router(l.Far).Kin) >= 0 {
+			return false // It lies on the claim's own flow, and so in no hole.
+		}
+		around := func(o verdict.Link) bool { return o.HiddenHops > l.HiddenHops && (o.Near == l.Near || o.Far == l.Far) }
+		listed := func(o verdict.Link) bool { return v.sameLink(l, o) }
+		return slices.ContainsFunc(c.Links, around) && !slices.ContainsFunc(c.Links, listed) && v.harmAt(v.router(l.Near).Kin, l.Far) > -v.Sure
+	})
 }
 
 // glimpses returns the ways over routers that are short of replies, and that a few traces show right before a link's far end.
@@ -139,7 +173,7 @@ func (c *court) waysAcross(l verdict.Link, known map[verdict.Link][][]verdict.Li
 }
 
 // plainLinks reports whether each of a rival's far addresses follows one router on the whole map, and leads on to addresses of its own.
-// Several routers would reach a hidden one, and one router's addresses would lead to the same next hops.
+// Several routers would reach a hidden one, though they then seem to be kin, and one router's addresses would lead to the same next hops.
 func (v *view) plainLinks(r *rival) bool {
 	var fars []netip.Addr
 	for _, c := range r.on {
@@ -151,8 +185,10 @@ func (v *view) plainLinks(r *rival) bool {
 	for _, far := range fars {
 		var nears []netip.Addr
 		for _, l := range v.gauges.into[far] {
-			if l.Step.Gap == 0 {
-				nears = including(nears, v.router(l.Step.Near).Kin)
+			if near := v.router(l.Step.Near); l.Step.Gap == 0 && r.Kind == fan {
+				nears = including(nears, near.ID)
+			} else if l.Step.Gap == 0 {
+				nears = including(nears, near.Kin)
 			}
 		}
 		if len(nears) != 1 || v.router(far).Answers == seam.ByLinkOut {
