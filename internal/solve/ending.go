@@ -28,7 +28,9 @@ func (in *incident) note(worries []*worry) {
 		h := w.Harm
 		h.Usual = h.Usual || in.Why == verdict.Rerouted
 		switch i := slices.IndexFunc(in.Harms, func(o harm) bool { return o.Place == h.Place }); {
-		case h.Place.Kind == 0, len(in.Harms) > 0 && (w.background() || in.Why == verdict.Rerouted && in.Harms[0].predates(w)):
+		case h.Place.Kind == 0, len(in.Harms) > 0 && w.background():
+		case len(in.Harms) > 0 && in.Why == verdict.Rerouted && in.Harms[0].predates(w):
+			in.Harms[0].reroute(w)
 		case i >= 0 && (h.Placed || !in.Harms[i].Placed):
 			in.Harms[i] = h
 		case i < 0 && len(in.Harms) < mostHarms:
@@ -38,10 +40,17 @@ func (in *incident) note(worries []*worry) {
 	slices.SortStableFunc(in.Harms, func(a, b harm) int { return cmp.Compare(b.Size, a.Size) })
 }
 
-// predates reports whether a delay was there, at the worry's size, long before it was put down to a reroute.
-// Then the new routes do not explain it, and only the round trips from before can show its end.
+// predates reports whether a delay was there long before it was put down to a reroute, and may still be part of the worry's.
+// Then the new routes do not explain it, and only a fall by its size can show its end.
 func (h *harm) predates(w *worry) bool {
-	return h.Symptom == delay && !h.Usual && w.Seen.Sub(h.Onset) > stirLag && (w.Excess-h.Excess).Abs() < h.Excess/4
+	return h.Symptom == delay && !h.Usual && w.Seen.Sub(h.Onset) > stirLag && w.Excess > h.Excess*3/4
+}
+
+// reroute puts down to the new routes what the worry has on top of the delay.
+func (h *harm) reroute(w *worry) {
+	if !h.Placed {
+		h.Rerouted, h.Detour = cmp.Or(h.Rerouted, w.Seen), max(h.Detour, w.Excess-h.Excess)
+	}
 }
 
 // mend takes the proof that flows have been well since a time. Their harm was last seen at another.
@@ -64,7 +73,7 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 	v := &in.Verdict
 	// The longer way has become the usual one if the gauges no longer ring for it.
 	vigils := slices.DeleteFunc(s.vigilsOf(in), func(g *vigil) bool {
-		return g.Taken || len(worries) == 0 && g.Harm.Usual && g.Ended == 0 && g.Hurt.Sub(g.Trial.Opened) > s.params.Patience
+		return g.Taken || len(worries) == 0 && g.Ended == 0 && g.accepted(s.params.Patience)
 	})
 	if in.Lost = len(worries) == 0; len(vigils) == 0 {
 		return !in.Lost
@@ -73,6 +82,8 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 	doubt, proved := "", true
 	for _, g := range vigils {
 		in.Bursts = in.Bursts || g.Harm.Bursts
+		in.Rhythm.add(g.Trial.Rhythm)
+		g.Until = in.Rhythm.over(in.Blinked)
 		if hurt, well = max(hurt, g.Hurt), max(well, g.Ended); g.Ended == 0 {
 			doubt, proved = cmp.Or(doubt, g.Doubt), false
 		}

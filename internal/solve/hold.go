@@ -56,7 +56,10 @@ func (v *view) review() {
 	switch stage {
 	case notEased:
 	case repaired:
-		v.end, f.Ended = hasHealed, max(since, v.Onset)
+		// A pause that outlasts the trial's counts is left to a vigil.
+		if v.end = hasHealed; v.Heard >= v.Rhythm.over(0) {
+			f.Ended = max(since, v.Onset)
+		}
 		return
 	case eased:
 		if v.lingered(max(since, f.Measured), fadesAfter+v.Patience*3/2) {

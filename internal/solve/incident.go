@@ -50,6 +50,8 @@ type incident struct {
 	// Lost is set while they alone keep it open, and Why is the last reason that its worries gave.
 	Lost bool
 	Why  string
+	// Rhythm is that of all its trials and vigils.
+	Rhythm rhythm
 	// Rang is that of its worries. Blinked is when it was last out of sight, and Idle how long it has been while its sites reported.
 	Rang, Blinked clock.Time
 	Idle          time.Duration
@@ -117,6 +119,10 @@ func (s *Solver) update(in *incident, f folder) bool {
 	v := &in.Verdict
 	for _, w := range f.worries {
 		in.Rang = max(in.Rang, w.Rang)
+	}
+	for _, t := range f.trials {
+		in.Rhythm.add(t.Rhythm)
+		t.Rhythm = in.Rhythm
 	}
 	if in.open() && slices.ContainsFunc(f.trials, func(t *trial) bool { return t.testing() && t.Hopeful }) {
 		v.Ended = 0 // One finding's repair is not another's.

@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"hash/fnv"
 	"math"
 	"slices"
@@ -19,7 +20,7 @@ type mark struct {
 	RTT time.Duration
 }
 
-const mostMarks = 8192
+const mostMarks = 12288
 
 // waysOf names the way to each of a flow's hops.
 func waysOf(f *seam.Flow) []uint64 {
@@ -33,23 +34,25 @@ func waysOf(f *seam.Flow) []uint64 {
 	return ways
 }
 
-// stepTo names the step from the flow's previous address to a hop, by whatever way it is reached, and returns what it adds to the round trip.
-// That is 0 unless one trace timed both ends.
-func stepTo(f *seam.Flow, i int) (step uint64, adds time.Duration) {
+// stepTo names the step to a hop, by whatever way it is reached, and returns what it adds to the round trip. That is 0 unless one trace timed both ends.
+// The second name leaves out the near address, which changes when that router is entered by another link.
+func stepTo(f *seam.Flow, i int) (names [2]uint64, adds time.Duration) {
 	from := i - 1
 	for from >= 0 && !f.Hops[from].Addr.IsValid() {
 		from--
 	}
 	if from < 0 {
-		return 0, 0
+		return names, 0
 	}
 	near, far := &f.Hops[from], &f.Hops[i]
 	if near.RTT == 0 || far.RTT == 0 || !near.Fresh || !far.Fresh {
-		return 0, 0
+		return names, 0
 	}
 	h := fnv.New64a()
-	h.Write(slices.Concat(near.Addr.AsSlice(), far.Addr.AsSlice(), []byte(f.Site)))
-	return h.Sum64(), max(far.RTT-near.RTT, 1)
+	h.Write(slices.Concat([]byte{byte(i - from)}, far.Addr.AsSlice(), []byte(f.Site)))
+	loose := h.Sum64()
+	h.Write(near.Addr.AsSlice())
+	return [2]uint64{h.Sum64(), loose}, max(far.RTT-near.RTT, 1)
 }
 
 func (t *trial) mark(way uint64, rtt time.Duration) {
@@ -80,15 +83,17 @@ func (t *trial) usual(f *seam.Flow) []time.Duration {
 			rtt = 0
 		}
 		if usual = append(usual, rtt); rtt > 0 {
+			names, adds := stepTo(f, i)
 			t.mark(way, rtt)
-			t.mark(stepTo(f, i))
+			t.mark(names[0], adds)
+			t.mark(names[1], adds)
 		}
 	}
 	return usual
 }
 
 // inherited returns the usual round trips of a flow that is younger than the finding's fault, given one that it has now, or nil.
-// Its trace holds as much delay as it exceeds a mark past the finding by.
+// Its trace holds as much delay as it exceeds the first mark past the finding by. Later hops may have come to answer by other ways.
 func (t *trial) inherited(f *seam.Flow, rtt time.Duration) []time.Duration {
 	if t.Finding.Kind != inNetwork {
 		return nil
@@ -101,7 +106,9 @@ func (t *trial) inherited(f *seam.Flow, rtt time.Duration) []time.Duration {
 			past = i + 1
 		}
 		if usual[i+1] = marks[way]; hop.RTT > 0 && usual[i+1] > 0 {
-			marked, last = i+1, i+1
+			if last = i + 1; marked < past {
+				marked = last
+			}
 		} else if hop.RTT > 0 && hop.RTT <= rtt {
 			last = i + 1
 		}
@@ -121,11 +128,12 @@ func (t *trial) stepped(f *seam.Flow, rtt time.Duration) []time.Duration {
 	for i := range f.Hops {
 		hop := &f.Hops[i]
 		if slices.ContainsFunc(t.Finding.Links, func(l verdict.Link) bool { return l.Far == hop.Addr }) {
-			step, adds := stepTo(f, i)
-			if adds == 0 || t.marked()[step] == 0 {
+			names, adds := stepTo(f, i)
+			was := cmp.Or(t.marked()[names[0]], t.marked()[names[1]])
+			if adds == 0 || was == 0 {
 				return nil
 			}
-			held, traced = held+adds-t.marked()[step], hop.RTT
+			held, traced = held+adds-was, hop.RTT
 		}
 		if hop.Fresh && hop.RTT > 0 {
 			usual[i+1] = max(hop.RTT-held, 0)

@@ -27,7 +27,22 @@ func (v *view) isNews(end *rival) bool {
 	if !v.Live && end.Kind == target && !v.silenced() && !v.steadyBefore(end, before) {
 		return false
 	}
-	return before.versus(v.base, v.over(v.p*0.7)) >= v.Margin || end.Kind != target && before.N == 0
+	return before.versus(v.base, v.over(v.p*0.7)) >= v.Margin || end.Kind != target && before.N == 0 || end.Kind == target && v.diedUnseen(end)
+}
+
+// diedUnseen reports whether a silent target was well until a fault on the way to it hid how it was.
+func (v *view) diedUnseen(end *rival) bool {
+	var seen, masked count
+	for _, c := range end.on {
+		for _, b := range c.Past {
+			if slices.ContainsFunc(v.Masks, func(m cure) bool { return m.covers(c.Flow, b.At) }) {
+				masked.add(b.Count, 1)
+			} else if b.At < v.Onset {
+				seen.add(b.Count, 1)
+			}
+		}
+	}
+	return v.Live && counted(v.panel).rate() == 1 && masked.N > 0 && seen.K <= heavy*seen.N
 }
 
 // shortOfReplies reports whether a target has a limit that may explain its loss. None explains a long silence.

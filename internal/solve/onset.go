@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -33,10 +34,19 @@ type bygone struct {
 	Count count
 }
 
-// A cure is a place that had a fault until some time.
+// A cure is a place that had a fault for some time.
 type cure struct {
-	Across seam.Draw
-	Until  clock.Time
+	Across      seam.Draw
+	From, Until clock.Time
+}
+
+func (c *cure) covers(f *seam.Flow, at clock.Time) bool {
+	_, crosses := locate(&c.Across, f)
+	return crosses && c.From <= at && at <= c.Until.Add(time.Second)
+}
+
+func (a *alarm) crosses(d seam.Draw) bool {
+	return slices.ContainsFunc(a.witnesses, func(h seam.Harm) bool { _, ok := locate(&d, h.Flow); return ok })
 }
 
 // cured lists the named faults that an alarm's flows cross, and that have ended.
@@ -46,18 +56,33 @@ func (s *Solver) cured(a *alarm) (cures []cure) {
 			continue
 		}
 		for _, p := range in.Holds {
-			d := s.atlas.selector(p)
-			if slices.ContainsFunc(a.witnesses, func(h seam.Harm) bool { _, ok := locate(&d, h.Flow); return ok }) {
-				cures = append(cures, cure{d, in.Verdict.Ended})
+			if d := s.atlas.selector(p); a.crosses(d) {
+				cures = append(cures, cure{Across: d, Until: in.Verdict.Ended})
 			}
 		}
 	}
 	return cures
 }
 
+// masks lists the places inside the network that an alarm's flows cross, and that a verdict is or was about.
+func (s *Solver) masks(a *alarm) (masks []cure) {
+	for _, in := range s.Incidents {
+		places := slices.Clone(in.Holds)
+		for _, h := range in.Harms {
+			places = including(places, h.Place)
+		}
+		for _, p := range places {
+			if d := s.atlas.selector(p); in.Symptom == loss && in.Wide && p.Kind <= stub && a.crosses(d) {
+				masks = append(masks, cure{d, in.Began.At.Add(-pastStep), cmp.Or(in.Verdict.Ended, s.Now)})
+			}
+		}
+	}
+	return masks
+}
+
 // wasFault reports whether a flow's loss at some time is put down to a fault that has ended.
 func (t *trial) wasFault(f *seam.Flow, at clock.Time) bool {
-	return slices.ContainsFunc(t.Cured, func(c cure) bool { _, ok := locate(&c.Across, f); return ok && at <= c.Until.Add(time.Second) })
+	return slices.ContainsFunc(t.Cured, func(c cure) bool { return c.covers(f, at) })
 }
 
 // pastOf sums the flows' end-to-end probes by time, oldest first: those from before they were drawn, and the trial's own.

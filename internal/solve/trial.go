@@ -54,6 +54,8 @@ type trial struct {
 	Swing    swing
 	// Cured are the faults that its flows have lately had. Their loss is no part of what is normal there.
 	Cured []cure
+	// Masks are all the verdicts that they have lately been under. What they lost then says nothing of their targets.
+	Masks []cure
 	Wants []want
 
 	Finding finding
@@ -62,6 +64,8 @@ type trial struct {
 	// Peak is the most that the finding has surely added, and Fell when it was last tried anew for adding less.
 	Peak float64
 	Fell clock.Time
+	// Rhythm is that of its loss, if it comes in bursts.
+	Rhythm rhythm
 	// Extent is the share of traffic that the gauges showed to suffer with it.
 	Extent float64
 	// Incident is the one that the finding is part of, or 0.
@@ -189,7 +193,7 @@ func (s *Solver) newTrial(a alarm) *trial {
 	}
 	slices.Sort(excesses)
 	t.Excess = excesses[len(excesses)/2]
-	t.Cured = s.cured(&a)
+	t.Cured, t.Masks = s.cured(&a), s.masks(&a)
 	t.Eager = !t.Live || a.urgency >= s.params.Hurt
 	t.aim(s.court(), a.place)
 	return t
@@ -262,6 +266,8 @@ func (m *member) update(t *trial, f *seam.Flow) {
 		for _, a := range m.Arms {
 			a.Slots = nil
 		}
+	} else if f.Back != m.Flow.Back && min(f.Back, m.Flow.Back) > 0 {
+		m.Usual = nil // Its replies take another way.
 	}
 	if f.Reached != m.Flow.Reached || !slices.EqualFunc(f.Hops, m.Flow.Hops, func(a, b seam.Hop) bool { return a.Addr == b.Addr }) {
 		m.path, m.carriers = nil, nil

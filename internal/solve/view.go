@@ -144,6 +144,7 @@ func (t *trial) view(c *court) *view {
 	if v.sumAll(); v.outvote() {
 		v.sumAll()
 	}
+	v.timeBursts()
 	return v
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
 )
 
 // A harm is what a verdict rests on, kept so that its end can be tested once no trial is after it.
@@ -24,6 +25,9 @@ type harm struct {
 	Even, Bursts, Recorded bool
 	// Usual is set if it may be how the flows are from now on, as after a reroute or behind a balancer.
 	Usual bool
+	// Rerouted is when routes changed under a delay that has no place, and Detour what they added to it.
+	Rerouted clock.Time
+	Detour   time.Duration
 	// Size ranks the harms of one verdict.
 	Size float64
 }
@@ -37,6 +41,8 @@ type vigil struct {
 	Bequest  string
 	// Hurt is when its flows last plainly suffered, and Ended is set once they are proved well.
 	Hurt, Ended clock.Time
+	// Until is how long it must watch for another burst.
+	Until clock.Time
 	// Doubt is why nothing shows now how they are, if it does not.
 	Doubt string
 	// Taken is set if findings explain its flows.
@@ -64,7 +70,11 @@ func (s *Solver) bequeath(t *trial, h *harm) {
 	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(b.since(0).K, a.since(0).K) })
 	h.Flows, h.Calm = nil, calmOf(pastCalm(members), t.Base, h.Rate)
 	for _, m := range members[:min(len(members), keptWitnesses)] {
-		h.Flows = append(h.Flows, m.Flow)
+		f := *m.Flow
+		if f.Usual = 0; m.Usual != nil {
+			f.Usual = m.Usual[0] // What a young flow has learnt holds the delay.
+		}
+		h.Flows = append(h.Flows, &f)
 	}
 }
 
@@ -146,16 +156,25 @@ func sameHops(a, b *seam.Flow) bool {
 func (g *vigil) lendUsual() {
 	for _, m := range g.Trial.Members {
 		kin := func(f *seam.Flow) bool {
-			return f.Site == m.Flow.Site && f.Tuple.Dst == m.Flow.Tuple.Dst && f.Usual > 0 && f.Since < g.Harm.Onset
+			return f.Site == m.Flow.Site && f.Tuple.Dst == m.Flow.Tuple.Dst && f.Usual > 0
 		}
 		twin := func(f *seam.Flow) bool { return kin(f) && sameHops(f, m.Flow) }
 		if m.Usual != nil {
 			continue
 		}
-		if f := cmp.Or(first(g.Harm.Flows, twin), first(g.Harm.Flows, kin)); f != nil {
+		if f := first(g.Harm.Flows, twin); f != nil {
 			m.Usual = []time.Duration{f.Usual}
+		} else if f := first(g.Harm.Flows, kin); f != nil {
+			m.Usual = []time.Duration{f.Usual + g.Harm.Detour}
 		}
 	}
+}
+
+// accepted reports whether its flows have suffered for so long that it must be how they are now.
+// Routes that changed under a delay may have left it for a way that is as slow.
+func (g *vigil) accepted(patience time.Duration) bool {
+	h := &g.Harm
+	return h.Usual && g.Hurt.Sub(g.Trial.Opened) > patience || h.Rerouted != 0 && g.Hurt.Sub(h.Rerouted) > verdict.UnprobedFor
 }
 
 func (g *vigil) weigh(v *view) {
@@ -176,12 +195,12 @@ func (g *vigil) weigh(v *view) {
 		sum.add(v.gainSince(w, lately))
 	}
 	switch _, gain := sum.best(); {
-	case stage == repaired && v.Heard > g.Hurt:
+	case stage == repaired && v.Heard > max(g.Hurt, g.Until, v.Rhythm.over(0)):
 		g.Ended = since
 	case stage == lessened, stage == notEased && gain >= v.Margin:
 		g.Hurt = v.Heard
 	}
-	if g.Doubt = v.outOfSight(v.Opened); g.Doubt == "" && v.now.Sub(max(g.Hurt, v.Opened)) > v.stretched(fadesAfter)+quietFor(h.Bursts) {
+	if g.Doubt = v.outOfSight(v.Opened); g.Doubt == "" && v.now.Sub(max(g.Hurt, v.Opened)) > v.stretched(fadesAfter)+quietFor(h.Bursts) && v.now > g.Until {
 		g.Doubt = unproven
 	}
 }

@@ -34,6 +34,8 @@ type worry struct {
 	OneAgent bool
 	// Unsteady is set if only some of each flow's replies are late, as where a balancer sprays them over ways of unequal length.
 	Unsteady bool
+	// Stranded is set if its flows have moved onto a way that ends short of their targets. They have no calm past there, but they were well.
+	Stranded bool
 	// Traced is set if flows between agents suffer. Their ways back are traced, so the fault is on a known link.
 	Traced     bool
 	Candidates []verdict.Place
@@ -73,11 +75,12 @@ func (v *view) worryOf() *worry {
 	w := &worry{
 		Symptom: v.Symptom, Trial: v.ID, Tried: v.Tried, Reason: v.why, AtLast: v.atLast, Outward: v.bearing.outward() >= v.Witness, Rerouted: v.rerouted(),
 		WayBack: v.fitsNoWayOut(), Even: isEven(v.cell), Sure: v.bearing.outward() >= v.Outward,
-		Began: v.date(sufferers), Seen: v.Heard, Rate: v.p, Excess: v.Excess, Reach: reachOf(sufferers), Incident: v.Incident,
+		Began: v.date(sufferers), Seen: v.Heard, Rate: v.p, Excess: v.Excess, Reach: reachOf(sufferers), Incident: v.Incident, Stranded: v.stranded(),
 	}
 	w.Spares = len(keep(v.panel, func(x *witness) bool {
 		return x.gain[v.cell%len(rates)] < -v.Bracket && !x.Flow.Peer && slices.Contains(w.Reach.Prefixes, x.Flow.Prefix)
 	})) > 2
+	w.Outward = w.Outward || w.Stranded
 	w.Unsteady = v.Symptom == delay && v.steadilyLate() < 0
 	if len(sufferers) > 0 {
 		f := sufferers[0].Flow
@@ -90,10 +93,8 @@ func (v *view) worryOf() *worry {
 	for i, n := 0, min(len(sufferers), 12); i < n; i++ {
 		w.Sufferers = append(w.Sufferers, sufferers[i*len(sufferers)/n].Flow)
 	}
-	if g := v.gauges.nearest(v.Suspect); g != nil {
-		fair := keep(v.panel, func(x *witness) bool { return x.Fair && x.N > 0 })
-		w.Reach.Share = max(w.Reach.Share, float64(g.Share)/1e6*reachOf(v.hurt(fair)).Share/max(reachOf(fair).Share, 1e-12))
-	}
+	fair := keep(v.panel, func(x *witness) bool { return x.Fair && x.N > 0 })
+	w.Reach.Share = max(w.Reach.Share, v.carried()*reachOf(v.hurt(fair)).Share/max(reachOf(fair).Share, 1e-12))
 	share, recent := v.extent(sufferers)
 	w.Own, w.Reach.Share = w.Reach.Share, max(w.Reach.Share, share)
 	// A silence on one site must not hide harm that others see too. One lost probe may be chance.
@@ -112,6 +113,21 @@ func (v *view) worryOf() *worry {
 		Onset: v.Onset, Even: w.Even, Bursts: v.recurs, Recorded: !v.Live, Usual: v.Symptom == delay && v.p < rises[delay][0], Size: v.p * min(1, w.Reach.Share),
 	}
 	return w
+}
+
+// carried returns the share of traffic that crosses the suspect. A router has no gauge, and goes by its links out.
+func (v *view) carried() (share float64) {
+	if g := v.gauges.nearest(v.Suspect); g != nil {
+		return float64(g.Share) / 1e6
+	}
+	if v.Suspect.Kind == router {
+		for _, l := range v.gauges.across(v.selector(v.Suspect)) {
+			for _, r := range l.Rates {
+				share += float64(r.Share) / 1e6
+			}
+		}
+	}
+	return share
 }
 
 // candidates is only for a worry that will be shown, since they cost much to describe.
@@ -174,16 +190,33 @@ func (t *trial) overdue(now clock.Time, began period) bool {
 	if t.Unloaded {
 		wait = undosedFor
 	}
-	return now.Sub(t.Opened) >= wait && began.From != 0 && began.At <= t.Opened && !t.Retry && !t.Chronic
+	// A target that died under another fault has no date of its own.
+	return now.Sub(t.Opened) >= wait && (began.From != 0 && began.At <= t.Opened && !t.Retry && !t.Chronic || t.masked())
+}
+
+func (t *trial) masked() bool {
+	return t.Finding.Undosed && t.Finding.Rate > 0.9 && t.Suspect.Kind == target && t.Masks != nil
 }
 
 // asWorry gives a finding that only says at which end some harm may be. Several such, and other worries, are often one fault.
 func (s *Solver) asWorry(t *trial) *worry {
-	f := &t.Finding
+	f, stranded := &t.Finding, t.stranded()
 	return &worry{
 		Symptom: t.Symptom, Tried: f.Holds, Reason: cmp.Or(f.Doubt, mayBeLimit), Candidates: []verdict.Place{f.Place}, Began: t.Began, Seen: f.Measured,
 		Rate: f.Rate, Excess: t.Excess, Reach: s.reach(t), Evidence: f.Evidence, Incident: t.Incident, Harm: harmOf(t),
+		Stranded: stranded, Outward: stranded, Even: stranded,
 	}
+}
+
+// stranded reports whether most of the flows that lose every probe have moved, and no longer reach their targets.
+func (t *trial) stranded() bool {
+	dead, moved := 0, 0
+	for _, m := range t.Members {
+		if c := m.since(0); t.Symptom == loss && c.N >= 3 && c.K == c.N {
+			dead, moved = dead+1, moved+int(oneIf(m.Flow.Moved && !m.Flow.Reached))
+		}
+	}
+	return moved >= 3 && 2*moved > dead
 }
 
 func withPlace(places []verdict.Place, p verdict.Place) []verdict.Place {
@@ -254,7 +287,7 @@ func (w *worry) background() bool {
 		return w.Unsteady && w.Excess < slightDetour || !w.Outward && (w.WayBack && w.Excess < leastWayBack || w.Rerouted && w.Excess < slightDetour)
 	}
 	inside := w.Outward || len(w.Prefixes) > 0 || !w.WayBack && w.Reason != tooWeak
-	return w.Began.From == 0 && (w.Rate < slightLoss || w.Reason == mayBeEnds || !inside && w.Rate < 10*slightLoss)
+	return w.Began.From == 0 && !w.Stranded && (w.Rate < slightLoss || w.Reason == mayBeEnds || !inside && w.Rate < 10*slightLoss)
 }
 
 func (w *worry) about(places []place) bool {

@@ -5,23 +5,28 @@ package accuracy
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
+	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/solve"
 )
 
 var (
 	days     = flag.Uint64("days", 4, "how many days TestDays runs")
-	firstDay = flag.Uint64("first-day", 1, "the seed of its first")
+	firstDay = flag.Uint64("first-day", 1, "the seed of its first, and of the written days")
 	daySize  = flag.String("day-size", "tiny", "the size of its networks")
+	looks    = flag.Bool("looks", false, "print each look at a trial, on days and endings")
 )
 
 // TestDays runs faults that ease, and that outlast an outage of the cluster or of the agents.
@@ -55,28 +60,60 @@ func runDay(t *testing.T, seed uint64, judge func(testing.TB, error)) {
 		t.Parallel()
 		run := lab.Virtual{Scenario: staged(t, class, family, seed), Cores: 1}
 		upsetDay(&run, upset, 20+100*random.Float64())
-		var told strings.Builder
-		last := map[string]string{}
+		// A history has no line for a verdict that just goes.
+		var lines []verdict.Line
+		var history verdict.History
 		run.Answered = func(a verdict.Answer) {
-			for _, v := range a.Verdicts {
-				if says := fmt.Sprint(v.State, " ", v.Symptom, " ", v.Scope, " ", v.Reason); last[v.ID] != says {
-					fmt.Fprintf(&told, "\n%6.1f %s %s", a.Watermark.Sub(lab.VirtualStart).Seconds(), v.ID, says)
-					last[v.ID] = says
-				}
+			at := a.Watermark.Sub(lab.VirtualStart).Seconds()
+			if history.Observe(a, at) || lines == nil || len(a.Verdicts) != len(lines[len(lines)-1].Verdicts) {
+				lines = append(lines, verdict.Line{Answer: a.Brief(), AtS: at})
 			}
 		}
+		told := narrate(&run)
 		result, err := run.Run(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
+		check(t, err)
+		lines = append(lines, result.History.Lines[len(result.History.Lines)-1])
 		var wrong error
-		for _, f := range score.NewJudge(run.Scenario).Score(result.History.Lines).Faults {
+		for _, f := range score.NewJudge(run.Scenario).Score(lines).Faults {
 			if f.FalseAllClear != "" || f.Stuck != "" {
-				wrong = fmt.Errorf("%s: %s%s%s", f.What, f.FalseAllClear, f.Stuck, told.String())
+				wrong = fmt.Errorf("%s: %s%s%s", f.What, f.FalseAllClear, f.Stuck, told)
 			}
 		}
 		judge(t, wrong)
 	})
+}
+
+// narrate has a run note each change of a verdict, and with -looks print it among the solver's looks.
+func narrate(run *lab.Virtual) *strings.Builder {
+	told, answered, last := new(strings.Builder), run.Answered, map[string]string{}
+	if *looks {
+		run.Solver = func() engine.Solver {
+			s := solve.New(solve.Defaults())
+			s.Log = func(line string) { fmt.Println(line) }
+			return s
+		}
+	}
+	run.Answered = func(a verdict.Answer) {
+		now := map[string]string{}
+		for id := range last {
+			now[id] = "gone"
+		}
+		for _, v := range a.Verdicts {
+			now[v.ID] = fmt.Sprint(v.State, " ", v.Symptom, " ", v.Scope, " ", v.Links, " ", v.Reason)
+		}
+		for _, id := range slices.Sorted(maps.Keys(now)) {
+			if now[id] != last[id] {
+				line := fmt.Sprintf("%6.1f %s %s", a.Watermark.Sub(lab.VirtualStart).Seconds(), id, now[id])
+				if told.WriteString("\n" + line); *looks {
+					fmt.Println(line)
+				}
+			}
+		}
+		if last = now; answered != nil {
+			answered(a)
+		}
+	}
+	return told
 }
 
 func staged(t *testing.T, name, family string, seed uint64) *scenario.Scenario {

@@ -23,6 +23,9 @@ const (
 	uplinks  = "s0-a s1-a s2-a s3-a s4-a s5-a "
 	branches = "a-m0 m0-n0 n0-z a-m1 m1-n1 n1-z a-m2 m2-n2 n2-z a-m3 m3-n3 n3-z "
 	lastHops = "z-e0 z-e1 z-e2 z-e3 "
+	plain    = uplinks + branches + lastHops
+	// viaY has two links between the sites and a.
+	viaY = "s0-y s1-y s2-y s3-y s4-y s5-y y-a a-y " + branches + lastHops
 )
 
 // An ending is a written day, and what must be listed from one second until its last.
@@ -33,6 +36,8 @@ type ending struct {
 	events   []object
 	from, to float64
 	want     func([]verdict.Verdict) bool
+	// repaired adds 70 s to the day, in the last 10 of which nothing may be open.
+	repaired bool
 }
 
 func someNamed(vs []verdict.Verdict) bool {
@@ -41,6 +46,11 @@ func someNamed(vs []verdict.Verdict) bool {
 
 func someOpen(vs []verdict.Verdict) bool {
 	return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State != verdict.Cleared })
+}
+
+// someSeen reports whether an open verdict says that flows suffer now.
+func someSeen(vs []verdict.Verdict) bool {
+	return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State != verdict.Cleared && v.Reason != verdict.Drained })
 }
 
 func noneOpen(vs []verdict.Verdict) bool { return !someOpen(vs) }
@@ -64,17 +74,14 @@ func rehashed(at float64, router string) object {
 // outlasts checks that a delay's verdict is as wanted for as long as the first event lasts, and is over a minute after its repair.
 func (e ending) outlasts(t *testing.T) {
 	t.Helper()
-	repair := e.to
-	check(t, e.run(t))
-	e.events[0]["until_s"] = repair
-	e.from, e.to, e.want = repair+60, repair+70, noneOpen
+	e.events[0]["until_s"], e.repaired = e.to, true
 	check(t, e.run(t))
 }
 
 func TestANamedDelayOutlastsARerouteBeforeIt(t *testing.T) {
 	t.Parallel()
 	ending{
-		links: strings.ReplaceAll(uplinks, "-a", "-y") + branches + lastHops + "y-a a-y", unusual: map[string]object{"a-y": {"cost_ab": 5, "cost_ba": 5}},
+		links: viaY, unusual: map[string]object{"a-y": {"cost_ab": 5, "cost_ba": 5}},
 		events: []object{delayed(40, 0, "m1-n1", 60), costed(100, 0, "y-a", 9, 9)}, from: 130, to: 160, want: someNamed,
 	}.outlasts(t)
 }
@@ -87,24 +94,45 @@ func TestAnUnplacedDelayOutlastsAReroute(t *testing.T) {
 	}.outlasts(t)
 }
 
-// TestKnownEndings runs the days on which a verdict still ends wrongly. Any change to the solver alters its probes, and may hide one by luck.
-func TestKnownEndings(t *testing.T) {
+func TestNoVerdictEndsBeforeItsFault(t *testing.T) {
 	t.Parallel()
-	const plain = uplinks + branches + lastHops
+	dies := func(at float64) object {
+		return object{"at_s": at, "kind": "target_loss", "prefix": "10.1.13.0/24", "loss": 1}
+	}
 	for name, e := range map[string]ending{
-		"a dead link is drained and put back": {
-			links: plain, events: []object{lossy(40, 0, "m1-n1", 1, 0), costed(80, 140, "m1-n1", 9, 9)}, from: 200, to: 210, want: someNamed,
-		},
 		"a target dies during a fault on its link": {
-			links: plain, events: []object{lossy(40, 120, "z-e1", 1, 0), {"at_s": 80, "kind": "target_loss", "prefix": "10.1.13.0/24", "loss": 1}},
-			from: 200, to: 210, want: someOpen,
+			links: plain, events: []object{lossy(40, 120, "z-e1", 1, 0), dies(80)}, from: 200, to: 210, want: someOpen,
+		},
+		"a target dies during a fault that outlasts its past": {
+			links: "s0-a s1-a s2-a s3-a s4-a s5-a a-z z-e0 z-e2 z-e3 z-m m-n n-e1", events: []object{lossy(40, 190, "m-n", 1, 0), dies(80)}, from: 250, to: 260, want: someOpen,
 		},
 		"the way back shortens during a delay": {
 			links: uplinks + branches + "y-e0 y-e1 y-e2 y-e3 z-y z-x x-y", unusual: map[string]object{"z-y": {"delay_ms": 20}, "z-x": {"cost_ab": 9, "cost_ba": 9}},
-			events: []object{delayed(40, 0, "m1-n1", 15), costed(100, 0, "z-y", 1, 30)}, from: 70, to: 130, want: someOpen,
+			events: []object{delayed(40, 0, "m1-n1", 15), costed(100, 0, "z-y", 1, 30)}, from: 70, to: 170, want: someOpen,
 		},
 		"loss narrows to a few flows": {
-			links: plain, events: []object{lossy(40, 100, "m1-n1", 0.2, 0), lossy(100, 0, "m1-n1", 0.2, 0.125)}, from: 70, to: 140, want: someOpen,
+			links: plain, events: []object{lossy(40, 100, "m1-n1", 0.2, 0), lossy(100, 0, "m1-n1", 0.2, 0.125)}, from: 70, to: 170, want: someOpen,
+		},
+		"traffic moves onto a dead link": {
+			links: plain, events: []object{costed(0, 60, "m1-n1", 9, 9), lossy(40, 200, "m1-n1", 1, 0)}, from: 110, to: 200, want: someSeen, repaired: true,
+		},
+		"a dead link is drained and put back": {
+			links: plain, events: []object{lossy(40, 240, "m1-n1", 1, 0), costed(80, 140, "m1-n1", 9, 9)}, from: 190, to: 240, want: someSeen, repaired: true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check(t, e.run(t))
+		})
+	}
+}
+
+// TestKnownEndings runs the days on which a verdict still ends wrongly. Any change to the solver alters its probes, and may hide one by luck.
+func TestKnownEndings(t *testing.T) {
+	t.Parallel()
+	for name, e := range map[string]ending{
+		"a dead link is drained and put back": {
+			links: plain, events: []object{lossy(40, 0, "m1-n1", 1, 0), costed(80, 140, "m1-n1", 9, 9)}, from: 200, to: 210, want: someNamed,
 		},
 		"a rehash of unequal ways back": {
 			links: plain, unusual: map[string]object{"m1-n1": {"delay_ms": 30}}, events: []object{rehashed(60, "z")}, from: 230, to: 240, want: noneOpen,
@@ -121,21 +149,22 @@ func TestKnownEndings(t *testing.T) {
 func (e ending) run(t *testing.T) (wrong error) {
 	t.Helper()
 	judged := false
-	_, err := lab.Virtual{Scenario: e.scenario(t), Cores: 1, Answered: func(a verdict.Answer) {
+	run := lab.Virtual{Scenario: e.scenario(t), Cores: 1, Answered: func(a verdict.Answer) {
 		at := a.Watermark.Sub(lab.VirtualStart).Seconds()
-		if judged = judged || at >= e.from; !judged || wrong != nil || e.want(a.Verdicts) {
-			return
+		judged = judged || at >= e.from
+		if wrong == nil && (at >= e.from && at <= e.to && !e.want(a.Verdicts) || at >= e.to+60 && someOpen(a.Verdicts)) {
+			wrong = fmt.Errorf("at %.0f s the verdicts are not as wanted", at)
 		}
-		var listed []string
-		for _, v := range a.Verdicts {
-			listed = append(listed, fmt.Sprint(v.ID, " ", v.State, " ", v.Scope, " ", v.Reason))
-		}
-		wrong = fmt.Errorf("at %.0f s the verdicts are %q", at, listed)
-	}}.Run(t.Context())
+	}}
+	told := narrate(&run)
+	_, err := run.Run(t.Context())
 	if check(t, err); !judged {
 		t.Fatalf("no answer since %.0f s", e.from)
 	}
-	return wrong
+	if wrong != nil {
+		return fmt.Errorf("%w:%s", wrong, told)
+	}
+	return nil
 }
 
 func (e ending) scenario(t *testing.T) *scenario.Scenario {
@@ -160,8 +189,11 @@ func (e ending) scenario(t *testing.T) *scenario.Scenario {
 	for i := range 40 {
 		prefixes = append(prefixes, object{"prefix": fmt.Sprintf("10.1.%d.0/24", i), "router": fmt.Sprint("e", i/10), "target": fmt.Sprintf("10.1.%d.1", i)})
 	}
+	if e.repaired {
+		e.to += 70
+	}
 	text, err := json.Marshal(object{
-		"seed": 1, "duration_s": e.to, "probes_per_agent_per_s": 100, "routers": routers, "links": links, "sites": sites, "prefixes": prefixes, "events": e.events,
+		"seed": *firstDay, "duration_s": e.to, "probes_per_agent_per_s": 100, "routers": routers, "links": links, "sites": sites, "prefixes": prefixes, "events": e.events,
 	})
 	check(t, err)
 	sc, err := scenario.Parse("ending.json", text)

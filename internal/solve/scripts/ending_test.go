@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
@@ -231,11 +230,9 @@ func TestImpactCoversAllOfAVerdictsFlows(t *testing.T) {
 func TestImpactOfAnUnplacedRouterOnEveryPath(t *testing.T) {
 	t.Parallel()
 	sick := between(20, 1e4, object{"kind": "router_loss", "router": "out", "loss": 0.1})
-	var wrong error
 	if v := (day{links: diamond, events: []object{sick}, seconds: 60}).run(t).only(t, 60); v.Impact.TrafficShare < 0.7 {
-		wrong = fmt.Errorf("all traffic suffers, and the %s verdict says %.2f", v.State, v.Impact.TrafficShare)
+		t.Errorf("all traffic suffers, and the %s verdict says %.2f", v.State, v.Impact.TrafficShare)
 	}
-	knownbug.Shows(t, wrong)
 }
 
 // A closer is a solver that is told, from 70 s on, what it would be of retired sites: they are not awaited, and their rates have ended.
