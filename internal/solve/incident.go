@@ -119,6 +119,7 @@ func (s *Solver) update(in *incident, f folder) bool {
 	v := &in.Verdict
 	for _, w := range f.worries {
 		in.Rang = max(in.Rang, w.Rang)
+		in.Rhythm.add(w.Rhythm)
 	}
 	for _, t := range f.trials {
 		in.Rhythm.add(t.Rhythm)

@@ -33,7 +33,7 @@ func (v *view) timeBursts() {
 	var last moment
 	var between count
 	for _, m := range v.course {
-		if m.all.K < fewest || m.all.rate() < heavy || m.all.versus(m.all.rate(), v.base) < v.Margin {
+		if m.all.K < fewest || m.all.rate() < heavy || m.all.versus(m.all.rate(), v.base) < v.Margin*2/3 {
 			between.add(m.all, 1)
 			continue
 		}

@@ -45,7 +45,7 @@ type vigil struct {
 	Until clock.Time
 	// Doubt is why nothing shows now how they are, if it does not.
 	Doubt string
-	// Taken is set if findings explain its flows.
+	// Taken is set if findings, or a limit, explain its flows.
 	Taken bool
 	// Kin is set once it has drawn other flows than the harm's own.
 	Kin bool
@@ -179,7 +179,7 @@ func (g *vigil) accepted(patience time.Duration) bool {
 
 func (g *vigil) weigh(v *view) {
 	h, lately := &g.Harm, v.Heard.Add(-v.stretched(2*v.Patience))
-	if g.Taken = len(v.panel) == 0 && v.taken > 0 || !h.Placed && v.taken > len(v.panel); g.Taken {
+	if g.Taken = len(v.panel) == 0 && v.taken > 0 || !h.Placed && v.taken > len(v.panel) || g.metLimit(v); g.Taken {
 		return
 	}
 	rate := 0.8 * h.Rate
@@ -197,12 +197,32 @@ func (g *vigil) weigh(v *view) {
 	switch _, gain := sum.best(); {
 	case stage == repaired && v.Heard > max(g.Hurt, g.Until, v.Rhythm.over(0)):
 		g.Ended = since
-	case stage == lessened, stage == notEased && gain >= v.Margin:
+	case stage == lessened:
+		g.Hurt = v.Heard
+		g.lessen(v, since)
+	case stage == notEased && gain >= v.Margin:
 		g.Hurt = v.Heard
 	}
 	if g.Doubt = v.outOfSight(v.Opened); g.Doubt == "" && v.now.Sub(max(g.Hurt, v.Opened)) > v.stretched(fadesAfter)+quietFor(h.Bursts) && v.now > g.Until {
 		g.Doubt = unproven
 	}
+}
+
+// lessen makes what is left of a loss the harm to test. Its end would not show beside the first size.
+func (g *vigil) lessen(v *view, since clock.Time) {
+	var left count
+	for _, w := range v.panel {
+		left.add(w.since(since), 1)
+	}
+	if v.Symptom == loss {
+		g.Harm.Rate = min(g.Harm.Rate, max(rates[1], left.rate()-v.base))
+	}
+}
+
+// metLimit reports whether most of its flows cross a limit that has been shown since the harm began. Its own probes would keep that full.
+func (g *vigil) metLimit(v *view) bool {
+	shown := func(l *limit) bool { return l.Shown > 0 && l.Until.Add(-limitFor) > g.Harm.Onset }
+	return v.Symptom == loss && 4*len(keep(v.panel, func(w *witness) bool { return v.limited.any(w.Flow, shown) })) > 3*len(v.panel)
 }
 
 // cellOf returns the cell of a fault that adds about a rate to all its flows.

@@ -59,6 +59,8 @@ type worry struct {
 	// Harm is what a vigil would test, and Rang when its gauges last had a bad probe while they rang.
 	Harm harm
 	Rang clock.Time
+	// Rhythm is its trial's.
+	Rhythm rhythm
 }
 
 const (
@@ -75,7 +77,7 @@ func (v *view) worryOf() *worry {
 	w := &worry{
 		Symptom: v.Symptom, Trial: v.ID, Tried: v.Tried, Reason: v.why, AtLast: v.atLast, Outward: v.bearing.outward() >= v.Witness, Rerouted: v.rerouted(),
 		WayBack: v.fitsNoWayOut(), Even: isEven(v.cell), Sure: v.bearing.outward() >= v.Outward,
-		Began: v.date(sufferers), Seen: v.Heard, Rate: v.p, Excess: v.Excess, Reach: reachOf(sufferers), Incident: v.Incident, Stranded: v.stranded(),
+		Began: v.date(sufferers), Seen: v.Heard, Rate: v.p, Excess: v.Excess, Reach: reachOf(sufferers), Incident: v.Incident, Stranded: v.stranded(), Rhythm: v.Rhythm,
 	}
 	w.Spares = len(keep(v.panel, func(x *witness) bool {
 		return x.gain[v.cell%len(rates)] < -v.Bracket && !x.Flow.Peer && slices.Contains(w.Reach.Prefixes, x.Flow.Prefix)
@@ -204,7 +206,7 @@ func (s *Solver) asWorry(t *trial) *worry {
 	return &worry{
 		Symptom: t.Symptom, Tried: f.Holds, Reason: cmp.Or(f.Doubt, mayBeLimit), Candidates: []verdict.Place{f.Place}, Began: t.Began, Seen: f.Measured,
 		Rate: f.Rate, Excess: t.Excess, Reach: s.reach(t), Evidence: f.Evidence, Incident: t.Incident, Harm: harmOf(t),
-		Stranded: stranded, Outward: stranded, Even: stranded,
+		Stranded: stranded, Outward: stranded, Even: stranded, Rhythm: t.Rhythm,
 	}
 }
 
@@ -310,6 +312,8 @@ func (s *Solver) fret(t *trial) {
 			if w.WayBack = w.WayBack || old.WayBack && !w.Outward && !w.Even; len(w.Prefixes) == 0 && w.WayBack {
 				w.Sites, w.Prefixes = old.Sites, old.Prefixes
 			}
+		case t.Finding.Quiet && !s.mostlyAcross(old.Sufferers, t.Finding.Holds[0]):
+			// One sick host among its flows explains little, and has no verdict to take it in.
 		case t.Finding.placed():
 			t.Incident, t.Extent = cmp.Or(t.Incident, old.Incident), max(t.Extent, old.Reach.Share)
 			s.absorb(old)
