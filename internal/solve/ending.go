@@ -73,7 +73,7 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 	v := &in.Verdict
 	// The longer way has become the usual one if the gauges no longer ring for it.
 	vigils := slices.DeleteFunc(s.vigilsOf(in), func(g *vigil) bool {
-		return g.Taken || len(worries) == 0 && g.Ended == 0 && g.accepted(s.params.Patience)
+		return g.Taken || len(worries) == 0 && g.Ended == 0 && g.accepted(&s.params, in.Blinked)
 	})
 	if in.Lost = len(worries) == 0; len(vigils) == 0 {
 		return !in.Lost

@@ -174,7 +174,8 @@ func (s *Solver) noteMoves(cut *seam.Cut) {
 	if n := len(s.Stirs); n == 0 || s.Now.Sub(s.Stirs[n-1].At) >= stirStep {
 		s.Stirs = append(s.Stirs[max(0, n+1-stirSteps):], stir{At: s.Now})
 	}
-	for i := range cut.Reports {
+	const mappingSteps = 4 // The first moves only put right what agents had guessed.
+	for i := 0; len(s.Stirs) > mappingSteps && i < len(cut.Reports); i++ {
 		s.Stirs[len(s.Stirs)-1].Moves += cut.Reports[i].Moves
 	}
 }

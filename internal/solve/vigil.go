@@ -170,11 +170,15 @@ func (g *vigil) lendUsual() {
 	}
 }
 
-// accepted reports whether its flows have suffered for so long that it must be how they are now.
-// Routes that changed under a delay may have left it for a way that is as slow.
-func (g *vigil) accepted(patience time.Duration) bool {
+// accepted reports whether its harm must be how the flows are from now on, given that their gauges are quiet.
+func (g *vigil) accepted(p *Params, blinked clock.Time) bool {
 	h := &g.Harm
-	return h.Usual && g.Hurt.Sub(g.Trial.Opened) > patience || h.Rerouted != 0 && g.Hurt.Sub(h.Rerouted) > verdict.UnprobedFor
+	if !h.Usual {
+		// Routes that changed under a delay may have left it for a way that is as slow.
+		return h.Rerouted != 0 && g.Hurt.Sub(h.Rerouted) > verdict.UnprobedFor
+	}
+	// Gauges fall quiet while their flows are out of sight, so they get time to ring again.
+	return g.Doubt == drained || g.Hurt.Sub(g.Trial.Opened) > p.Patience && g.Hurt.Sub(blinked) > p.Window
 }
 
 func (g *vigil) weigh(v *view) {

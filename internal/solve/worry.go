@@ -312,8 +312,6 @@ func (s *Solver) fret(t *trial) {
 			if w.WayBack = w.WayBack || old.WayBack && !w.Outward && !w.Even; len(w.Prefixes) == 0 && w.WayBack {
 				w.Sites, w.Prefixes = old.Sites, old.Prefixes
 			}
-		case t.Finding.Quiet && !s.mostlyAcross(old.Sufferers, t.Finding.Holds[0]):
-			// One sick host among its flows explains little, and has no verdict to take it in.
 		case t.Finding.placed():
 			t.Incident, t.Extent = cmp.Or(t.Incident, old.Incident), max(t.Extent, old.Reach.Share)
 			s.absorb(old)

@@ -34,20 +34,31 @@ var (
 func TestDays(t *testing.T) {
 	t.Parallel()
 	for seed := *firstDay; seed < *firstDay+*days; seed++ {
-		runDay(t, seed, func(t testing.TB, wrong error) {
-			if wrong != nil {
-				t.Error(wrong)
-			}
-		})
+		runDay(t, seed, mustEndWell)
 	}
 }
 
-// Loss in bursts can pass for a repair, and a dead router can leave a verdict open for over a minute.
+// TestDaysThatEndedWrongly replays days of loss in bursts, of loss that eases under a vigil, of a vigil at a policer, and of a delay on a young map.
+func TestDaysThatEndedWrongly(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{31, 1065, 1146, 1110, 2039} {
+		runDay(t, seed, mustEndWell)
+	}
+}
+
+// Light loss that few probes meet can pass for a repair, or for a target that was always lossy.
+// A verdict that the fault did not cause, about a policer or a balancer, can stay open.
 // Any change to the solver's probing moves which days show it.
 func TestDaysThatEndWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{10, 20, 31} {
+	for _, seed := range []uint64{20, 1127, 1074, 1060} {
 		runDay(t, seed, knownbug.MayShow)
+	}
+}
+
+func mustEndWell(t testing.TB, wrong error) {
+	if wrong != nil {
+		t.Error(wrong)
 	}
 }
 
