@@ -20,7 +20,7 @@ a small trial that follows the flows that suffered, or others between the same e
 Before: 14 false all-clears, and 6 verdicts still open 60 s after the repair. After, with the other changes to the solver of the same time: 2 and 1.
 These days were also used to find the mistakes above, so they are no fresh sample.
 
-**Still open.** Loss in bursts can pass for a repair, and a dead router can leave an `undetermined` verdict open for over a minute. `TestDaysThatEndWrongly` shows both.
+**Later.** [Loss in bursts could still pass for a repair](bug-pause-taken-for-a-repair.md), and a dead router could leave a verdict open for over a minute.
 
 **Tests.** `TestOnlyProbesEndAVerdict`, and `TestDays` in `test/accuracy`, which takes `-days` and `-first-day`.
 

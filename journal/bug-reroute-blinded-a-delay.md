@@ -15,4 +15,4 @@ It did not clear on repair, hid the next delay there, and was dropped after ten 
 
 **A wrong guess.** At first such a flow got only its destination's round trip. Its hops then said nothing, and the link widened to a segment of three.
 
-**Left.** A reroute that changes the address at the link's near end leaves no step to compare, so that case should be as blind as before. It was not run.
+**Later.** A reroute that changed the address at the link's near end was [still as blind](bug-reroute-left-a-delay-open.md).

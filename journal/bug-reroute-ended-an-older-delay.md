@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUnplacedDelayOutlastsAReroute`. The fix was checked in virtual time only.
 
-**Left.** The verdict's reason still says that round trips rose as routes changed. A reroute that changes the delay's size by a quarter or more can still end it.
+**Left.** The verdict's reason still says that round trips rose as routes changed. A reroute that shortens the round trip by a quarter of the delay or more can still end it. One that lengthens it [no longer does](bug-reroute-left-a-delay-open.md).

@@ -56,10 +56,7 @@ func (v *view) review() {
 	switch stage {
 	case notEased:
 	case repaired:
-		// A pause that outlasts the trial's counts is left to a vigil.
-		if v.end = hasHealed; v.Heard >= v.Rhythm.over(0) {
-			f.Ended = max(since, v.Onset)
-		}
+		v.heal(since)
 		return
 	case eased:
 		if v.lingered(max(since, f.Measured), fadesAfter+v.Patience*3/2) {
@@ -104,6 +101,13 @@ func (v *view) review() {
 	v.narrow(all)
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
+	}
+}
+
+// heal ends a finding whose flows have been well since a time. A pause between bursts may outlast the trial's counts, and is left to a vigil.
+func (v *view) heal(since clock.Time) {
+	if v.end = hasHealed; v.Heard >= v.Rhythm.over(0) {
+		v.Finding.Ended = max(since, v.Onset)
 	}
 }
 

@@ -38,10 +38,10 @@ func TestDays(t *testing.T) {
 	}
 }
 
-// TestDaysThatEndedWrongly replays days of loss in bursts, of loss that eases under a vigil, of a vigil at a policer, and of a delay on a young map.
+// TestDaysThatEndedWrongly replays days of loss that eases under a vigil, and of a vigil at a policer.
 func TestDaysThatEndedWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{31, 1065, 1146, 1110, 2039} {
+	for _, seed := range []uint64{1146, 10} {
 		runDay(t, seed, mustEndWell)
 	}
 }

@@ -55,8 +55,8 @@ func someSeen(vs []verdict.Verdict) bool {
 
 func noneOpen(vs []verdict.Verdict) bool { return !someOpen(vs) }
 
-func delayed(at, until float64, link string, ms float64) object {
-	return object{"at_s": at, "until_s": until, "kind": "link_delay", "link": link, "from": strings.Split(link, "-")[0], "added_ms": ms}
+func delayed(link string, ms float64) object {
+	return object{"at_s": 40, "kind": "link_delay", "link": link, "from": strings.Split(link, "-")[0], "added_ms": ms}
 }
 
 func lossy(at, until float64, link string, loss, share float64) object {
@@ -82,7 +82,7 @@ func TestANamedDelayOutlastsARerouteBeforeIt(t *testing.T) {
 	t.Parallel()
 	ending{
 		links: viaY, unusual: map[string]object{"a-y": {"cost_ab": 5, "cost_ba": 5}},
-		events: []object{delayed(40, 0, "m1-n1", 60), costed(100, 0, "y-a", 9, 9)}, from: 130, to: 160, want: someNamed,
+		events: []object{delayed("m1-n1", 60), costed(100, 0, "y-a", 9, 9)}, from: 130, to: 160, want: someNamed,
 	}.outlasts(t)
 }
 
@@ -90,7 +90,7 @@ func TestAnUnplacedDelayOutlastsAReroute(t *testing.T) {
 	t.Parallel()
 	ending{
 		links: uplinks + branches + lastHops + "a-x x-z", unusual: map[string]object{"a-x": {"cost_ab": 9, "cost_ba": 9}},
-		events: []object{delayed(40, 0, "z-e1", 60), costed(100, 0, "a-x", 1, 9)}, from: 70, to: 270, want: someOpen,
+		events: []object{delayed("z-e1", 60), costed(100, 0, "a-x", 1, 9)}, from: 70, to: 270, want: someOpen,
 	}.outlasts(t)
 }
 
@@ -99,7 +99,15 @@ func TestNoVerdictEndsBeforeItsFault(t *testing.T) {
 	dies := func(at float64) object {
 		return object{"at_s": at, "kind": "target_loss", "prefix": "10.1.13.0/24", "loss": 1}
 	}
+	bursts := func(link string) (events []object) {
+		for _, at := range []float64{40, 41, 42, 43, 44, 46, 48, 50, 52, 55, 58, 66, 70, 80, 84, 94, 130, 166} {
+			events = append(events, lossy(at, at+0.4, link, 1, 0))
+		}
+		return events
+	}
 	for name, e := range map[string]ending{
+		"bursts pause":               {links: plain, events: bursts("m1-n1"), from: 70, to: 167, want: someOpen, repaired: true},
+		"bursts with no place pause": {links: plain, events: bursts("z-e1"), from: 70, to: 167, want: someOpen, repaired: true},
 		"a target dies during a fault on its link": {
 			links: plain, events: []object{lossy(40, 120, "z-e1", 1, 0), dies(80)}, from: 200, to: 210, want: someOpen,
 		},
@@ -108,7 +116,7 @@ func TestNoVerdictEndsBeforeItsFault(t *testing.T) {
 		},
 		"the way back shortens during a delay": {
 			links: uplinks + branches + "y-e0 y-e1 y-e2 y-e3 z-y z-x x-y", unusual: map[string]object{"z-y": {"delay_ms": 20}, "z-x": {"cost_ab": 9, "cost_ba": 9}},
-			events: []object{delayed(40, 0, "m1-n1", 15), costed(100, 0, "z-y", 1, 30)}, from: 70, to: 170, want: someOpen,
+			events: []object{delayed("m1-n1", 15), costed(100, 0, "z-y", 1, 30)}, from: 70, to: 170, want: someOpen,
 		},
 		"loss narrows to a few flows": {
 			links: plain, events: []object{lossy(40, 100, "m1-n1", 0.2, 0), lossy(100, 0, "m1-n1", 0.2, 0.125)}, from: 70, to: 170, want: someOpen,

@@ -32,6 +32,11 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 		}
 		return
 	}
+	// A flow that is slow as well has left its way, and the old round trip would make it slow for good.
+	if change == topo.Kept && t.Timing(id).Run > 0 && t.m.MayHaveMoved(&flow.Path, &before, at) {
+		change = topo.Moved
+		t.m.Renew(id, at)
+	}
 	if flow.Path.Link != before.Link {
 		var sent, lost uint32
 		if change == topo.Moved {

@@ -1,0 +1,24 @@
+# Less harm, or a pause in it, passed for a repair
+
+**Found by** random days in virtual time, and by an independent check (model-run) of the fixes to the verdicts.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Loss in bursts was `cleared` between two of them. | The wait was 25 s whatever the pauses, and a verdict with no place forgot that there had been bursts. | A verdict keeps the longest pause that any of its trials saw, and waits five times that, from 25 to 48 s. |
+| Loss that narrowed to an eighth of a link's flows was `cleared`. | A fault that had hurt all flows was weighed only by their sum. | Flows to two targets that go on losing as much have it tried anew, unless another fault is known. |
+| A named delay was `cleared` when the way back got shorter by as much. | Flows kept their usual round trips, and were timed at their last hops. | A flow whose replies travel another number of hops is timed anew, at the first hop past the link. |
+| A small delay's verdict went after an outage. | Three corrections to a first map counted as a reroute, and gauges that the outage had quieted counted as consent. | Moves of the first 20 s are not counted, and gauges get 30 s to ring again. |
+| A verdict stayed two minutes after the repair of a dead link that had first eased. | Its vigil still tested for the first size. | The vigil takes what is left for its harm. |
+| A dead router left a second verdict open after its repair. | Traffic had moved onto a policer, and the vigil's own probes kept that full. | A vigil ends at a limit that has been shown since its harm began, as a worry does. |
+
+**Tests.** `TestNoVerdictEndsBeforeItsFault`, `TestAFirstMapsCorrectionsAreNoReroute`, `TestDaysThatEndedWrongly`. The fixes were checked in virtual time only.
+
+**The scorer erred both ways.** A history has no line for a verdict that just goes. The scorer took such a verdict for open until the next line,
+and so counted it as stuck, or missed that it had gone too soon. It now calls it stuck only if that line lists it, and `TestDays` adds the missing lines.
+
+**Tried and failed.** Light loss on few flows can be put down to a target that was always lossy, once the fault is older than the 100 s of past that shards hold.
+Barring such findings from ending an older verdict did not mend the day that showed it, and was taken out.
+
+**Left.** A way back that gets shorter with as many hops still hides a delay. A rehash onto a slower way back shows no sign of a reroute, and stays named.
+
+**Cost.** Loss that has come back after a calm clears up to 48 s after its last burst, not 25.
