@@ -16,6 +16,10 @@
 **The scorer erred both ways.** A history has no line for a verdict that just goes. The scorer took such a verdict for open until the next line,
 and so counted it as stuck, or missed that it had gone too soon. It now calls it stuck only if that line lists it, and `TestDays` adds the missing lines.
 
+**Measured** on 150 days with 6 agents that played no part in finding these causes (`-first-day 3001`), with the mended scorer on both sides.
+False all-clears fell from 11 to 5, and among the days of bursts from 5 to none. Stuck verdicts were 4 before and 4 after, one of them now a day of bursts.
+The five are days 3016, 3043, 3055, 3063 and 3075, and the four are 3004, 3040, 3078 and 3106. Their causes were not traced.
+
 **Tried and failed.** Light loss on few flows can be put down to a target that was always lossy, once the fault is older than the 100 s of past that shards hold.
 Barring such findings from ending an older verdict did not mend the day that showed it, and was taken out.
 

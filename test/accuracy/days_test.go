@@ -46,12 +46,12 @@ func TestDaysThatEndedWrongly(t *testing.T) {
 	}
 }
 
-// Light loss that few probes meet can pass for a repair, or for a target that was always lossy.
+// Loss that has eased can pass for a repair, and light loss on few flows for a target that was always lossy.
 // A verdict that the fault did not cause, about a policer or a balancer, can stay open.
 // Any change to the solver's probing moves which days show it.
 func TestDaysThatEndWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{20, 1127, 1074, 1060} {
+	for _, seed := range []uint64{3016, 1127, 1074, 1060} {
 		runDay(t, seed, knownbug.MayShow)
 	}
 }
