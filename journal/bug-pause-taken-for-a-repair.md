@@ -9,6 +9,7 @@
 | A named delay was `cleared` when the way back got shorter by as much. | Flows kept their usual round trips, and were timed at their last hops. | A flow whose replies travel another number of hops is timed anew, at the first hop past the link. |
 | A small delay's verdict went after an outage. | Three corrections to a first map counted as a reroute, and gauges that the outage had quieted counted as consent. | Moves of the first 20 s are not counted, and gauges get 30 s to ring again. |
 | A verdict stayed two minutes after the repair of a dead link that had first eased. | Its vigil still tested for the first size. | The vigil takes what is left for its harm. |
+| A dead link with no name was `cleared` as it eased to 10%. | A later trial took the fault for its flows' calm past, and excused 8%. | A verdict keeps the lowest calm that it has known. |
 | A dead router left a second verdict open after its repair. | Traffic had moved onto a policer, and the vigil's own probes kept that full. | A vigil ends at a limit that has been shown since its harm began, as a worry does. |
 
 **Tests.** `TestNoVerdictEndsBeforeItsFault`, `TestAFirstMapsCorrectionsAreNoReroute`, `TestDaysThatEndedWrongly`. The fixes were checked in virtual time only.
@@ -18,7 +19,8 @@ and so counted it as stuck, or missed that it had gone too soon. It now calls it
 
 **Measured** on 150 days with 6 agents that played no part in finding these causes (`-first-day 3001`), with the mended scorer on both sides.
 False all-clears fell from 11 to 5, and among the days of bursts from 5 to none. Stuck verdicts were 4 before and 4 after, one of them now a day of bursts.
-The five are days 3016, 3043, 3055, 3063 and 3075, and the four are 3004, 3040, 3078 and 3106. Their causes were not traced.
+The five are days 3016, 3043, 3055, 3063 and 3075, and the four are 3004, 3040, 3078 and 3106. Day 3016 was the dead link that eased, and was mended after this count. The others were not traced.
+Of 11 days with 48 agents, none had a false all-clear and one a stuck verdict.
 
 **Tried and failed.** Light loss on few flows can be put down to a target that was always lossy, once the fault is older than the 100 s of past that shards hold.
 Barring such findings from ending an older verdict did not mend the day that showed it, and was taken out.

@@ -26,6 +26,9 @@ func (in *incident) note(worries []*worry) {
 	in.Harms = in.Harms[:min(len(in.Harms), 1)]
 	for _, w := range worries {
 		h := w.Harm
+		if len(in.Harms) > 0 {
+			h.Calm = min(h.Calm, in.Harms[0].Calm) // A later trial's past holds the fault.
+		}
 		h.Usual = h.Usual || in.Why == verdict.Rerouted
 		switch i := slices.IndexFunc(in.Harms, func(o harm) bool { return o.Place == h.Place }); {
 		case h.Place.Kind == 0, len(in.Harms) > 0 && w.background():
