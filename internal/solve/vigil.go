@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
 )
 
 // A harm is what a verdict rests on, kept so that its end can be tested once no trial is after it.
@@ -24,6 +25,9 @@ type harm struct {
 	Even, Bursts, Recorded bool
 	// Usual is set if it may be how the flows are from now on, as after a reroute or behind a balancer.
 	Usual bool
+	// Rerouted is when routes changed under a delay that has no place, and Detour what they added to it.
+	Rerouted clock.Time
+	Detour   time.Duration
 	// Size ranks the harms of one verdict.
 	Size float64
 }
@@ -37,9 +41,11 @@ type vigil struct {
 	Bequest  string
 	// Hurt is when its flows last plainly suffered, and Ended is set once they are proved well.
 	Hurt, Ended clock.Time
+	// Until is how long it must watch for another burst.
+	Until clock.Time
 	// Doubt is why nothing shows now how they are, if it does not.
 	Doubt string
-	// Taken is set if findings explain its flows.
+	// Taken is set if findings, or a limit, explain its flows.
 	Taken bool
 	// Kin is set once it has drawn other flows than the harm's own.
 	Kin bool
@@ -64,7 +70,11 @@ func (s *Solver) bequeath(t *trial, h *harm) {
 	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(b.since(0).K, a.since(0).K) })
 	h.Flows, h.Calm = nil, calmOf(pastCalm(members), t.Base, h.Rate)
 	for _, m := range members[:min(len(members), keptWitnesses)] {
-		h.Flows = append(h.Flows, m.Flow)
+		f := *m.Flow
+		if f.Usual = 0; m.Usual != nil {
+			f.Usual = m.Usual[0] // What a young flow has learnt holds the delay.
+		}
+		h.Flows = append(h.Flows, &f)
 	}
 }
 
@@ -146,21 +156,34 @@ func sameHops(a, b *seam.Flow) bool {
 func (g *vigil) lendUsual() {
 	for _, m := range g.Trial.Members {
 		kin := func(f *seam.Flow) bool {
-			return f.Site == m.Flow.Site && f.Tuple.Dst == m.Flow.Tuple.Dst && f.Usual > 0 && f.Since < g.Harm.Onset
+			return f.Site == m.Flow.Site && f.Tuple.Dst == m.Flow.Tuple.Dst && f.Usual > 0
 		}
 		twin := func(f *seam.Flow) bool { return kin(f) && sameHops(f, m.Flow) }
 		if m.Usual != nil {
 			continue
 		}
-		if f := cmp.Or(first(g.Harm.Flows, twin), first(g.Harm.Flows, kin)); f != nil {
+		if f := first(g.Harm.Flows, twin); f != nil {
 			m.Usual = []time.Duration{f.Usual}
+		} else if f := first(g.Harm.Flows, kin); f != nil {
+			m.Usual = []time.Duration{f.Usual + g.Harm.Detour}
 		}
 	}
 }
 
+// accepted reports whether its harm must be how the flows are from now on, given that their gauges are quiet.
+func (g *vigil) accepted(p *Params, blinked clock.Time) bool {
+	h := &g.Harm
+	if !h.Usual {
+		// Routes that changed under a delay may have left it for a way that is as slow.
+		return h.Rerouted != 0 && g.Hurt.Sub(h.Rerouted) > verdict.UnprobedFor
+	}
+	// Gauges fall quiet while their flows are out of sight, so they get time to ring again.
+	return g.Doubt == drained || g.Hurt.Sub(g.Trial.Opened) > p.Patience && g.Hurt.Sub(blinked) > p.Window
+}
+
 func (g *vigil) weigh(v *view) {
 	h, lately := &g.Harm, v.Heard.Add(-v.stretched(2*v.Patience))
-	if g.Taken = len(v.panel) == 0 && v.taken > 0 || !h.Placed && v.taken > len(v.panel); g.Taken {
+	if g.Taken = len(v.panel) == 0 && v.taken > 0 || !h.Placed && v.taken > len(v.panel) || g.metLimit(v); g.Taken {
 		return
 	}
 	rate := 0.8 * h.Rate
@@ -176,14 +199,34 @@ func (g *vigil) weigh(v *view) {
 		sum.add(v.gainSince(w, lately))
 	}
 	switch _, gain := sum.best(); {
-	case stage == repaired && v.Heard > g.Hurt:
+	case stage == repaired && v.Heard > max(g.Hurt, g.Until, v.Rhythm.over(0)):
 		g.Ended = since
-	case stage == lessened, stage == notEased && gain >= v.Margin:
+	case stage == lessened:
+		g.Hurt = v.Heard
+		g.lessen(v, since)
+	case stage == notEased && gain >= v.Margin:
 		g.Hurt = v.Heard
 	}
-	if g.Doubt = v.outOfSight(v.Opened); g.Doubt == "" && v.now.Sub(max(g.Hurt, v.Opened)) > v.stretched(fadesAfter)+quietFor(h.Bursts) {
+	if g.Doubt = v.outOfSight(v.Opened); g.Doubt == "" && v.now.Sub(max(g.Hurt, v.Opened)) > v.stretched(fadesAfter)+quietFor(h.Bursts) && v.now > g.Until {
 		g.Doubt = unproven
 	}
+}
+
+// lessen makes what is left of a loss the harm to test. Its end would not show beside the first size.
+func (g *vigil) lessen(v *view, since clock.Time) {
+	var left count
+	for _, w := range v.panel {
+		left.add(w.since(since), 1)
+	}
+	if v.Symptom == loss {
+		g.Harm.Rate = min(g.Harm.Rate, max(rates[1], left.rate()-v.base))
+	}
+}
+
+// metLimit reports whether most of its flows cross a limit that has been shown since the harm began. Its own probes would keep that full.
+func (g *vigil) metLimit(v *view) bool {
+	shown := func(l *limit) bool { return l.Shown > 0 && l.Until.Add(-limitFor) > g.Harm.Onset }
+	return v.Symptom == loss && 4*len(keep(v.panel, func(w *witness) bool { return v.limited.any(w.Flow, shown) })) > 3*len(v.panel)
 }
 
 // cellOf returns the cell of a fault that adds about a rate to all its flows.
