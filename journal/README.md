@@ -150,6 +150,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A claim across a hole left out the faulty link](bug-ways-through-holes.md)
 - [A configuration file changed names and split addresses](bug-config-values.md)
 - [A crash in both copies of one shard dropped every shard](bug-crash-drops-all.md)
+- [A crashed site shard lost its totals, and the first copy to speak was believed](bug-crash-and-dissent.md)
 - [A delay's size never changed](bug-delay-size-frozen.md)
 - [A delay's verdict outlived its flows](bug-delay-outlived-its-flows.md)
 - [A destination was named for a fault in the network](bug-destination-without-neighbours.md)
@@ -162,6 +163,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A founder with a lost disk started a second history](bug-second-history.md)
 - [A harmless reroute ended an older delay](bug-reroute-ended-an-older-delay.md)
 - [A held-up command undid later ones](bug-held-up-commands.md)
+- [A host that moved joined two routers](bug-moved-host-joined-routers.md)
 - [A lasting or creeping delay became normal](bug-delay-became-normal.md)
 - [A leftover `--force-alone` split a healthy cluster](bug-force-alone-left-in-the-command.md)
 - [A link behind a dead one read as watched](bug-link-behind-a-dead-one.md)
@@ -180,6 +182,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A relapse left the first page firing for 24 h](bug-relapse-leaves-a-page-firing.md)
 - [A report over 32 MiB never entered the log](bug-large-report.md)
 - [A reroute on an earlier hop blinded a named delay](bug-reroute-blinded-a-delay.md)
+- [A reroute onto a longer way left a delay's verdict open for good](bug-reroute-left-a-delay-open.md)
+- [A restored engine chose another peer](bug-peer-differs-after-a-restore.md)
 - [A revoked admin forced a recovery](bug-revoked-admin-forces-recovery.md)
 - [A revoked admin's upload took effect](bug-revoked-admin-upload.md)
 - [A revoked admin's waiting `cluster replace` went through](bug-revoked-admin-changes-members.md)
@@ -190,25 +194,35 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A start that found damage deleted the entries after it](bug-damage-deletes-later-segments.md)
 - [A stored list stopped inference, or changed its meaning](bug-stored-list-stopped-inference.md)
 - [A trial waited 30 s for flows that were gone](bug-trial-outlives-its-flows.md)
+- [A verdict listed links that the evidence does not bear out](bug-link-that-no-trace-shows.md)
 - [A verdict that nothing probed stayed for good, with a false reason](bug-verdict-with-no-end.md)
 - [A voter that returned after an accepted loss was overwritten, or stopped the cluster](bug-late-voter-not-salvaged.md)
+- [A way back got a link named, though the siblings suffered too](bug-siblings-suffer-too.md)
 - [A wide fault had the impact of one of its parts](bug-impact-of-one-finding.md)
+- [A wrong map cleared the faulty link](bug-branches-joined-as-one-router.md)
 - [Agents probed forbidden addresses](bug-forbidden-host-still-probed.md)
+- [Agents were acknowledged for ever with no plan](bug-acknowledged-with-no-plan.md)
 - [Alerts about blindness were ended wrongly, or never](bug-blindness-alerts-rest-on-memory.md)
 - [An accepted loss stayed armed](bug-recover-stays-armed.md)
+- [An agent did not follow its host to a new address](bug-host-renumbered.md)
 - [An import hid a dead fleet](bug-import-hid-a-dead-fleet.md)
 - [An import's flows had no bound](bug-import-flows.md)
+- [An imported probe made an unwatched link fresh](bug-import-made-a-link-fresh.md)
 - [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
 - [Atlas and scamper files were refused or misread](bug-other-tools-files.md)
 - [Batches within every limit filled a node's memory](bug-batches-fill-memory.md)
 - [Cluster time ran ahead](bug-cluster-time-ahead.md)
 - [Commands went to a revoked node](bug-commands-to-a-revoked-node.md)
+- [Dead flows with no calm past got no verdict](bug-harm-with-no-calm-past.md)
 - [Flows were forgotten over a pause](bug-flows-forgotten-over-a-pause.md)
-- [Four faults in what pages, all still open](bug-pages-that-stay-wrong.md)
+- [Four faults in what pages](bug-pages-that-stay-wrong.md)
+- [Less harm, or a pause in it, passed for a repair](bug-pause-taken-for-a-repair.md)
 - [Long lists, and lists in a row, stalled the cluster](bug-long-and-repeated-lists.md)
 - [Lost replies pulled a claim before the fault](bug-claim-ends-inside-a-tunnel.md)
 - [Old workers kept new nodes from a lone survivor](bug-force-alone-with-workers.md)
 - [One Atlas file made an idle log grow 70 times as fast](bug-imported-sites.md)
+- [One slow clock erased the raw evidence on every node](bug-slow-clock-erases-raw-evidence.md)
+- [One unlucky swing took heavy loss for a limit](bug-heavy-loss-taken-for-a-limit.md)
 - [One upload, or stalled watchers, shut out agents](bug-one-client-takes-all.md)
 - [One-way routes were taken for a tunnel](bug-one-way-routes-taken-for-a-tunnel.md)
 - [Outages were learnt as limits](bug-outage-learnt-as-limit.md)
@@ -225,13 +239,20 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The closed loop fell under its floor](bug-closed-loop-under-its-floor.md)
 - [The do-not-probe list was read as less than it said](bug-forbidden-list-read-as-less.md)
 - [The graph and the ticket marked a healthy link](bug-healthy-link-marked.md)
+- [The healthy one of two parallel links was named](bug-parallel-link-named.md)
+- [The ids of imported records had no bound](bug-imported-ids-unbounded.md)
+- [The model of flows traced slow links as quick](bug-model-traces-without-delay.md)
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
+- [The wrong network was called](bug-wrong-network-called.md)
+- [Three ways for a page or its end never to go out](bug-one-alert-blocks-the-rest.md)
 - [Tickets and pages left things out, or contradicted themselves](bug-tickets-and-lists-mislead.md)
 - [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
 - [Workers with full disks kept shards that they could not speak for](bug-full-workers.md)
-- [Wrong clocks and last copies in recovery (open)](bug-clocks-in-recovery.md)
+- [Wrong clocks and last copies in recovery](bug-clocks-in-recovery.md)
 - [`audit` failed on a sound node](bug-audit-deadline.md)
 - [`cluster replace` took a voter's vote](bug-replace-demotes-a-voter.md)
 - [`drain` called an unsafe node safe](bug-drain-calls-unsafe-node-safe.md)
+- [`drain` let the last copy go](bug-drain-lets-the-last-copy-go.md)
 - [`import` ignored its patience at the start](bug-import-patience.md)
+- [`lab chaos` did not fail on a false all-clear](bug-chaos-ignored-all-clears.md)
