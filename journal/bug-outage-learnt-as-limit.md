@@ -31,6 +31,7 @@ it stays a guess until shown twice, and the loss of a named fault is left out of
 **Routers.** At first they kept their one test, since a large fleet must settle below a router's limit in 30 s. But that hurry is for a load that has risen.
 A router now has a calm too, and loss that begins at a load which it used to answer gets a target's two tests: `TestAnOutageIsNoLimitAtARouter`, `TestOutagesAreNoLimitAtARouter`.
 In 96 plain runs with 374 faults, the share named stayed at 71.7%. Faults with no verdict in 30 s went from 48 to 56, and false claims from 7 to 8.
-Any change alters later probing, and the three thirds of those runs moved by +8, +4 and -4, so this may be chance.
+That looked like a cost, and the fix was nearly undone. But on 96 fresh runs, from seed 7000, it went the other way: 68 to 60 with no verdict, 10 to 5 false, and 72.4% to 72.6% named.
+Any change alters later probing, so differences of that size are chance.
 
 **Left.** An outage that begins just as a router's load rises, and ends during its test, is still learnt. Targets probed 4 times a second got a false limit in 7 of 300 cases of one pattern, before the calm was used.
