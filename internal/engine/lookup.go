@@ -68,7 +68,7 @@ func (l Lookup) widened(q api.Query) api.Query {
 	if !q.Prefix.IsValid() {
 		return q
 	}
-	if around := l.Atlas.lists.Prefix(q.Prefix.Addr()); around.Bits() < q.Prefix.Bits() && !l.found(shard.AboutAny, q) {
+	if around := l.Atlas.lists.Around(q.Prefix.Addr()); around.Bits() < q.Prefix.Bits() && !l.found(shard.AboutAny, q) {
 		q.Prefix = around
 	}
 	return q

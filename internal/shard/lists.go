@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -22,6 +23,8 @@ type Lists struct {
 	// These hold no pointers in their entries, which the collector would go through again and again.
 	prefixes prefixes.Set
 	networks prefixes.Table[int32]
+	// shared has the targets that are probed at an address, heaviest first, where its longest match does not tell them all.
+	shared map[netip.Addr][]plan.Target
 }
 
 // WithTargets replaces the watched prefixes.
@@ -29,6 +32,20 @@ func (l Lists) WithTargets(targets []plan.Target) *Lists {
 	l.Targets, l.prefixes = targets, new(bart.Lite)
 	for _, t := range targets {
 		l.prefixes.Insert(t.Prefix)
+	}
+	l.shared = map[netip.Addr][]plan.Target{}
+	for _, t := range targets {
+		if at := t.First(); t.Prefix.IsValid() && l.Around(at) != t.Prefix.Masked() {
+			l.shared[at] = nil
+		}
+	}
+	for _, t := range targets {
+		if others, ok := l.shared[t.First()]; ok {
+			l.shared[t.First()] = append(others, t)
+		}
+	}
+	for _, some := range l.shared {
+		slices.SortStableFunc(some, func(a, b plan.Target) int { return cmp.Compare(b.Weight, a.Weight) })
 	}
 	return &l
 }
@@ -57,7 +74,7 @@ func (l Lists) WithAliases(groups [][]netip.Addr) *Lists {
 // Joined adds the lists that other has.
 func (l Lists) Joined(other *Lists) *Lists {
 	if other.prefixes != nil {
-		l.Targets, l.prefixes = other.Targets, other.prefixes
+		l.Targets, l.prefixes, l.shared = other.Targets, other.prefixes, other.shared
 	}
 	if other.networks != nil {
 		l.Networks, l.networks = other.Networks, other.networks
@@ -71,8 +88,23 @@ func (l Lists) Joined(other *Lists) *Lists {
 	return &l
 }
 
-// Prefix returns the watched prefix that holds a destination, or else its /24 or /48.
+// Prefix returns the heaviest watched prefix that is probed at a destination, or else the one around it.
 func (l *Lists) Prefix(dest netip.Addr) netip.Prefix {
+	if some := l.shared[dest]; len(some) > 0 {
+		return some[0].Prefix
+	}
+	return l.Around(dest)
+}
+
+// within reports whether a prefix holds a destination, or a watched prefix that is probed at it.
+func (l *Lists) within(prefix netip.Prefix, dest netip.Addr) bool {
+	return prefix.Contains(dest) || slices.ContainsFunc(l.shared[dest], func(t plan.Target) bool {
+		return prefix.Bits() <= t.Prefix.Bits() && prefix.Overlaps(t.Prefix)
+	})
+}
+
+// Around returns the watched prefix that holds an address, or else its /24 or /48.
+func (l *Lists) Around(dest netip.Addr) netip.Prefix {
 	if l.prefixes != nil {
 		if p, ok := l.prefixes.LookupPrefixLPM(netip.PrefixFrom(dest, dest.BitLen())); ok {
 			return p

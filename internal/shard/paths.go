@@ -89,7 +89,7 @@ func (s *Shard) selected(q api.Query) iter.Seq[topo.FlowID] {
 	}
 	return func(yield func(topo.FlowID) bool) {
 		for id := range flowsIn(roaring.FastAnd(sets...)) {
-			if wanted := !q.Prefix.IsValid() || q.Prefix.Contains(s.topo.Flows[id].Tuple.Dst.Addr()); wanted && !yield(id) {
+			if wanted := !q.Prefix.IsValid() || s.lists.within(q.Prefix, s.topo.Flows[id].Tuple.Dst.Addr()); wanted && !yield(id) {
 				return
 			}
 		}
@@ -117,7 +117,7 @@ func flowsIn(set *roaring.Bitmap) iter.Seq[topo.FlowID] {
 func (s *Shard) flowsTo(prefix netip.Prefix) iter.Seq[topo.FlowID] {
 	return func(yield func(topo.FlowID) bool) {
 		for dest := range s.topo.Dests {
-			if prefix.IsValid() && !prefix.Contains(s.topo.Dests[dest].IP.Addr()) {
+			if prefix.IsValid() && !s.lists.within(prefix, s.topo.Dests[dest].IP.Addr()) {
 				continue
 			}
 			for _, id := range s.topo.DestFlows(topo.DestID(dest)) {

@@ -123,9 +123,8 @@ func (r *Replies) Unanswered() []Unanswered {
 	byTarget, total := map[netip.Addr][]int{}, 0.0
 	for i, t := range r.Listed {
 		listed.Insert(t.Prefix, i)
-		if total += t.Weight; t.Addr.IsValid() {
-			byTarget[t.Addr] = append(byTarget[t.Addr], i)
-		}
+		total += t.Weight
+		byTarget[t.First()] = append(byTarget[t.First()], i)
 	}
 	answers := make([]bool, len(r.Listed))
 	for _, addr := range r.Answered {

@@ -3,6 +3,8 @@ package planner
 import (
 	"net/netip"
 	"slices"
+
+	"hopscope/internal/model/plan"
 )
 
 const (
@@ -74,7 +76,9 @@ func (c *Centre) hold(a *member, targets []int32) {
 			c.watch(a, t, 1)
 		}
 	}
+	had := c.pool.addrs(c.targets, a.Targets)
 	a.Targets, a.Retarget = targets, true
+	c.redeal(a, had)
 }
 
 // watch counts an agent onto a target, or off it.
@@ -83,10 +87,32 @@ func (c *Centre) watch(a *member, t, by int32) {
 	if a.site.holds[t] += by; a.site.holds[t] == 0 {
 		delete(a.site.holds, t)
 	}
-	if addr := c.targets[c.pool.targets[t].listed].Addr; addr.IsValid() {
-		count(c.dealt, addr, a.Shard, int(by))
-		c.Reshare = append(c.Reshare, addr)
+}
+
+// addrs returns, in order, the addresses that the list gives some of the pool's targets. Each comes once.
+func (l *pool) addrs(listed []plan.Target, targets []int32) (addrs []netip.Addr) {
+	for _, t := range targets {
+		if addr := listed[l.targets[t].listed].Addr; addr.IsValid() {
+			addrs = append(addrs, addr)
+		}
 	}
+	slices.SortFunc(addrs, netip.Addr.Compare)
+	return slices.Compact(addrs)
+}
+
+// redeal counts an agent off the addresses that it had, and onto those of its targets. It probes each once, however many targets share it.
+func (c *Centre) redeal(a *member, had []netip.Addr) {
+	has := c.pool.addrs(c.targets, a.Targets)
+	move := func(some, except []netip.Addr, by int) {
+		for _, addr := range some {
+			if _, both := slices.BinarySearchFunc(except, addr, netip.Addr.Compare); !both {
+				count(c.dealt, addr, a.Shard, by)
+				c.Reshare = append(c.Reshare, addr)
+			}
+		}
+	}
+	move(had, has, -1)
+	move(has, had, 1)
 }
 
 // A rank packs a target's other watchers in the site, those in all, and its

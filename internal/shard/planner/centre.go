@@ -84,6 +84,7 @@ func NewCentre(s CentreState, targets []plan.Target, forbidden []netip.Prefix) *
 		for _, t := range a.Targets {
 			c.watch(a, t, 1)
 		}
+		c.redeal(a, nil)
 		c.Reshare = c.Reshare[:len(s.Reshare)]
 	}
 	c.sumLoads()

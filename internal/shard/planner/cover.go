@@ -176,6 +176,15 @@ func (c *cover) bucketFor(m *Flow) bucketID {
 		for i, t := range c.agent.Targets {
 			c.listed.Insert(t.Prefix, c.agent.Shares[i])
 		}
+		// Where a search starts, it is not the more specific prefix around that address that is probed.
+		for i, t := range c.agent.Targets {
+			if at := t.First(); !t.Addr.IsValid() {
+				c.listed.Insert(netip.PrefixFrom(at, at.BitLen()), c.agent.Shares[i])
+			}
+		}
+		for _, j := range c.agent.Joint {
+			c.listed.Insert(netip.PrefixFrom(j.Addr, j.Addr.BitLen()), j.Share)
+		}
 	}
 	if share, ok := c.listed.Lookup(m.Dst); ok {
 		c.Buckets.All[id].Share = share

@@ -94,6 +94,7 @@ type Deal struct {
 	Same    bool
 	Targets []plan.Target
 	Shares  []float32
+	Joint   []Joint
 	Peers   []netip.AddrPort
 	Fleet   []netip.Addr
 }

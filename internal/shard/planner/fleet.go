@@ -37,9 +37,10 @@ type agent struct {
 	// Due is set if it is to be planned out of turn.
 	Due bool
 
-	// These are its deal. Dealt gives each target its bucket.
+	// These are its deal. Dealt gives the first target at each address its bucket.
 	Targets []plan.Target
 	Shares  []float32
+	Joint   []Joint
 	Dealt   []bucketID
 	Peers   []netip.AddrPort
 	Callers []netip.Addr

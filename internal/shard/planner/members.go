@@ -136,12 +136,25 @@ func (c *Centre) review(a *member, t *Terms) {
 	}
 }
 
+// Joint is the share of traffic of several targets that are first probed at one address.
+type Joint struct {
+	Addr  netip.Addr
+	Share float32
+}
+
 func (c *Centre) dealOf(a *member) Deal {
 	d := Deal{Agent: a.Name, Same: !a.Retarget}
 	if a.Retarget {
 		d.Targets, d.Shares = make([]plan.Target, len(a.Targets)), make([]float32, len(a.Targets))
 		for i, t := range slices.SortedFunc(slices.Values(a.Targets), c.pool.heavierFirst) {
-			d.Targets[i], d.Shares[i] = c.targets[c.pool.targets[t].listed], c.pool.targets[t].share
+			target := &c.pool.targets[t]
+			d.Targets[i], d.Shares[i] = c.targets[target.listed], target.share
+			// An address has the traffic of all that is probed at it. A search may end elsewhere, so that keeps its own too.
+			if listed := d.Targets[i]; listed.Addr.IsValid() {
+				d.Shares[i] = target.joint
+			} else if target.joint != target.share {
+				d.Joint = append(d.Joint, Joint{listed.First(), target.joint})
+			}
 		}
 	}
 	for _, key := range a.Peers {

@@ -201,7 +201,7 @@ func (p *Planner) takeDeal(d *Deal) {
 	}
 	if a.Peers, a.Callers, a.Reissue = d.Peers, d.Fleet, true; !d.Same {
 		p.setTargets(a, d.Targets, d.Shares)
-		a.Due = true
+		a.Joint, a.Due = d.Joint, true
 	} else if a.Turns > 0 && !a.Due {
 		p.publish(a)
 	}
@@ -214,9 +214,12 @@ func (p *Planner) setTargets(a *agent, targets []plan.Target, shares []float32) 
 		}
 	}
 	a.Targets, a.Shares, a.Dealt = targets, shares, make([]bucketID, len(targets))
+	seen := make(map[bucketID]bool, len(targets))
 	for i, t := range targets {
-		if a.Dealt[i] = p.Buckets.of(t.Addr, p.Age); a.Dealt[i] != noBucket {
-			b := &p.Buckets.All[a.Dealt[i]]
+		a.Dealt[i] = noBucket
+		if id := p.Buckets.of(t.Addr, p.Age); id != noBucket && !seen[id] {
+			a.Dealt[i], seen[id] = id, true
+			b := &p.Buckets.All[id]
 			b.Dealt, b.Share = b.Dealt+1, shares[i]
 		}
 	}

@@ -31,8 +31,8 @@ type pool struct {
 
 type poolTarget struct {
 	hash uint64
-	// share is its fraction of all traffic.
-	share float32
+	// share is its fraction of all traffic, and joint that of all targets with the same first address.
+	share, joint float32
 	// listed is its index in the list that was set.
 	listed int32
 	is4    bool
@@ -40,10 +40,10 @@ type poolTarget struct {
 
 // SetLists replaces the central targets and the do-not-probe list, and keeps its arguments. Agents keep the targets that remain.
 func (c *Centre) SetLists(targets []plan.Target, forbidden []netip.Prefix) {
-	old, listed := c.pool.targets, c.targets
+	old, listed := c.pool, c.targets
 	c.targets, c.forbidden = targets, forbidden
 	c.fillPool()
-	moved := renumber(old, c.pool.targets)
+	moved := renumber(old.targets, c.pool.targets)
 	for _, s := range c.sites {
 		clear(s.holds)
 	}
@@ -54,12 +54,11 @@ func (c *Centre) SetLists(targets []plan.Target, forbidden []netip.Prefix) {
 				kept = append(kept, to)
 				c.pool.watchers[to]++
 				a.site.holds[to]++
-			} else if addr := listed[old[t].listed].Addr; addr.IsValid() {
-				count(c.dealt, addr, a.Shard, -1)
-				c.Reshare = append(c.Reshare, addr)
 			}
 		}
+		had := old.addrs(listed, a.Targets)
 		a.Targets, a.Reassign, a.Retarget = kept, true, true
+		c.redeal(a, had)
 	}
 }
 
@@ -101,11 +100,17 @@ func (c *Centre) fillPool() {
 		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.listed, b.listed))
 	})
 	targets = slices.CompactFunc(targets, func(a, b poolTarget) bool { return a.hash == b.hash })
+	joint := make(map[[16]byte]float32, len(targets))
+	first := func(i int) [16]byte { return c.targets[targets[i].listed].First().As16() }
 	for i := range targets {
 		targets[i].share = 1 / float32(len(targets))
 		if total > 0 {
 			targets[i].share = float32(c.targets[targets[i].listed].Weight / total)
 		}
+		joint[first(i)] += targets[i].share
+	}
+	for i := range targets {
+		targets[i].joint = joint[first(i)]
 	}
 	c.pool = pool{targets: targets, watchers: make([]int32, len(targets)), marks: make([]uint32, len(targets))}
 	c.pool.findHeavy()

@@ -1,0 +1,92 @@
+//go:build long
+
+package accuracy
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/engine"
+	"hopscope/internal/lab"
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/listfile"
+	"hopscope/internal/model/verdict"
+)
+
+// A listing is a list in which the heavy prefixes are those that are probed behind link z-e0.
+type listing struct {
+	// heavy is written with N for 0, 4 and 8, and carries 90% of the traffic. sought is one of its prefixes.
+	heavy, sought string
+	// host is the one that answers in each /24.
+	host byte
+}
+
+func TestAnAddressStandsForAllThatIsProbedAtIt(t *testing.T) {
+	t.Parallel()
+	for name, l := range map[string]listing{
+		"outside": {"10.9.N.0/24 10.1.N.1 900", "10.9.4.0/24", 1},
+		"one":     {"10.9.N.0/24 10.1.0.1 900", "10.9.4.0/24", 1},
+		"nested":  {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check(t, l.run(t))
+		})
+	}
+}
+
+func TestKnownNestedPrefixesWhoseFirstHostIsSilent(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, listing{"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 2}.run(t))
+}
+
+func (l listing) run(t *testing.T) (wrong error) {
+	t.Helper()
+	const end = 110
+	sc := ending{links: plain, events: []object{lossy(60, 0, "z-e0", 0.2, 0)}, to: end}.scenario(t)
+	var text string
+	for i := range sc.Prefixes {
+		if i < 10 {
+			sc.Prefixes[i].Target = netip.AddrFrom4([4]byte{10, 1, byte(i), l.host})
+		} else {
+			text += fmt.Sprintf("10.1.%d.1/24 10\n", i)
+		}
+	}
+	for _, n := range []string{"0", "4", "8"} {
+		text += strings.ReplaceAll(l.heavy, "N", n) + "\n"
+	}
+	targets, err := listfile.Targets("targets", strings.NewReader(text))
+	check(t, err)
+	run := lab.Virtual{Scenario: sc, Cores: 1, Inspect: func(now clock.Time, e *engine.Engine) {
+		if targets != nil {
+			e.SetTargets(targets)
+			targets = nil
+		}
+		if now.Sub(lab.VirtualStart).Seconds() < end {
+			return
+		}
+		if sought := netip.MustParsePrefix(l.sought); e.Paths(api.Query{Prefix: sought}).Total == 0 || e.Paths(api.Query{Addr: sought.Addr()}).Total == 0 {
+			wrong = fmt.Errorf("no flow is found for %s", sought)
+		}
+		if silent := e.Replies().Unanswered(); len(silent) > 0 {
+			wrong = fmt.Errorf("these never answer: %v", silent)
+		}
+	}}
+	var share float64
+	run.Answered = func(a verdict.Answer) {
+		share = 0
+		for _, v := range a.Verdicts {
+			share = max(share, v.Impact.TrafficShare)
+		}
+	}
+	_, err = run.Run(t.Context())
+	if check(t, err); share < 0.6 {
+		wrong = errors.Join(wrong, fmt.Errorf("the impact is %.3f, and should be 0.9", share))
+	}
+	return wrong
+}
