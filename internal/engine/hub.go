@@ -189,11 +189,19 @@ func (h *Hub) reviewLimits() {
 	}
 }
 
-// name adds the networks to verdicts.
+// name adds to verdicts the networks, and the prefixes that share their addresses.
 func (h *Hub) name(verdicts []verdict.Verdict) []verdict.Verdict {
 	verdicts = slices.Clone(verdicts)
 	for i := range verdicts {
 		h.Globals.Owners.Name(&verdicts[i], h.lists.Network)
+		// A host's own trouble hurts none of the prefixes that it stands for.
+		if v := &verdicts[i]; v.Impact != nil && v.Evidence != nil && v.Scope != verdict.ScopeDestination {
+			if n := h.lists.Count(v.Evidence.Prefixes); n > max(v.Impact.Prefixes, len(v.Evidence.Prefixes)) {
+				impact, evidence := *v.Impact, *v.Evidence
+				impact.Prefixes, evidence.PrefixCount = n, n
+				v.Impact, v.Evidence = &impact, &evidence
+			}
+		}
 	}
 	return verdicts
 }

@@ -25,6 +25,8 @@ type Lists struct {
 	networks prefixes.Table[int32]
 	// shared has the targets that are probed at an address, heaviest first, where its longest match does not tell them all.
 	shared map[netip.Addr][]plan.Target
+	// fellows counts, for the heaviest of each, the others that lie apart from it.
+	fellows map[netip.Prefix]int
 }
 
 // WithTargets replaces the watched prefixes.
@@ -33,7 +35,7 @@ func (l Lists) WithTargets(targets []plan.Target) *Lists {
 	for _, t := range targets {
 		l.prefixes.Insert(t.Prefix)
 	}
-	l.shared = map[netip.Addr][]plan.Target{}
+	l.shared, l.fellows = map[netip.Addr][]plan.Target{}, map[netip.Prefix]int{}
 	for _, t := range targets {
 		if at := t.First(); t.Prefix.IsValid() && l.Around(at) != t.Prefix.Masked() {
 			l.shared[at] = nil
@@ -46,6 +48,11 @@ func (l Lists) WithTargets(targets []plan.Target) *Lists {
 	}
 	for _, some := range l.shared {
 		slices.SortStableFunc(some, func(a, b plan.Target) int { return cmp.Compare(b.Weight, a.Weight) })
+		for _, t := range some {
+			if !t.Prefix.Overlaps(some[0].Prefix) {
+				l.fellows[some[0].Prefix]++
+			}
+		}
 	}
 	return &l
 }
@@ -74,7 +81,7 @@ func (l Lists) WithAliases(groups [][]netip.Addr) *Lists {
 // Joined adds the lists that other has.
 func (l Lists) Joined(other *Lists) *Lists {
 	if other.prefixes != nil {
-		l.Targets, l.prefixes, l.shared = other.Targets, other.prefixes, other.shared
+		l.Targets, l.prefixes, l.shared, l.fellows = other.Targets, other.prefixes, other.shared, other.fellows
 	}
 	if other.networks != nil {
 		l.Networks, l.networks = other.Networks, other.networks
@@ -94,6 +101,15 @@ func (l *Lists) Prefix(dest netip.Addr) netip.Prefix {
 		return some[0].Prefix
 	}
 	return l.Around(dest)
+}
+
+// Count returns how many watched prefixes these stand for, which Prefix has returned.
+func (l *Lists) Count(prefixes []netip.Prefix) int {
+	n := len(prefixes)
+	for _, p := range prefixes {
+		n += l.fellows[p]
+	}
+	return n
 }
 
 // within reports whether a prefix holds a destination, or a watched prefix that is probed at it.

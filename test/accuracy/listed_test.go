@@ -78,15 +78,16 @@ func (l listing) run(t *testing.T) (wrong error) {
 		}
 	}}
 	var share float64
+	var prefixes int
 	run.Answered = func(a verdict.Answer) {
-		share = 0
+		share, prefixes = 0, 0
 		for _, v := range a.Verdicts {
-			share = max(share, v.Impact.TrafficShare)
+			share, prefixes = max(share, v.Impact.TrafficShare), max(prefixes, v.Impact.Prefixes)
 		}
 	}
 	_, err = run.Run(t.Context())
-	if check(t, err); share < 0.6 {
-		wrong = errors.Join(wrong, fmt.Errorf("the impact is %.3f, and should be 0.9", share))
+	if check(t, err); share < 0.6 || prefixes != 3 {
+		wrong = errors.Join(wrong, fmt.Errorf("the impact is %.3f on %d prefixes, and should be 0.9 on 3", share, prefixes))
 	}
 	return wrong
 }

@@ -1,0 +1,17 @@
+# A listed prefix was known only by the address that is probed
+
+Found by an independent check (model-run).
+
+**How it showed.** Six prefixes with 86% of the traffic, all probed at one router, had an impact of 3.7% and no page. Six /22s, each with a /24 at its start, had 2.6%, and Coverage said that they never answer. `paths` found no flow for a prefix whose address lies outside it.
+
+**Cause.** A flow took its prefix and its weight from the longest match of its destination, or from the last target dealt at that address.
+
+**Fix.** An address stands for all the targets that are first probed at it (`plan.Target.First`). It has the sum of their weights, is shown as the heaviest, is found by a look-up of any of them, and counts as all that lie apart from that one.
+
+**Wrong guess.** Adding up the weights was not enough. An agent was counted once for each target at the address, which divided the sum again.
+
+**Test.** `TestAnAddressStandsForAllThatIsProbedAtIt`.
+
+**Still open.** Nested prefixes with no addresses, whose first host is silent, may both settle on a later one. That has only the more specific prefix's weight, since agents do not report which target a flow is for: `TestKnownNestedPrefixesWhoseFirstHostIsSilent`.
+
+**Cost.** Verdicts, their search and silences know only the heaviest prefix at an address. If the wider of two nested prefixes settles on another address, its weight can count at both. Unplaced loss at a router that stands for several prefixes can page.
