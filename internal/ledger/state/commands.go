@@ -18,7 +18,7 @@ type Command struct {
 	After uint64
 	// Origin is the ticket that a command from another history had there, and otherwise 0.
 	Origin Ticket
-	// Partial entries only prepare for a later one, which overwrites.
+	// Partial entries overwrite nothing: they are evidence, or prepare for a later entry.
 	Partial bool
 }
 
@@ -51,6 +51,14 @@ func (c Command) Entry(inner []byte) []byte {
 	return append(entry, inner...)
 }
 
+// SentBy makes an entry of evidence count only if its sender's credential, if any, is unrevoked when it is applied.
+func SentBy(credential string, entry []byte) []byte {
+	if credential == "" {
+		return entry
+	}
+	return Command{Author: credential, Partial: true}.Entry(entry)
+}
+
 func ticketOf(entry []byte) Ticket { return Ticket(binary.LittleEndian.Uint64(entry[2:])) }
 
 // readCommand undoes Entry, given its body.
@@ -75,7 +83,7 @@ func (s *State) applyCommand(body []byte) Outcome {
 	case s.Overtaken(c) && s.Overwrites[c.Subject].Ticket == ticketOf(inner):
 		return Outcome{}
 	case s.Revoked[c.Author]:
-		return Outcome{Err: api.Errorf(api.Unauthorized, "the credential was revoked before the command took effect")}
+		return Outcome{Err: api.Errorf(api.Unauthorized, "the credential was revoked before the request took effect")}
 	case s.Overtaken(c):
 		return Outcome{Err: api.Errorf(api.Throttled, "another command changed %s while this one was on its way; repeat this one if it should still hold", c.Subject)}
 	}

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/evidence"
 )
 
 func listCommand(s *State, author string, id uint64, text string) []byte {
@@ -73,5 +74,34 @@ func TestACommandDiesWithItsAuthorsCredential(t *testing.T) {
 	s.Apply(must(ChangeEntry(3, Change{Revoke: "ex"})))
 	if out := s.Apply(entry); out.Err == nil || len(must(s.Setting(api.Forbidden).Text())) != 0 {
 		t.Errorf("%+v", out)
+	}
+}
+
+func TestEvidenceCountsOnlyIfItIsLoggedBeforeItsSendersRevocation(t *testing.T) {
+	sent := func(n byte) [][]byte {
+		b := recorded("ams", 1, epoch)
+		return [][]byte{
+			SentBy("ex", batchEntry(agentBatch("ams", uint64(n), 1, epoch), api.Sender{Clock: epoch}, epoch)),
+			SentBy("ex", ChunkEntry(1, &api.Chunk{IDs: []api.RecordID{{n}}, Batch: evidence.Append(nil, b)}, b, epoch)),
+		}
+	}
+	s, other, revoke := New(), New(), must(ChangeEntry(3, Change{Revoke: "ex"}))
+	for _, entry := range sent(1) {
+		if out := s.Apply(entry); !out.Took || out.Ticket != 1 || out.Work.Batch == nil {
+			t.Errorf("before the revocation: %+v", out)
+		}
+	}
+	s.Apply(revoke)
+	other.Apply(revoke)
+	for _, entry := range sent(2) {
+		if out := s.Apply(entry); out.Err == nil || s.StrayEvidence(2, entry) != nil {
+			t.Errorf("after the revocation, it is counted or salvaged: %+v", out)
+		}
+	}
+	for _, entry := range sent(1) {
+		other.Apply(s.StrayEvidence(2, entry))
+	}
+	if s.Totals.Batches != 2 || other.Totals != s.Totals || s.Commands != 0 {
+		t.Errorf("%+v are counted, with %d commands, and %+v salvaged", s.Totals, s.Commands, other.Totals)
 	}
 }

@@ -12,8 +12,20 @@ import (
 	"hopscope/internal/model/evidence"
 )
 
+// StrayEvidence is EvidenceEntry for an entry of the log that built s. It leaves out what that log refused as a revoked sender's.
+func (s *State) StrayEvidence(ticket Ticket, entry []byte) []byte {
+	if len(entry) < entryHeaderSize || kind(entry[1]) != kindCommand {
+		return EvidenceEntry(ticket, entry)
+	}
+	c, inner, err := readCommand(entry[entryHeaderSize:])
+	if entry = EvidenceEntry(ticket, inner); err != nil || entry == nil || s.Revoked[c.Author] && !s.Holds(entry) {
+		return nil
+	}
+	return entry
+}
+
 // EvidenceEntry copies an entry from another log under a new ticket, or returns nil if it holds no evidence.
-// That log may be of an earlier version, and has acknowledged the evidence, so no allowance may refuse it now.
+// That log may be of an earlier version, and has acknowledged the evidence, so no allowance or revocation may refuse it now.
 func EvidenceEntry(ticket Ticket, entry []byte) []byte {
 	if len(entry) < entryHeaderSize {
 		return nil

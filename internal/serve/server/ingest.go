@@ -146,7 +146,7 @@ func (n *Node) judge(r *state.Receipt, encoded []byte) (answered bool, err error
 
 // saveEvidence commits an entry, if there is room for it.
 func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, sender string, backlog bool, ticket state.Ticket, entry []byte) (state.Outcome, error) {
-	// The body may have been slow to come.
+	// The body may have been slow to come. This only spares the log: the state has the last word.
 	if err := n.recheck(caller); err != nil {
 		return state.Outcome{}, err
 	}
@@ -157,7 +157,7 @@ func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, sender s
 		return state.Outcome{}, err
 	}
 	defer n.admission.leave(sender, backlog)
-	return n.commit(ctx, evidencePatience, ticket, entry)
+	return n.commit(ctx, evidencePatience, ticket, state.SentBy(caller.ID, entry))
 }
 
 func (n *Node) pressure() float64 { return max(n.host.Pressure(), n.proposals.pressure()) }

@@ -79,7 +79,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	damaged, err := n.ledger.ScavengeStray(ctx, name, func(data []byte) {
 		n.salvageRevocation(ctx, state.Revocation(data), lag) // It may lie beyond damage.
 		ticket := newTicket()
-		if entry := state.EvidenceEntry(ticket, data); entry != nil && !n.holds(entry) {
+		if entry := stray.StrayEvidence(ticket, data); entry != nil && !n.holds(entry) {
 			commits.Go(func() error {
 				if out := n.salvageEvidence(ctx, ticket, entry); out.Took {
 					recovered.Add(1)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/client"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
@@ -78,6 +79,30 @@ func TestSalvageMergesRecordsAndRevocations(t *testing.T) {
 	}
 }
 
+func TestSalvageKeepsWhatARevokedSenderHadSavedAndNoMore(t *testing.T) {
+	own, stray := twoHistories(t)
+	ex := must(own[0].settings.Credential.Issue(auth.Admin, "ex"))
+	asEx := must(client.New(stray.addrs(), ex))
+	defer asEx.Close()
+	if err := asEx.Call(t.Context(), importOf(2), nil); err != nil {
+		t.Fatal(err)
+	}
+	// The batch is held up after the node's own check, as if the node had yet to apply the revocation.
+	answer := make(chan error)
+	stray[0].admission.mu.Lock()
+	go func() { answer <- asEx.Call(t.Context(), post(testBatch("ams", 1, 0)), nil) }()
+	time.Sleep(300 * time.Millisecond)
+	stray.do(revocationOf(ex.ID), nil)
+	stray[0].admission.mu.Unlock()
+	if <-answer == nil {
+		t.Error("a revoked sender's batch was saved")
+	}
+	own[0].takeStray(stray[0])
+	if counted := own.settle().ResultsCounted; counted != 20 {
+		t.Errorf("%d results are counted, not 20", counted)
+	}
+}
+
 // The stray history's clock is an hour fast, and is right again by the salvage.
 func TestAStrayListHoldsOnlyIfItIsTheLatestAndItsAuthorIsNotRevoked(t *testing.T) {
 	own, stray := twoHistories(t)
@@ -124,10 +149,21 @@ func TestAStrayRevocationHoldsUnlessItsAuthorWasRevokedFirst(t *testing.T) {
 }
 
 func TestASlowClockDoesNotBackdateAStrayRevocation(t *testing.T) {
+	if err := salvageBackdatedRevocation(t, -time.Hour); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASlowClockThatWasPutRightDoesNotBackdateAStrayRevocation(t *testing.T) {
+	knownbug.Shows(t, salvageBackdatedRevocation(t, 0))
+}
+
+// salvageBackdatedRevocation has a revoked admin use a node that is an hour slow, and has the given skew by the salvage.
+func salvageBackdatedRevocation(t *testing.T, skew time.Duration) error {
 	config := Config{Credential: must(auth.Parse(bytes.Repeat([]byte{1}, 32)))}
 	all := newCluster(t, 4, config)
 	own, stray := all[:3], all[3:]
-	own[0].settings.Ledger.ClockSkew, stray[0].settings.Ledger.ClockSkew = -time.Hour, -time.Hour
+	own[0].settings.Ledger.ClockSkew, stray[0].settings.Ledger.ClockSkew = skew, -time.Hour
 	ex, good := must(config.Credential.Issue(auth.Admin, "ex")), must(config.Credential.Issue(auth.Admin, "good"))
 	own.start().do(revocationOf(ex.ID), nil)
 	asEx := must(client.New(stray.start().addrs(), ex))
@@ -136,8 +172,9 @@ func TestASlowClockDoesNotBackdateAStrayRevocation(t *testing.T) {
 		t.Fatal(err)
 	}
 	if own[0].takeStray(stray[0]); own[0].revoked(good.ID) {
-		t.Error("a revoked admin has revoked another")
+		return errors.New("a revoked admin has revoked another")
 	}
+	return nil
 }
 
 func TestAStrayRetirementHoldsUnlessTheSiteHasReportedSince(t *testing.T) {
