@@ -9,5 +9,20 @@ Found by two independent checks (model-run), on real processes.
 
 **Cost.** A stray folder that cannot be read blocks `drain` and `remove` until it is moved away. If no other voter has room, nothing waits.
 
-**Open.** A fetch goes backwards and checks each file against the next, so it stops at rot that no node can repair. The sound files before that stay on their node, and `drain`,
-`remove` and `replace` wait for it until `--retain` has passed (`TestSoundEntriesBeforeLastingRotAreFetched`). Ending the wait alone would lose those files. A fix was not tried.
+## A drained voter counted as a copy
+
+Found by reading the code. A voter that had been called safe to stop still let the other holder go. Now it counts for nothing (a case in `TestAVoterWithNoRoomIsNoSecondCopy`).
+
+## Rot made the wait endless
+
+An independent check (model-run) flipped one bit on a lone node and grew it to three. `drain`, `remove` and `replace` hung, and the sound older files were never fetched.
+
+**Cause.** A fetch goes backwards and checks each file against the next, so it stopped at rot that no node could repair. Ending the wait alone would have lost the older files.
+
+**Fix.** A node sends what it can read of a damaged file, and says how much is missing. The other takes that only once every member has answered that it has no whole copy.
+It stores it as a damaged file, which the scrub reports and can still mend, and goes on.
+
+**Tests.** `TestSoundEntriesBeforeLastingRotAreFetched`, `TestADamagedPieceIsTakenOnlyAsALastResortAndCanBeMended`.
+`TestTheLastCopyOfOldEntriesIsNotRemoved` used this bug to hold up a fetch; it now withholds the answer.
+
+**Cost.** The entries after the rot in that one file are not copied. `audit` exits 1 on the new nodes too, until `--retain` has passed. While a member is down the wait goes on, since it may have a whole copy.

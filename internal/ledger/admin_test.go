@@ -235,9 +235,9 @@ func TestTheLastCopyOfOldEntriesIsNotRemoved(t *testing.T) {
 	}
 	holder.expect()
 	holder.stop()
-	holder.corrupt("entry 0") // so that it cannot be fetched
 	wiped.wipe()
 	holder.start()
+	holder.withholdOldEntries()
 	wiped.start()
 	wiped.expect()
 	eventually(t, "a gap", func() bool { return wiped.Status().Disk.Filling })

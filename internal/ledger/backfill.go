@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -62,10 +63,18 @@ func (l *Ledger) fillOne(ctx context.Context, disk *store.Store) (size int64, ga
 	defer l.filling.Unlock()
 	all := disk.Gaps(l.now())
 	for _, gap := range all {
-		err := l.fetch(ctx, transport.Item{From: gap.From, To: gap.To, Piece: true}, func(copied io.Reader) (err error) {
+		piece := transport.Item{From: gap.From, To: gap.To, Piece: true}
+		fill := func(copied io.Reader) (err error) {
 			size, err = disk.Fill(l.now(), gap, copied)
 			return err
-		})
+		}
+		open, err := l.fetch(ctx, piece, fill)
+		if !open && errors.Is(err, store.ErrPartial) {
+			// Waiting would gain nothing, and would hide the files before this one.
+			l.cfg.Logger.Warn("every copy of some old entries is damaged; fetching what can be read", "cause", err)
+			gap.AsIs = true
+			_, err = l.fetch(ctx, piece, fill)
+		}
 		if err == nil {
 			break
 		}

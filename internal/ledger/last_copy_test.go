@@ -4,12 +4,12 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/clock"
 )
 
@@ -53,9 +53,20 @@ func TestSoundEntriesBeforeLastingRotAreFetched(t *testing.T) {
 	fresh.start()
 	old.expect()
 	check(t, old.AddVoter(t.Context(), "", fresh.cfg.Listen))
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	knownbug.Shows(t, fresh.Remove(ctx, "", old.cfg.Listen))
+	check(t, fresh.Remove(ctx, "", old.cfg.Listen))
+	old.stop()
+	var kept []string
+	for index := uint64(1); index <= fresh.Status().Applied; index++ {
+		_ = fresh.ReadLog(ctx, index, index, func(_ uint64, data []byte) error { // The rotten file fails.
+			kept = append(kept, string(data))
+			return nil
+		})
+	}
+	if want := slices.Delete(numbered(4), 1, 2); !slices.Equal(kept, want) {
+		t.Errorf("it has %q, not %q", kept, want)
+	}
 }
 
 func TestRetentionGoesByTheAgreedTime(t *testing.T) {

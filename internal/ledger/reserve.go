@@ -15,14 +15,15 @@ const (
 
 func (l *Ledger) reservePath() string { return l.path(reserveName) }
 
-// startUsingReserve gives up the reserve if the start fails for lack of room.
+// startUsingReserve gives up the reserve if the start fails for lack of room. If that makes none, the node waits for room as it runs.
 func (l *Ledger) startUsingReserve(reopened bool) error {
-	err := l.start(reopened)
-	if !errors.Is(err, ErrNoSpace) || l.cfg.FS.Remove(l.reservePath()) != nil {
+	if err := l.start(reopened, false); !errors.Is(err, ErrNoSpace) {
 		return err
 	}
-	l.cfg.Logger.Warn("the disk is full, so this node starts on its reserve")
-	return l.start(reopened)
+	if l.cfg.FS.Remove(l.reservePath()) == nil {
+		l.cfg.Logger.Warn("the disk is full, so this node starts on its reserve")
+	}
+	return l.start(reopened, true)
 }
 
 // keepReserve makes the reserve, unless it is there.

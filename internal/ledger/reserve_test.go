@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"hopscope/internal/base/knownbug"
 )
 
 // fillableFS creates no file while it is full, which it stays until one is removed.
@@ -60,5 +58,13 @@ func TestANodeStartsOnAFullDiskWithItsReserveSpent(t *testing.T) {
 	n.stop()
 	check(t, fs.RemoveAll(filepath.Join(n.cfg.Dir, "RESERVE")))
 	fs.full.Store(true)
-	knownbug.Shows(t, n.open())
+	for range 2 {
+		n.stop()
+		n.start()
+	}
+	fs.full.Store(false)
+	n.commit("b")
+	n.stop()
+	n.start()
+	n.expect("a", "b")
 }

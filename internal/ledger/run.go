@@ -55,9 +55,9 @@ type run struct {
 	waitSince time.Time
 }
 
-func (l *Ledger) start(reopened bool) error {
+func (l *Ledger) start(reopened, mayBeFull bool) error {
 	cfg := l.cfg
-	disk, err := store.Open(store.Options{FS: cfg.FS, Dir: cfg.Dir, Retain: cfg.Retain})
+	disk, err := store.Open(store.Options{FS: cfg.FS, Dir: cfg.Dir, Retain: cfg.Retain, MayBeFull: mayBeFull})
 	if err != nil {
 		return err
 	}

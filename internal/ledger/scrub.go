@@ -100,11 +100,13 @@ func (l *Ledger) mend(ctx context.Context, disk *store.Store, rot *store.Rot) er
 	if err := l.awaitApplied(ctx, rot.To); err != nil {
 		return err
 	}
-	return l.fetch(ctx, transport.Item{From: rot.From, To: rot.To}, func(copied io.Reader) error { return disk.Mend(rot, copied) })
+	_, err := l.fetch(ctx, transport.Item{From: rot.From, To: rot.To}, func(copied io.Reader) error { return disk.Mend(rot, copied) })
+	return err
 }
 
 // fetch tries each other node in turn, and the leader last: it has the least time to spare.
-func (l *Ledger) fetch(ctx context.Context, wanted transport.Item, use func(io.Reader) error) error {
+// A failure is open if some member may yet have the entries whole.
+func (l *Ledger) fetch(ctx context.Context, wanted transport.Item, use func(io.Reader) error) (open bool, _ error) {
 	status := l.status.Load()
 	wanted.Cluster = status.Cluster
 	failures := fmt.Errorf("no other node could give entries %d to %d", wanted.From, wanted.To)
@@ -114,15 +116,17 @@ func (l *Ledger) fetch(ctx context.Context, wanted transport.Item, use func(io.R
 	}
 	for _, m := range members {
 		if m.Addr == status.Self || !m.Reachable {
+			open = open || !m.Reachable
 			continue
 		}
 		err := l.transport.Fetch(ctx, m.Addr, wanted, use)
 		if err == nil {
-			return nil
+			return false, nil
 		}
+		open = open || !errors.Is(err, ErrTrimmed) && !errors.Is(err, store.ErrPartial)
 		failures = fmt.Errorf("%w; %s: %w", failures, m.Addr, err)
 	}
-	return failures
+	return open, failures
 }
 
 // CopyItem serves another node's fetch.

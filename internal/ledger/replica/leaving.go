@@ -63,7 +63,7 @@ func (c *Core) HoldsLastCopy(addr string) bool {
 	}
 	for _, voter := range c.known.Voters {
 		switch h := account(voter); {
-		case h == nil || voter == addr:
+		case h == nil || voter == addr || h.Leaving: // A drained voter's disk may be about to go too.
 		case h.Last.Index < holder.Checkpoint: // It may be sent that checkpoint, and skip the entries before.
 			fetching = true
 		case h.First <= holder.First || !h.Filling && !h.Cramped:

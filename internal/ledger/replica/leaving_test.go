@@ -14,6 +14,7 @@ func TestAVoterWithNoRoomIsNoSecondCopy(t *testing.T) {
 		"one has no room, and one is fetching": {Hello{First: 50, Cramped: true}, Hello{First: 80, Filling: true}, true},
 		"one has no room, but all the entries": {Hello{First: 1, Cramped: true}, Hello{First: 80, Filling: true}, false},
 		"one has all that is to be retained":   {Hello{First: 50}, Hello{First: 80, Filling: true}, false},
+		"one has all, but is drained":          {Hello{First: 1, Leaving: true}, Hello{First: 80, Filling: true}, true},
 		"neither can ever fetch them":          {Hello{First: 50, Cramped: true}, Hello{First: 80, Cramped: true}, false},
 	} {
 		core := Core{addr: "worker", known: Membership{Voters: []string{"holder", "one", "other"}}}

@@ -87,7 +87,11 @@ func (s *Store) Start(now clock.Time, owner Owner) error {
 	if s.mark, err = s.opts.FS.OpenReadWrite(s.path(markName), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	if err := s.rotate(now, segmentHeader{State: s.state, Prev: s.log.last, Fresh: len(s.segments) == 0, Kept: s.shelveAfter.kept}); err != nil {
+	err = s.rotate(now, segmentHeader{State: s.state, Prev: s.log.last, Fresh: len(s.segments) == 0, Kept: s.shelveAfter.kept})
+	// A log that needs repair cannot do without the new segment, which voids the rest.
+	if whole := len(s.segments) > 0 && s.damage == nil; errors.Is(err, ErrNoSpace) && s.opts.MayBeFull && whole {
+		s.unbegun = true
+	} else if err != nil {
 		return err
 	}
 	if err := s.remove(s.garbage...); err != nil {
@@ -97,6 +101,17 @@ func (s *Store) Start(now clock.Time, owner Owner) error {
 		return err
 	}
 	return s.shelve(now, s.shelveAfter)
+}
+
+// begin starts the segment that Start had no room for: the last one may end in a torn record. It needs writing.
+func (s *Store) begin(now clock.Time) error {
+	if !s.unbegun {
+		return nil
+	}
+	s.mu.Lock()
+	last, header := s.segments[len(s.segments)-1], segmentHeader{State: s.state, Prev: s.log.last}
+	s.mu.Unlock()
+	return s.rotate(max(now, last.created), header)
 }
 
 func (s *Store) load() error {

@@ -24,6 +24,9 @@ const pastName = segmentName + ".%d-%d.past"
 // ErrDiverged means that a sound file of the past does not lead to the entries after it.
 var ErrDiverged = errors.New("the entries are of another history")
 
+// ErrPartial means that a piece lacks entries, because its node's copy is damaged.
+var ErrPartial = errors.New("its copy is damaged")
+
 func parsePastName(name string) (*segment, bool) {
 	var g segment
 	_, err := fmt.Sscanf(name, pastName, &g.seq, &g.first, &g.created, &g.last, &g.ended)
@@ -117,6 +120,8 @@ func (s *Store) holder(i, limit uint64) (g *segment, end uint64, next *segment) 
 // Gap is a run of committed entries that this node lacks.
 type Gap struct {
 	From, To uint64
+	// AsIs makes Fill take a partial piece. The file is then damaged here too, until a scrub can mend it.
+	AsIs bool
 
 	next *segment // the file after it
 }
@@ -139,7 +144,7 @@ func (s *Store) gaps(now clock.Time, missing int64) (gaps []Gap) {
 	next := s.segments[0]
 	for _, g := range slices.Backward(append([]*segment{{}}, s.past...)) {
 		if g.last+1 < next.first && now.Sub(next.created) < s.opts.Retain {
-			gaps = append(gaps, Gap{g.last + 1, next.first - 1, next})
+			gaps = append(gaps, Gap{From: g.last + 1, To: next.first - 1, next: next})
 		}
 		next = g
 	}
@@ -151,6 +156,8 @@ type pieceHeader struct {
 	Prev    Position   `json:"prev"`
 	Created clock.Time `json:"created"`
 	Ended   clock.Time `json:"ended"`
+	// Lost counts the entries at its end that cannot be read. Prev may then lack its term.
+	Lost uint64 `json:"lost,omitempty"`
 }
 
 // CopyPiece writes, for another node's Fill, the last of the committed entries from..to: as many as one file holds.
@@ -160,20 +167,30 @@ func (s *Store) CopyPiece(now clock.Time, from, to uint64, w io.Writer) error {
 		return ErrTrimmed
 	}
 	content, err := s.readSegment(g, end, next)
-	if err != nil {
+	entries := content.entries
+	if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrDiverged) {
+		// An entry that was not yet committed may have been overridden beyond the damage.
+		entries = slices.DeleteFunc(entries, func(e *pb.Entry) bool { return e.GetIndex() > content.commit })
+	} else if err != nil {
 		return err
 	}
-	header := pieceHeader{content.header.Prev, g.created, cmp.Or(g.ended, now)}
+	from = max(from, g.first)
+	header := pieceHeader{Prev: Position{Index: from - 1}, Created: g.created, Ended: cmp.Or(g.ended, now)}
 	if _, after := s.span(g); after != nil {
 		header.Ended = after.created
 	}
-	if from > g.first {
-		header.Prev = PositionOf(content.entries[from-1-g.first])
+	sound := uint64(len(entries))
+	if from == g.first && content.header != nil {
+		header.Prev = content.header.Prev
+	} else if from > g.first && from-g.first <= sound {
+		header.Prev = PositionOf(entries[from-1-g.first])
 	}
+	entries = entries[min(from-g.first, sound):min(to+1-g.first, sound)]
+	header.Lost = to + 1 - from - uint64(len(entries))
 	if _, err := w.Write(preambleFrame(header)); err != nil {
 		return err
 	}
-	return eachOf(between(content.entries, header.Prev.Index+1, to+1), copier(w))
+	return eachOf(entries, copier(w))
 }
 
 // Fill stores what CopyPiece wrote for a gap, and returns its size.
@@ -186,11 +203,14 @@ func (s *Store) Fill(now clock.Time, gap Gap, copied io.Reader) (int64, error) {
 	if g.first < gap.From || g.first > gap.To || now.Sub(g.ended) >= s.opts.Retain {
 		return 0, ErrTrimmed
 	}
-	entries, err := readCopied(copied, g.first, g.last)
+	if header.Lost > 0 && !gap.AsIs {
+		return 0, ErrPartial
+	}
+	entries, err := readCopied(copied, g.first, g.last-header.Lost)
 	if err != nil {
 		return 0, err
 	}
-	if !s.leadsTo(entries[len(entries)-1], gap.next) {
+	if header.Lost == 0 && !s.leadsTo(entries[len(entries)-1], gap.next) {
 		return 0, ErrDiverged
 	}
 	err = s.publishBy(func(w io.Writer) (_ string, err error) {

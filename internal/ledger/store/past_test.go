@@ -112,3 +112,42 @@ func TestScavengingGoesOnPastDamage(t *testing.T) {
 		t.Errorf("found %v and %d damaged places: %v", found, damaged, err)
 	}
 }
+
+func TestADamagedPieceIsTakenOnlyAsALastResortAndCanBeMended(t *testing.T) {
+	for _, inHeader := range []bool{false, true} {
+		sound, s := fallenBehind(t, vfs.NewMem(), 1)
+		install(t, s)
+		rotten, _ := fallenBehind(t, vfs.NewMem(), 1)
+		g, _, _ := rotten.holder(50, 51)
+		f, err := rotten.opts.FS.OpenReadWrite(rotten.path(g.name()), vfs.WriteCategoryUnspecified)
+		check(t, err)
+		where, _ := rotten.log.locate(50)
+		if inHeader {
+			where.offset = frameHeader
+		}
+		_, err = f.WriteAt([]byte("rot"), where.offset)
+		check(t, errors.Join(err, f.Close()))
+		if err := fillFrom(t, s, rotten); !errors.Is(err, ErrPartial) {
+			t.Fatalf("a damaged piece gave %v", err)
+		}
+		var piece bytes.Buffer
+		gap := s.Gaps(start)[0]
+		gap.AsIs = true
+		check(t, rotten.CopyPiece(start, gap.From, gap.To, &piece))
+		_, err = s.Fill(start, gap, &piece)
+		check(t, errors.Join(err, fillFrom(t, s, rotten)))
+		if _, err := replay(s, 1, 50); !errors.Is(err, ErrCorrupt) || errors.Is(err, ErrDiverged) {
+			t.Errorf("the damage shows as %v", err)
+		}
+		for _, file := range s.Segments() {
+			if rot, _ := s.Inspect(file, 50); rot != nil {
+				check(t, sound.CopyEntries(rot.From, rot.To, &piece))
+				check(t, s.Mend(rot, &piece))
+			}
+		}
+		want, _ := replay(sound, 1, 50)
+		if got, err := replay(s, 1, 50); err != nil || !slices.Equal(got, want) {
+			t.Errorf("once mended, it has %q: %v", got, err)
+		}
+	}
+}

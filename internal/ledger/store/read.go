@@ -181,5 +181,6 @@ func (s *Store) leadsTo(e *pb.Entry, next *segment) bool {
 		return true // That segment's own turn will come.
 	}
 	defer r.Close()
-	return r.header.Prev == PositionOf(e)
+	// A partial piece may not have known the term.
+	return r.header.Prev == PositionOf(e) || r.header.Prev == Position{Index: e.GetIndex()}
 }

@@ -24,6 +24,8 @@ type Options struct {
 	Dir string
 	// Retain is how long entries stay after a checkpoint has made them unnecessary.
 	Retain time.Duration
+	// MayBeFull lets Start succeed with no room for its segment. Writes fail with ErrNoSpace until there is some.
+	MayBeFull bool
 	// SegmentBytes and TailBytes (entries kept in memory) have defaults.
 	SegmentBytes int64
 	TailBytes    int
@@ -53,6 +55,7 @@ type Store struct {
 	mark    vfs.File
 	nextSeq uint64
 	scratch []byte
+	unbegun bool     // Start had no room for its segment
 	voided  []string // files that Start removes before it begins a segment
 	garbage []string // and after
 	// Likewise the segments that it moves to the past.

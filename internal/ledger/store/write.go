@@ -37,6 +37,9 @@ type Update struct {
 func (s *Store) Write(now clock.Time, updates []Update) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	if err := s.begin(now); err != nil {
+		return err
+	}
 	state, _ := s.Durable()
 	var entries []*pb.Entry
 	for _, u := range updates {
@@ -140,7 +143,7 @@ func (s *Store) rotate(now clock.Time, header segmentHeader) error {
 	if s.active != nil {
 		err = s.active.Close()
 	}
-	s.active = f
+	s.active, s.unbegun = f, false
 	s.nextSeq++
 	s.writeMark(g)
 	s.mu.Lock()

@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"hopscope/internal/ledger/store"
 )
 
 const (
@@ -51,7 +53,9 @@ func (t *Transport) Fetch(ctx context.Context, addr string, item Item, use func(
 	if err := t.recheck(resp); err != nil {
 		return err
 	}
-	if resp.StatusCode != http.StatusOK {
+	if resp.StatusCode == http.StatusGone {
+		return store.ErrTrimmed
+	} else if resp.StatusCode != http.StatusOK {
 		return refusal(resp)
 	}
 	return use(bufio.NewReader(watchedReader{resp.Body, quiet}))
@@ -84,7 +88,9 @@ func (t *Transport) serveItem(w http.ResponseWriter, req *http.Request) {
 	if err == nil {
 		err = t.Node.CopyItem(req.Context(), item, w)
 	}
-	if err != nil {
+	if errors.Is(err, store.ErrTrimmed) && item.Piece {
+		http.Error(w, err.Error(), http.StatusGone)
+	} else if err != nil {
 		// If some frames have gone already, this text fails the receiver's checksum.
 		http.Error(w, err.Error(), http.StatusNotFound)
 	}
