@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -27,7 +28,7 @@ func (v *view) hold() {
 		v.redraw()
 	}
 	if doubt := v.outOfSight(f.Measured); doubt != "" {
-		f.Doubt = doubt
+		f.Doubt, f.Ended = doubt, 0
 	} else if v.watched(0) > 0 || counted(v.panel).N > 0 {
 		v.review()
 	}
@@ -53,6 +54,9 @@ func (v *view) review() {
 	bursts := f.Bursts || v.recurs
 	stage, since := v.repair(f.Rate*shares[v.cell/len(rates)]*0.8, bursts)
 	v.easing = stage == eased || f.Doubt == unproven
+	if stage != repaired {
+		f.Ended = 0
+	}
 	switch stage {
 	case notEased:
 	case repaired:
@@ -104,10 +108,12 @@ func (v *view) review() {
 	}
 }
 
-// heal ends a finding whose flows have been well since a time. A pause between bursts may outlast the trial's counts, and is left to a vigil.
+// heal ends a finding whose flows have been well since a time, once that has outlasted the pauses between its bursts.
+// The trial's counts may not reach back so far, so it keeps the date that they first gave.
 func (v *view) heal(since clock.Time) {
-	if v.end = hasHealed; v.Heard >= v.Rhythm.over(0) {
-		v.Finding.Ended = max(since, v.Onset)
+	f := &v.Finding
+	if f.Ended = cmp.Or(f.Ended, max(since, v.Onset)); v.Heard >= v.Rhythm.over(0) {
+		v.end = hasHealed
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -133,6 +134,20 @@ func TestNoVerdictEndsBeforeItsFault(t *testing.T) {
 			check(t, e.run(t))
 		})
 	}
+}
+
+func TestARepairedFlappingLinkKeepsItsNameAndItsEnd(t *testing.T) {
+	t.Parallel()
+	const repair = 80
+	e := ending{links: plain, from: repair, to: 135, want: func(vs []verdict.Verdict) bool {
+		return len(vs) > 0 && !slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
+			return len(v.Links) == 0 || v.State == verdict.Cleared && math.Abs(v.Ended.Sub(lab.VirtualStart).Seconds()-repair) > 3
+		})
+	}, repaired: true}
+	for at := 30.0; at < repair; at += 8 {
+		e.events = append(e.events, lossy(at, at+2, "m1-n1", 1, 0))
+	}
+	check(t, e.run(t))
 }
 
 // TestKnownEndings runs the days on which a verdict still ends wrongly. Any change to the solver alters its probes, and may hide one by luck.
