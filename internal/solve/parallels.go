@@ -21,12 +21,13 @@ func (v *view) addParallels(c *claim) {
 		if answers == seam.ByLinkIn && isEven(v.cell) || surelyEven && !v.answersTwoWays(l.Far) {
 			continue
 		}
-		had := len(c.Links)
-		for _, p := range v.parallels(l, !surelyEven) {
+		had, parallels := len(c.Links), v.parallels(l, !surelyEven)
+		for _, p := range parallels {
 			v.addParallel(c, l, p)
 		}
 		// Its replies may never leave by the link at fault, which then has no address to be named by.
-		byLinkOut := answers == seam.ByLinkOut || answers == seam.Unknown && !isEven(v.cell)
+		// A traced twin that its own flows clear is a sign that it answers from the link in.
+		byLinkOut := answers == seam.ByLinkOut || answers == seam.Unknown && !isEven(v.cell) && len(parallels) == 0
 		c.unfilled = c.unfilled || len(c.Links) == had && !surelyEven && byLinkOut && len(v.kinOf(l.Far)) > 1
 	}
 	c.unfilled = c.unfilled || len(c.awaited) > 0 || len(c.akin) > 0 && v.routers(c.along)+len(c.akin) > v.MaxRouters
