@@ -3,7 +3,6 @@ package solve
 import (
 	"cmp"
 	"hash/fnv"
-	"math"
 	"slices"
 	"time"
 
@@ -205,14 +204,14 @@ func (t *trial) refigure(now clock.Time) {
 
 // detour returns the most lasting delay that flows may take for normal: any after routes were seen to change, but never an open verdict's.
 func (s *Solver) detour() time.Duration {
-	most, faults := seam.SlightDetour, time.Duration(math.MaxInt64)
+	most, faults := seam.SlightDetour, seam.AnyDetour
 	for _, w := range s.Worries {
 		if w.Symptom == delay && w.Rerouted {
-			most = math.MaxInt64
+			most = seam.AnyDetour
 		}
 	}
 	if s.stirredBefore(s.Now.Add(-history)) {
-		most = math.MaxInt64
+		most = seam.AnyDetour
 	}
 	for _, in := range s.Incidents {
 		if in.Symptom == delay && in.open() && in.Verdict.Reason != verdict.Rerouted {

@@ -1,6 +1,7 @@
 package seam
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ type Orders struct {
 
 // SlightDetour is what routes that no trace shows may add as a matter of course.
 const SlightDetour = 20 * time.Millisecond
+
+// AnyDetour holds after routes were seen to change, while no other delay has a verdict.
+const AnyDetour time.Duration = math.MaxInt64
 
 // Order is what has changed for one trial. The rest of its earlier orders stand.
 type Order struct {

@@ -67,8 +67,10 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 		return
 	}
 	detour := milliseconds(cmp.Or(t.Detour, seam.SlightDetour))
-	if f.Followed {
-		detour = 0 // A trial that rests on the old round trip must not see it drift.
+	// A trial that rests on the old round trip must not see it drift. But trials follow
+	// whichever flows are slow, so after a reroute those would never get to learn the new one.
+	if f.Followed && t.Detour != seam.AnyDetour {
+		detour = 0
 	}
 	for _, rtt := range rtts {
 		if f.Delay.observe(rtt, at, detour) {
