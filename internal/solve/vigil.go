@@ -128,6 +128,7 @@ func (g *vigil) look(c *court) {
 		g.reckonUsual(c)
 	} else if t.Symptom == delay {
 		g.lendUsual()
+		g.allowDetour()
 	}
 	g.keepPaths()
 	v := t.view(c)
@@ -166,6 +167,20 @@ func (g *vigil) lendUsual() {
 			m.Usual = []time.Duration{f.Usual}
 		} else if f := first(g.Harm.Flows, kin); f != nil {
 			m.Usual = []time.Duration{f.Usual + g.Harm.Detour}
+		}
+	}
+}
+
+// allowDetour finds the flows that took the longer way where no trace shows it. They are late by its size, which is not the delay's.
+func (g *vigil) allowDetour() {
+	detour := g.Harm.Detour
+	if detour == 0 || (g.Harm.Excess-detour).Abs() < detour/2 {
+		return
+	}
+	for _, m := range g.Trial.Members {
+		if len(m.Usual) > 0 && len(m.Arms) > 0 && m.Arms[0].TTL == 0 && (m.Arms[0].Late-detour).Abs() < detour/8 {
+			m.Usual[0] += detour
+			m.Arms[0].Late -= detour
 		}
 	}
 }
