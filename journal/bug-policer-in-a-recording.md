@@ -28,4 +28,8 @@ Stricter rules on the panel's flows mended one run of the eight, or made it wors
 
 The cost is that a fault gets no name if it begins while its link's load is growing fast.
 
+An independent check (model-run) then found a true fault that had lost its name: 20% loss, whose link's load quadrupled just after the onset. The first look took it for a fault, and the next took that back.
+A limit's loss starts slight and grows with the load. So a look now stands while loss that was over 8% at its alarm has not risen by half.
+`TestARecordedFaultStaysOneWhileItsLossHoldsLevel` tests the rule. We could not write a script that shows the bug. Four pairs of policers got no name in 12 runs.
+
 **Left.** A policer that fills just as the load stops growing looks like a fault that begins then. Loss over 98% skips these tests, so that a dead link is named. With live agents about one full policer in 250 is still named.

@@ -68,7 +68,7 @@ func (v *view) dosed() bool {
 	case v.Symptom == delay || v.Suspect.Kind == site:
 		v.Dosed = true
 	case !v.Live:
-		v.Dosed = v.Dosed && !v.testing() || v.p > 0.98 || !v.grewAtOnset() && !v.outgrewCalm() && !v.alwaysFull()
+		v.Dosed = v.Dosed && (!v.testing() || v.heldLevel()) || v.p > 0.98 || !v.grewAtOnset() && !v.outgrewCalm() && !v.alwaysFull()
 	case v.tested == nil && (v.testing() || !v.Dosed):
 		v.testDose()
 	}

@@ -41,6 +41,9 @@ func (v *view) outgrewCalm() bool {
 	return !v.Suspect.isEnd() && carried > nothing*load && carried < borne*load
 }
 
+// heldLevel reports whether the loss was heavy at its alarm and has not risen since. A limit's starts slight, and grows with the load.
+func (v *view) heldLevel() bool { return v.Alarmed > heavy && v.p < 1.5*v.Alarmed }
+
 // alwaysFull reports whether a link's loss has no calm before it. A recording has no other way to tell it from a policer.
 func (v *view) alwaysFull() bool {
 	var before count
