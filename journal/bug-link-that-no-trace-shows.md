@@ -20,4 +20,7 @@ These doubts are marked on the claim as it is spelt, so naming, narrowing and wi
 
 **What did not work.** We first named such a link by its one address, unless the router was known to answer from the link out. That script then gave false blame on every seed.
 
+**It went too far.** An independent check (model-run) found that loss on some flows of one of two traced parallel links was never named. The healthy twin added no link to the claim, and so passed for a missing address.
+A traced twin now ends the doubt, unless the router is known to answer from the link out. The script is "some flows of one of two parallel links".
+
 **Left.** A trial weighs only its own flows. So a segment can still list a link that the fleet's other probes clear. `TestKnownClaims` replays a run that has shown that.
