@@ -108,6 +108,8 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 		in.doubt(doubt, v.Place)
 	case v.State == verdict.Named && in.placed():
 		in.doubt(unproven, v.Place)
+	case doubt == "" && outOfSight(v.Reason) && in.Rhythm.Pause != 0 && s.Now.Sub(vigils[0].Trial.Opened) > blindAfter:
+		v.Reason = unproven // Its flows are back. The wait for another burst does not run while they count as out of sight.
 	}
 	return true
 }

@@ -64,6 +64,14 @@ func lossy(at, until float64, link string, loss, share float64) object {
 	return object{"at_s": at, "until_s": until, "kind": "link_loss", "link": link, "from": strings.Split(link, "-")[0], "loss": loss, "flow_share": share}
 }
 
+// flaps takes a link down for 2 s in every 8.
+func flaps(until float64) (events []object) {
+	for at := 30.0; at < until; at += 8 {
+		events = append(events, lossy(at, at+2, "m1-n1", 1, 0))
+	}
+	return events
+}
+
 func costed(at, until float64, link string, out, back float64) object {
 	return object{"at_s": at, "until_s": until, "kind": "link_cost", "link": link, "cost_ab": out, "cost_ba": back}
 }
@@ -125,6 +133,9 @@ func TestNoVerdictEndsBeforeItsFault(t *testing.T) {
 		"traffic moves onto a dead link": {
 			links: plain, events: []object{costed(0, 60, "m1-n1", 9, 9), lossy(40, 200, "m1-n1", 1, 0)}, from: 110, to: 200, want: someSeen, repaired: true,
 		},
+		"a flapping link is repaired, drained and put back": {
+			links: plain, events: append(flaps(48), costed(75, 115, "m1-n1", 9, 9)), from: 180, to: 190, want: noneOpen,
+		},
 		"a dead link is drained and put back": {
 			links: plain, events: []object{lossy(40, 240, "m1-n1", 1, 0), costed(80, 140, "m1-n1", 9, 9)}, from: 190, to: 240, want: someSeen, repaired: true,
 		},
@@ -139,14 +150,11 @@ func TestNoVerdictEndsBeforeItsFault(t *testing.T) {
 func TestARepairedFlappingLinkKeepsItsNameAndItsEnd(t *testing.T) {
 	t.Parallel()
 	const repair = 80
-	e := ending{links: plain, from: repair, to: 135, want: func(vs []verdict.Verdict) bool {
+	e := ending{links: plain, events: flaps(repair), from: repair, to: 135, want: func(vs []verdict.Verdict) bool {
 		return len(vs) > 0 && !slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
 			return len(v.Links) == 0 || v.State == verdict.Cleared && math.Abs(v.Ended.Sub(lab.VirtualStart).Seconds()-repair) > 3
 		})
 	}, repaired: true}
-	for at := 30.0; at < repair; at += 8 {
-		e.events = append(e.events, lossy(at, at+2, "m1-n1", 1, 0))
-	}
 	check(t, e.run(t))
 }
 
