@@ -54,13 +54,13 @@ func (v *view) review() {
 	bursts := f.Bursts || v.recurs
 	stage, since := v.repair(f.Rate*shares[v.cell/len(rates)]*0.8, bursts)
 	v.easing = stage == eased || f.Doubt == unproven
-	if stage != repaired {
-		f.Ended = 0
-	}
+	// The counts may not reach back over a long calm, so the date that they first gave stands while it lasts.
+	well := cmp.Or(f.Ended, since)
+	f.Ended = 0
 	switch stage {
 	case notEased:
 	case repaired:
-		v.heal(since)
+		v.heal(well)
 		return
 	case eased:
 		if v.lingered(max(since, f.Measured), fadesAfter+v.Patience*3/2) {
@@ -109,10 +109,8 @@ func (v *view) review() {
 }
 
 // heal ends a finding whose flows have been well since a time, once that has outlasted the pauses between its bursts.
-// The trial's counts may not reach back so far, so it keeps the date that they first gave.
 func (v *view) heal(since clock.Time) {
-	f := &v.Finding
-	if f.Ended = cmp.Or(f.Ended, max(since, v.Onset)); v.Heard >= v.Rhythm.over(0) {
+	if v.Finding.Ended = max(since, v.Onset); v.Heard >= v.Rhythm.over(0) {
 		v.end = hasHealed
 	}
 }
