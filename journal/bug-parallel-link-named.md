@@ -13,6 +13,9 @@ An earlier attempt listed all siblings, and made claims vague. Asking their flow
 
 **Tests.** The script "parallel links into a router that answers from the link out, by addresses that are not joined" (false blame on 3 seeds of 4 before), and two replays in `TestMendedClaims`.
 
+**A gap in that fix.** Seed 5075 failed again once another change altered its probes. For two seconds the fault passed for even by a hair, at a router that passed for answering from the link in,
+so the twin was not looked at, though its flows had 4 to 7 nats of harm. Such a twin is now listed unless the fault is surely even.
+
 **What did not work.** If one hash picks a hidden parallel link and the link after it, the flows that part there seem to clear the first, and the second is named.
 Waiting for the replies of the router between still left 3 seeds of 8 false, and would slow every claim that starts at such a router. We took it back. The script "one hash picks…" is an expected failure.
 

@@ -17,8 +17,16 @@ func (v *view) addParallels(c *claim) {
 	surelyEven := v.sum.evenness() >= v.Witness
 	for _, l := range slices.Clone(c.Links) {
 		answers := v.router(l.Far).Answers
+		if surelyEven && !v.answersTwoWays(l.Far) {
+			continue
+		}
 		// One hash that picks both the way in and the way back makes a link out pass for a link in.
-		if answers == seam.ByLinkIn && isEven(v.cell) || surelyEven && !v.answersTwoWays(l.Far) {
+		if answers == seam.ByLinkIn && isEven(v.cell) {
+			for _, p := range v.parallels(l, false) {
+				if !surelyEven && v.harmAt(p) >= v.Witness {
+					c.list(v.atlas, p)
+				}
+			}
 			continue
 		}
 		had, parallels := len(c.Links), v.parallels(l, !surelyEven)
@@ -33,12 +41,16 @@ func (v *view) addParallels(c *claim) {
 	c.unfilled = c.unfilled || len(c.awaited) > 0 || len(c.akin) > 0 && v.routers(c.along)+len(c.akin) > v.MaxRouters
 }
 
+// harmAt is the evidence that a link's flows suffer. Even if all flows at one address do, only some may at the next.
+func (v *view) harmAt(l verdict.Link) float64 {
+	sum := v.gainsAt(v.router(l.Near).Kin, l.Far)
+	return max(sum[v.cell], sum[v.cell%len(rates)+len(rates)])
+}
+
 // addParallel adds the link p beside l, unless its flows come back.
 func (v *view) addParallel(c *claim, l, p verdict.Link) {
-	// Even if all flows at one address suffer, only some may at the next.
-	sum := v.gainsAt(v.router(p.Near).Kin, p.Far)
 	flows := place{Kind: span, Near: v.router(p.Near).ID, Far: p.Far}
-	switch harm := max(sum[v.cell], sum[v.cell%len(rates)+len(rates)]); {
+	switch harm := v.harmAt(p); {
 	case harm <= -v.Witness:
 	case harm >= v.Bracket:
 		c.list(v.atlas, p)

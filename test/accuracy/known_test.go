@@ -46,6 +46,7 @@ func TestMendedClaims(t *testing.T) {
 		"narrowed while the rest is open":      swept("chain", 9163, "router:r32"),
 		"one address stands for several links": benched("loop", "plain", "internet", 5010),
 		"a link out that passes for a link in": benched("loop", "plain", "internet", 5075),
+		"a link that no trace shows":           benched("loop", "plain", "chain", 5013),
 		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
 	} {
 		t.Run(cause, func(t *testing.T) {
