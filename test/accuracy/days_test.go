@@ -38,20 +38,21 @@ func TestDays(t *testing.T) {
 	}
 }
 
-// TestDaysThatEndedWrongly replays days of loss that eases under a vigil, and of a vigil at a policer.
+// TestDaysThatEndedWrongly replays days of loss that eases under a vigil, of a vigil at a policer, and of a dead router.
 func TestDaysThatEndedWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1146, 3016, 10} {
+	for _, seed := range []uint64{1146, 3016, 10, 31} {
 		runDay(t, seed, mustEndWell)
 	}
 }
 
+// Loss in bursts can pass for a repair.
 // Light loss on few flows can pass for a repair, or for a target that was always lossy.
 // A verdict that the fault did not cause, about a policer or a balancer, can stay open.
 // Any change to the solver's probing moves which days show it.
 func TestDaysThatEndWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{3043, 1127, 1074, 1060} {
+	for _, seed := range []uint64{20, 3043, 1127, 1074, 1060} {
 		runDay(t, seed, knownbug.MayShow)
 	}
 }
