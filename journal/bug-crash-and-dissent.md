@@ -17,6 +17,9 @@ The first used to crash a copy by taking its whole core away, which no entry can
 
 **Cost.** The watermark stands for about 6 s. The batch or result that caused the crash may be missing from the links' totals.
 
+**Still open.** A shard with no core left to keep starts afresh, as before. The first test's old form shows that, and an independent check (model-run) had it put back
+(`TestASiteShardWhoseOnlyCoreIsLostKeepsItsTotalsAndTheWatermark`).
+
 ## Copies that differ
 
 **How it showed.** A spoilt copy that spoke first replaced the sound one.

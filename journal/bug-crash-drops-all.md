@@ -9,5 +9,5 @@ A second restart within 5 minutes keeps nothing, since the cause may lie in what
 
 **Test.** `TestACrashOfTheSolverKeepsTheMapUnlessItRecurs`.
 
-**Still open.** A lost site shard stops the watermark for two minutes, since its sites would read as healthy (`TestACrashOfASiteShardLosesNoTotalsAndLittleTime`).
+**Still open.** A lost site shard stops the watermark for two minutes, since its sites would read as healthy (`TestASiteShardWhoseOnlyCoreIsLostKeepsItsTotalsAndTheWatermark`).
 Of two copies that differ, the first to speak wins (`TestOfTwoCopiesThatDifferTheSoundOneIsKept`). To tell which is sound takes a third, before the report is used; that was not tried.

@@ -2,10 +2,12 @@ package tier
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/evidence"
@@ -68,6 +70,24 @@ func TestACrashOfASiteShardLosesNoTotalsAndLittleTime(t *testing.T) {
 		t.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
 	}
 	s.flyUntil(fly, "a fault named", s.named)
+}
+
+func TestASiteShardWhoseOnlyCoreIsLostKeepsItsTotalsAndTheWatermark(t *testing.T) {
+	t.Parallel()
+	s := simWithLinks(t)
+	totals := s.linkTotals()
+	var lost ID
+	for agent := range s.Book.Router.Agents {
+		id, _ := s.Book.PlanOf(agent, 1)
+		lost = max(lost, id)
+	}
+	var wrong error
+	if moved := s.crash(lost); len(s.linkTotals()) == 0 {
+		t.Fatal("the other shards lost their maps too")
+	} else if !moved || !maps.Equal(totals, s.linkTotals()) {
+		wrong = fmt.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
+	}
+	knownbug.Shows(t, wrong)
 }
 
 func TestOfTwoCopiesThatDifferTheSoundOneIsKept(t *testing.T) {
