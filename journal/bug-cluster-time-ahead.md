@@ -21,6 +21,9 @@ If both of two voters restarted before the new one's offset was logged, the late
 one that had not. It now lists every voter that was measured, and only those break a tie (`TestANewVotersClockDoesNotMoveClusterTimeAcrossARestart`). That costs one entry when a
 cluster starts or grows.
 
+**Still open.** If the log has no offsets, as one from an earlier release may not, the later clock still wins (`TestANewVotersClockDoesNotMoveClusterTimeWithNoLoggedOffsets`).
+The fix dropped that input from the test, and an independent check (model-run) had it put back.
+
 ## A silent voter's old clock kept its vote
 
 Found by an independent check (model-run). A fast voter was stopped and put right. Then a second ran fast for 3 s, and cluster time stayed an hour ahead. The first one's last

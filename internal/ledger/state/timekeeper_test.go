@@ -1,8 +1,11 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"hopscope/internal/base/knownbug"
 )
 
 func TestANewVotersClockDoesNotMoveClusterTime(t *testing.T) {
@@ -35,4 +38,18 @@ func TestANewVotersClockDoesNotMoveClusterTimeAcrossARestart(t *testing.T) {
 			t.Errorf("a clock that is off by %v moved it by %v", off, now.Sub(epoch))
 		}
 	}
+}
+
+// A log from an earlier release has a cut, and no offsets to break the tie.
+func TestANewVotersClockDoesNotMoveClusterTimeWithNoLoggedOffsets(t *testing.T) {
+	var k Timekeeper
+	k.SawCut(at(-1), epoch)
+	k.Hear("founder", epoch, epoch)
+	k.Hear("new", epoch.Add(time.Hour), epoch)
+	k.Vote([]string{"founder", "new"}, nil)
+	var wrong error
+	if now, _ := k.Now(epoch); now != epoch {
+		wrong = fmt.Errorf("cluster time is %v ahead", now.Sub(epoch))
+	}
+	knownbug.Shows(t, wrong)
 }
