@@ -32,11 +32,13 @@ type notice struct {
 	heard               time.Time
 	// group is what a pager knows an incident by.
 	group string
+	// fingerprints are those that a page has had: one, and another once it got its network.
+	fingerprints []string
 }
 
 // repeats reports whether it is an earlier alert, or only gives that one its network.
 func (a notice) repeats(p notice) bool {
-	return p.Fingerprint == a.Fingerprint || p.group == a.group && (p.Labels["asn"] == "") != (a.Labels["asn"] == "")
+	return slices.Contains(p.fingerprints, a.Fingerprint) || p.group == a.group && p.Labels["asn"] == "" && a.Labels["asn"] != ""
 }
 
 func (o *onCall) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
@@ -50,9 +52,14 @@ func (o *onCall) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	for _, a := range body.Alerts {
 		a.group = body.GroupKey
 		// A new cluster is blind until its agents start.
-		if a.Labels["alertname"] == "HopscopeFault" && !slices.ContainsFunc(o.pages, a.repeats) {
-			a.heard = time.Now()
+		if a.Labels["alertname"] != "HopscopeFault" {
+			continue
+		}
+		if i := slices.IndexFunc(o.pages, a.repeats); i < 0 {
+			a.heard, a.fingerprints = time.Now(), []string{a.Fingerprint}
 			o.pages = append(o.pages, a)
+		} else if p := &o.pages[i]; !slices.Contains(p.fingerprints, a.Fingerprint) {
+			p.Labels, p.fingerprints = a.Labels, append(p.fingerprints, a.Fingerprint)
 		}
 	}
 }
