@@ -15,7 +15,8 @@
 **Tests.** `TestNoVerdictEndsBeforeItsFault`, `TestAFirstMapsCorrectionsAreNoReroute`, `TestDaysThatEndedWrongly`. The fixes were checked in virtual time only.
 
 **The scorer erred both ways.** A history has no line for a verdict that just goes. The scorer took such a verdict for open until the next line,
-and so counted it as stuck, or missed that it had gone too soon. It now calls it stuck only if that line lists it, and `TestDays` adds the missing lines.
+and so counted it as stuck, or missed that it had gone too soon. `TestDays` adds the missing lines.
+For a while the scorer called a verdict stuck only if the next line listed it. That let off one that went late, so it was undone: on a plain history, `stuck` can be too high.
 
 **Measured** on 150 days with 6 agents that played no part in finding these causes (`-first-day 3001`), with the mended scorer on both sides.
 False all-clears fell from 11 to 5, and among the days of bursts from 5 to none. Stuck verdicts were 4 before and 4 after, one of them now a day of bursts.
@@ -25,6 +26,6 @@ Of 11 days with 48 agents, none had a false all-clear and one a stuck verdict.
 **Tried and failed.** Light loss on few flows can be put down to a target that was always lossy, once the fault is older than the 100 s of past that shards hold.
 Barring such findings from ending an older verdict did not mend the day that showed it, and was taken out.
 
-**Left.** A way back that gets shorter with as many hops still hides a delay. A rehash onto a slower way back shows no sign of a reroute, and stays named.
+**Left.** Loss in bursts is still `cleared` while it lasts on day 20 (`TestDaysThatEndWrongly`). A way back that gets shorter with as many hops still hides a delay. A rehash onto a slower way back shows no sign of a reroute, and stays named.
 
 **Cost.** Loss that has come back after a calm clears up to 48 s after its last burst, not 25.

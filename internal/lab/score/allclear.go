@@ -30,7 +30,7 @@ func (t *tie) see(v *verdict.Verdict, atS float64) {
 func (j *Judge) followEnd(e *scenario.Event, history []verdict.Line) (allClear, stuck string) {
 	ties, due := map[string]*tie{}, end(e)+graceS
 	for n, line := range history {
-		next := &history[min(n+1, len(history)-1)]
+		standsWhenDue := line.AtS <= due && history[min(n+1, len(history)-1)].AtS > due
 		for _, v := range line.Verdicts {
 			if ties[v.ID] == nil && line.AtS <= end(e) && j.isAbout(&v, e, line.AtS) {
 				ties[v.ID] = new(tie)
@@ -38,8 +38,6 @@ func (j *Judge) followEnd(e *scenario.Event, history []verdict.Line) (allClear, 
 			if ties[v.ID] == nil || v.State == verdict.Cleared {
 				continue
 			}
-			// A verdict that just goes makes no line, so one that the next lacks may have gone at any time before.
-			standsWhenDue := line.AtS <= due && next.AtS > due && slices.ContainsFunc(next.Verdicts, func(o verdict.Verdict) bool { return o.ID == v.ID })
 			if ties[v.ID].see(&v, line.AtS); standsWhenDue && !unprobed(&v) && !j.hasCause(&v, span{end(e), due}) {
 				stuck = fmt.Sprintf("%s was still %s %d s after the repair", v.ID, v.State, graceS)
 			}

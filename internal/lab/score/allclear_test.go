@@ -33,7 +33,7 @@ func TestEnds(t *testing.T) {
 		"unconfirmed":                {one(lasting), []verdict.Line{at(150, unnamed("v-1", verdict.Unprobed)), at(760)}, 0, 0},
 		"unconfirmed too soon":       {one(lasting), []verdict.Line{at(150, unnamed("v-1", verdict.Unprobed)), at(300)}, 1, 0},
 		"open long after the repair": {one(brief), []verdict.Line{at(210, unnamed("v-1", verdict.TooWeak)), at(270, cleared)}, 0, 1},
-		"gone at an unknown time":    {one(brief), []verdict.Line{at(210, unnamed("v-1", verdict.TooWeak)), at(270)}, 0, 0},
+		"gone at an unknown time":    {one(brief), []verdict.Line{at(210, unnamed("v-1", verdict.TooWeak)), at(270)}, 0, 1},
 		"open, and not probed":       {one(brief), []verdict.Line{at(150, unnamed("v-1", verdict.Drained)), at(270, cleared)}, 0, 0},
 	} {
 		report := judgeOf(t, c.events...).Score(append([]verdict.Line{at(110, named)}, c.then...))
