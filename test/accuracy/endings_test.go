@@ -159,7 +159,7 @@ func (e ending) run(t *testing.T) (wrong error) {
 	judged := false
 	run := lab.Virtual{Scenario: e.scenario(t), Cores: 1, Answered: func(a verdict.Answer) {
 		at := a.Watermark.Sub(lab.VirtualStart).Seconds()
-		judged = judged || at >= e.from
+		judged = judged || at >= e.from && (!e.repaired || at >= e.to+60)
 		if wrong == nil && (at >= e.from && at <= e.to && !e.want(a.Verdicts) || at >= e.to+60 && someOpen(a.Verdicts)) {
 			wrong = fmt.Errorf("at %.0f s the verdicts are not as wanted", at)
 		}
