@@ -17,6 +17,12 @@ Their siblings had learnt the new one, which passed for proof of a fault on the 
 **Wrong guesses.** The first suspect was the rule that keeps an older delay through a reroute. It was only the smaller cause.
 Taking every withdrawn guess for a move mended this too, but flows then lost their calm past. A link that kept going down was not named on 3 seeds of 5.
 
+**Two more causes** showed when other fixes altered the probes of the row "a longer way to a last link". It had passed by luck.
+- A flow under trial never took a new round trip for its usual one. Trials follow whichever flows are slow, so after a move that no trace showed they kept those slow for good.
+  Such flows now learn too, but only after routes were seen to change, and while no other delay has a verdict.
+- The vigil over the older delay then took flows that were late by just the detour for still suffering. It now adds the detour to their usual round trip, if the two sizes differ plainly.
+  A delay that eases to within an eighth of the detour's size is therefore taken for repaired.
+
 **Tests.** `TestALongerWayBecomesTheUsualOne`, `TestADelayEndsWithItsRepairWhateverWayItsFlowsTake`. The fix was checked in virtual time only.
 
 **Cost.** A trial of a delay keeps up to 12,288 round trips, not 8,192. A slow flow whose guess was merely wrong stops being a witness.

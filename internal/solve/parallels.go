@@ -23,7 +23,7 @@ func (v *view) addParallels(c *claim) {
 		// One hash that picks both the way in and the way back makes a link out pass for a link in.
 		if answers == seam.ByLinkIn && isEven(v.cell) {
 			for _, p := range v.parallels(l, false) {
-				if !surelyEven && v.harmAt(p) >= v.Witness {
+				if !surelyEven && v.harmAcross(p) >= v.Witness {
 					c.list(v.atlas, p)
 				}
 			}
@@ -41,8 +41,8 @@ func (v *view) addParallels(c *claim) {
 	c.unfilled = c.unfilled || len(c.awaited) > 0 || len(c.akin) > 0 && v.routers(c.along)+len(c.akin) > v.MaxRouters
 }
 
-// harmAt is the evidence that a link's flows suffer. Even if all flows at one address do, only some may at the next.
-func (v *view) harmAt(l verdict.Link) float64 {
+// harmAcross is the evidence that a link's flows suffer. Even if all flows at one address do, only some may at the next.
+func (v *view) harmAcross(l verdict.Link) float64 {
 	sum := v.gainsAt(v.router(l.Near).Kin, l.Far)
 	return max(sum[v.cell], sum[v.cell%len(rates)+len(rates)])
 }
@@ -50,7 +50,7 @@ func (v *view) harmAt(l verdict.Link) float64 {
 // addParallel adds the link p beside l, unless its flows come back.
 func (v *view) addParallel(c *claim, l, p verdict.Link) {
 	flows := place{Kind: span, Near: v.router(p.Near).ID, Far: p.Far}
-	switch harm := v.harmAt(p); {
+	switch harm := v.harmAcross(p); {
 	case harm <= -v.Witness:
 	case harm >= v.Bracket:
 		c.list(v.atlas, p)
