@@ -27,4 +27,7 @@ once another has succeeded (`TestARecoveryThatListsTheLostVoterSucceeds`).
 
 Found by `TestAnOperatorAcceptsTheLossOfAMajorityOfDisks`, which failed now and then on a busy machine. Two empty voters recovered beside the one with all the data, and served 0 of 3 results
 until it was salvaged. A voter that had yet to save the new term counted as silent, and the order needed only a majority. The roll call now waits for every voter that answers
-(`TestARecoveryWaitsForARunningVoterWithASlowDisk`). As a cost, a voter that answers while its disk hangs must be stopped before a recovery.
+(`TestARecoveryWaitsForARunningVoterWithASlowDisk`).
+
+That wait had no end, as an independent check (model-run) then found: a voter with a hung or full disk answers but never saves the term, so the command failed and advised `--force-alone`.
+It now lasts 3 s from when the fence is set (`TestARecoveryGoesOnWithoutAVoterWhoseDiskHangs`). As a cost, a voter whose disk takes longer is given up like a silent one.

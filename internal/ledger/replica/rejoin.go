@@ -30,6 +30,7 @@ type rejoin struct {
 	floor    store.Position
 	fence    uint64
 	fenced   []string // the voters that the fence was set for
+	fencedAt int      // the tick at which it was set
 	onOrder  bool     // the fence and the admission rest on an accepted loss: see recovery.go
 }
 
@@ -39,6 +40,8 @@ const (
 	listenTicks = helloTicks + 4
 	// fenceSpread keeps two histories from sharing terms, by which they are told apart.
 	fenceSpread = 256
+	// lateTicks is how long an order waits for a voter that answers to save the fence. Its disk may be hung.
+	lateTicks = 60
 )
 
 func (c *Core) stepRejoin(p *peer, h *Hello) {
@@ -167,12 +170,12 @@ func (c *Core) survey() {
 		return
 	}
 	if !slices.Equal(r.fenced, voters) || !t.Whole() && !r.onOrder {
-		r.fence, r.fenced, r.onOrder = c.fenceBeyond(t), voters, !t.Whole()
+		r.fence, r.fenced, r.fencedAt, r.onOrder = c.fenceBeyond(t), voters, c.ticks, !t.Whole()
 		c.askVoters()
 	}
-	// An order gives up only voters that are silent, and not one that is a moment late to the fence.
+	// An order gives up voters that are silent or cannot write, and not one that is a moment late to the fence.
 	silent := t.Silent
-	if t = c.count(r.fence); !t.Whole() && (!r.onOrder || !c.enough(t) || t.Silent > silent) {
+	if t = c.count(r.fence); !t.Whole() && (!r.onOrder || !c.enough(t) || t.Silent > silent && c.ticks-r.fencedAt < lateTicks) {
 		return
 	}
 	floor := t.last

@@ -128,3 +128,25 @@ func TestARecoveryWaitsForARunningVoterWithASlowDisk(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARecoveryGoesOnWithoutAVoterWhoseDiskHangs(t *testing.T) {
+	err := NewWorld(1, 5, 0, nil).Play(func(w *World) {
+		w.run(3 * time.Second)
+		w.nodes[4].kill()
+		w.nodes[3].diskDelay = time.Hour
+		w.run(3 * time.Second)
+		for _, n := range w.nodes[:3] {
+			n.kill()
+			n.start()
+		}
+		w.run(2 * time.Second)
+		acked := w.acked
+		w.nodes[0].acceptLoss(10 * time.Second)
+		if !w.runUntil(8*time.Second, func() bool { return w.acked > acked+5 }) {
+			w.failf("three sound voters of five did not recover")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
