@@ -35,3 +35,8 @@ Found by an independent check (model-run), on real processes.
 
 The same test covers a second find. Damage that ended the log before the forced start put the node back in the old cluster, and it ignored its peers for good. The directory now
 records its cluster at each start, and a damaged log that names another takes the peers' word. A node that joined later is covered only from its first restart.
+
+## A survivor's disk could not be forced alone at a new address
+
+Found by an independent check (model-run). A released version's directory has no record of a start without the flag, so the flag was ignored; and at a new address a start without it is refused
+before it is recorded. The flag now always holds at a new address, where the node could never rejoin (`TestASurvivorsDiskIsForcedAloneAtANewAddress`).

@@ -20,8 +20,8 @@ func startingMembership(cfg Config, committed, latest Membership) (Membership, e
 	case !cfg.ForceAlone || cfg.Reopened || !state.Partial && slices.Equal(committed.Voters, alone):
 	case owner.Addr == "" && !cfg.Store.Damaged():
 		cfg.Logger.Warn("ignoring --force-alone, because the data directory is empty")
-	case hasOthers && !owner.Unforced && !cutShort:
-		// It holds for one outage, and may have been left in the command.
+	case hasOthers && !owner.Unforced && !cutShort && cmp.Or(owner.Addr, cfg.Addr) == cfg.Addr:
+		// It holds for one outage, and may have been left in the command. At a new address, the node could not rejoin.
 		cfg.Logger.Warn("ignoring --force-alone, because the last start may have had it too; if a majority is lost again, start once without it, and then with it")
 	default:
 		cfg.Logger.Warn("forced to become a new cluster of one; entries that this disk lacks are lost")
