@@ -30,6 +30,7 @@ type election struct {
 	electedTick int  // when this node last became leader, or the voters changed
 	withdrawn   bool // from the pre-vote under way
 	postponed   bool
+	seated      bool // see standin.go
 
 	lagging, draining bool
 	writing           int // writes that the store has not finished
@@ -161,6 +162,9 @@ func (c *Core) tickElection() {
 		}
 		return
 	}
+	if c.role == raft.StateFollower {
+		c.leaveSeat()
+	}
 	c.raft.TickQuiesced() // It ages the lease without Raft's timer.
 	if e.wait--; e.wait > 0 {
 		return
@@ -172,6 +176,9 @@ func (c *Core) tickElection() {
 	_ = c.raft.ForgetLeader()
 	if c.mayCampaign() && c.hearsQuorum() {
 		e.withdrawn = false
+		if c.mustStandIn() {
+			c.takeSeat()
+		}
 		_ = c.raft.Campaign()
 	}
 }

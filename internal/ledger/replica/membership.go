@@ -272,6 +272,7 @@ func (c *Core) adopt(m Membership) {
 			c.configure(pb.ConfChangeRemoveNode, id)
 		}
 	}
+	c.leaveSeat()
 	c.learn(m)
 }
 
