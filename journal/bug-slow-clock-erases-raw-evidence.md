@@ -11,3 +11,15 @@ Found by an independent check (model-run), on real processes.
 **Test.** `TestAStartOnASlowClockAgesNoEntries`, `TestRetentionGoesByTheAgreedTime`. The check's script was rerun for the whole.
 
 **Cost.** After such a start, one file can go early by its own span, which is about an hour at most.
+
+## That fix made two more bugs
+
+Found by an independent check (model-run), on real processes.
+
+| how it showed | cause | fix | tests |
+| --- | --- | --- | --- |
+| Cluster time followed a clock that was two days slow, until a right one joined. Every node then trimmed entries that were a minute old. | The leap counted as age. | A node saves cluster time less its own in `LEAPS`. When that rises, it reads earlier dates as that much later, and sends them so. | `TestALeapOfClusterTimeAgesNothing`, `TestEntriesFromBeforeALeapGoOnTime` |
+| A node that was two days fast trimmed nothing. | A start's file has the node's own date. | A file dated in the future is closed, and the next sound date stands in for its own. | `TestAStartOnAFastClockDelaysNoTrim` |
+
+**Cost.** A clock that is set back while its node is down looks like a leap, so that node keeps entries for up to `--retain` longer.
+One that is set forward meanwhile, along with cluster time, looks like an outage, and does age them.

@@ -93,3 +93,34 @@ func TestRetentionGoesByTheAgreedTime(t *testing.T) {
 	agreed.Store(true)
 	eventually(t, "a trim", func() bool { return n.Status().Disk.First > 1 })
 }
+
+func TestALeapOfClusterTimeAgesNothing(t *testing.T) {
+	t.Parallel()
+	var leaps atomic.Int64
+	n := newNode(t)
+	n.cfg.Retain, n.cfg.Clock = time.Hour, func() (clock.Time, bool) {
+		return clock.Now().Add(time.Duration(leaps.Load()) * 48 * time.Hour), true
+	}
+	for _, entry := range numbered(3) { // Each start begins a file.
+		n.stop()
+		n.start()
+		n.commit(entry)
+		n.checkpoint()
+	}
+	eventually(t, "the time to be noted", func() bool {
+		_, err := os.Stat(filepath.Join(n.cfg.Dir, "LEAPS"))
+		return err == nil
+	})
+	keeps := func(when string) {
+		time.Sleep(time.Second)
+		if first := n.Status().Disk.First; first != 1 {
+			t.Fatalf("a leap %s trimmed the entries before %d", when, first)
+		}
+	}
+	leaps.Add(1)
+	keeps("while it ran")
+	n.stop()
+	leaps.Add(1)
+	n.start()
+	keeps("while it was down")
+}

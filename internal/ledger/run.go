@@ -277,7 +277,11 @@ func (r *run) trim(ctx context.Context) error {
 		status := r.status.Load()
 		covered := min(status.Covered, status.Needed)
 		now, agreed := r.cfg.Clock()
-		if !agreed && !r.disk.Disk().Short {
+		if agreed {
+			if err := r.disk.NoteTime(now, clock.Now()); err != nil {
+				return err
+			}
+		} else if !r.disk.Disk().Short {
 			covered = 0
 		}
 		if err := r.disk.Trim(now, covered, applied); err != nil {

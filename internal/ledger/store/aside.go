@@ -55,7 +55,7 @@ func (s *Store) trimAside(now clock.Time) error {
 	var names []string
 	s.mu.Lock()
 	s.aside = slices.DeleteFunc(s.aside, func(a asideFile) bool {
-		goes := disk.Short || now.Sub(clock.From(time.UnixMilli(a.ms))) >= s.opts.Retain
+		goes := disk.Short || now.Sub(s.redate(clock.From(time.UnixMilli(a.ms)))) >= s.opts.Retain
 		if goes {
 			names = append(names, a.name())
 		}

@@ -23,3 +23,40 @@ func TestAStartOnASlowClockAgesNoEntries(t *testing.T) {
 		t.Errorf("the entries before %d are gone", first)
 	}
 }
+
+func TestAStartOnAFastClockDelaysNoTrim(t *testing.T) {
+	fs := vfs.NewMem()
+	s := started(t, fs)
+	write(t, s, 1, 1, 2)
+	check(t, s.Close())
+	s, err := Open(options(fs))
+	check(t, err)
+	check(t, s.Start(start.Add(100*s.opts.Retain), Owner{Addr: "a:1"}))
+	write(t, s, 1, 3, 4)
+	save(t, s, 3, "older")
+	save(t, s, 4, "newer")
+	for _, passed := range []time.Duration{0, s.opts.Retain + time.Second} {
+		check(t, s.Trim(start.Add(passed), 4, 4))
+		if first := s.Disk().First; first > 1 != (passed > 0) {
+			t.Errorf("after %v the first entry is %d", passed, first)
+		}
+	}
+}
+
+func TestEntriesFromBeforeALeapGoOnTime(t *testing.T) {
+	s := started(t, vfs.NewMem())
+	check(t, s.NoteTime(start, start))
+	write(t, s, 1, 1, 4)
+	save(t, s, 4, "older")
+	check(t, s.rotate(start, segmentHeader{State: s.state, Prev: s.log.last}))
+	write(t, s, 1, 5, 6)
+	save(t, s, 5, "newer")
+	for _, passed := range []time.Duration{0, s.opts.Retain - time.Second, s.opts.Retain + time.Second} {
+		now := start.Add(100*s.opts.Retain + passed)
+		check(t, s.NoteTime(now, start.Add(passed)))
+		check(t, s.Trim(now, 5, 5))
+		if first := s.Disk().First; first > 1 != (passed > s.opts.Retain) {
+			t.Errorf("after %v the first entry is %d", passed, first)
+		}
+	}
+}

@@ -54,7 +54,7 @@ func (s *Store) Start(now clock.Time, owner Owner) error {
 	s.owner = owner
 	// Nothing has checked this node's clock yet, and a slow one would make all entries so far look old.
 	if n := len(s.segments); n > 0 {
-		now = max(now, s.segments[n-1].created)
+		now = max(now, s.redate(s.segments[n-1].created))
 	}
 	s.temporaries = s.nextSeq << 20 // unlike those of a checkpoint still being written from before a reopening
 	// A killed process leaves records that were read back but never fsynced.
@@ -118,6 +118,7 @@ func (s *Store) load() error {
 	if err := s.list(); err != nil {
 		return err
 	}
+	s.loadTimeline()
 	newest, err := s.loadCheckpoints()
 	if err != nil {
 		return err

@@ -143,7 +143,7 @@ func (s *Store) gaps(now clock.Time, missing int64) (gaps []Gap) {
 	}
 	next := s.segments[0]
 	for _, g := range slices.Backward(append([]*segment{{}}, s.past...)) {
-		if g.last+1 < next.first && now.Sub(next.created) < s.opts.Retain {
+		if g.last+1 < next.first && now.Sub(s.redate(next.created)) < s.opts.Retain {
 			gaps = append(gaps, Gap{From: g.last + 1, To: next.first - 1, next: next})
 		}
 		next = g
@@ -179,6 +179,9 @@ func (s *Store) CopyPiece(now clock.Time, from, to uint64, w io.Writer) error {
 	if _, after := s.span(g); after != nil {
 		header.Ended = after.created
 	}
+	s.mu.Lock()
+	header.Created, header.Ended = s.redate(header.Created), s.redate(header.Ended)
+	s.mu.Unlock()
 	sound := uint64(len(entries))
 	if from == g.first && content.header != nil {
 		header.Prev = content.header.Prev
@@ -241,7 +244,7 @@ func (s *Store) Fill(now clock.Time, gap Gap, copied io.Reader) (int64, error) {
 // unlinkPast forgets the files of the past that can go, and returns their names. It needs mu.
 func (s *Store) unlinkPast(now clock.Time, upTo uint64, missing *int64) []string {
 	n := 0
-	for ; n < len(s.past) && s.past[n].last <= upTo && (*missing > 0 || now.Sub(s.past[n].ended) >= s.opts.Retain); n++ {
+	for ; n < len(s.past) && s.past[n].last <= upTo && (*missing > 0 || s.expired(now, s.past[n].ended, s.past[n+1:], s.segments)); n++ {
 		*missing -= s.past[n].size
 	}
 	names := segmentNames(s.past[:n])

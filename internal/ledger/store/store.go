@@ -76,6 +76,7 @@ type Store struct {
 	segments    []*segment   // oldest first; the last is active
 	past        []*segment   // oldest first
 	checkpoints []checkpoint // oldest first
+	timeline    timeline
 	aside       []asideFile
 	temporaries uint64
 	holds       int

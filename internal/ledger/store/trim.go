@@ -42,7 +42,7 @@ func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
 		return err
 	}
 	missing, _ := s.room()
-	if err := s.retire(now, missing > 0); err != nil && !errors.Is(err, ErrNoSpace) {
+	if err := s.retire(now, missing > 0, covered > 0); err != nil && !errors.Is(err, ErrNoSpace) {
 		return err
 	}
 	if err := s.remove(s.unlink(now, covered, applied, missing)...); err != nil {
@@ -53,7 +53,7 @@ func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
 	defer s.mu.Unlock()
 	s.disk = disk
 	s.disk.Filling, s.disk.Cramped = len(s.gaps(now, missing)) > 0, s.cramped(missing)
-	s.disk.First, s.disk.Since = s.oldest().first, s.oldest().created
+	s.disk.First, s.disk.Since = s.oldest().first, s.redate(s.oldest().created)
 	for _, g := range slices.Concat(s.past, s.segments) {
 		s.disk.Bytes += g.size
 	}
@@ -96,13 +96,17 @@ func (s *Store) room() (missing int64, disk Disk) {
 }
 
 // retire ends a segment that fills too slowly, so that it can be trimmed in time.
-func (s *Store) retire(now clock.Time, short bool) error {
+func (s *Store) retire(now clock.Time, short, trimming bool) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.mu.Lock()
 	g, header := s.segments[len(s.segments)-1], segmentHeader{State: s.state, Prev: s.log.last}
 	s.mu.Unlock()
-	old := now.Sub(g.created) > min(max(s.opts.Retain/4, time.Second), time.Hour)
+	age := now.Sub(g.created)
+	if trimming { // Then now is the agreed time, and a date after it is a fast clock's.
+		age = age.Abs()
+	}
+	old := age > min(max(s.opts.Retain/4, time.Second), time.Hour)
 	newest, _ := s.Checkpoint()
 	if newest.Index < g.first || !old && !short {
 		return nil
@@ -136,10 +140,20 @@ func (s *Store) unlink(now clock.Time, covered, applied uint64, missing int64) [
 	return append(names, s.dropCheckpoints(keep)...)
 }
 
+// expired reports whether a file ended before the retention period. If a fast clock dated its end, the later files say. It needs mu.
+func (s *Store) expired(now, ended clock.Time, later ...[]*segment) bool {
+	for _, files := range later {
+		for n := 0; n < len(files) && ended > now; n++ {
+			ended = files[n].created
+		}
+	}
+	return now.Sub(s.redate(ended)) >= s.opts.Retain
+}
+
 func (s *Store) unlinkSegments(now clock.Time, upTo uint64, missing *int64) []string {
 	n := 0
 	for limit := segmentFor(s.segments, upTo+1); n < limit; n++ {
-		if *missing <= 0 && now.Sub(s.segments[n+1].created) < s.opts.Retain {
+		if *missing <= 0 && !s.expired(now, s.segments[n+1].created, s.segments[n+2:]) {
 			break
 		}
 		*missing -= s.segments[n].size
