@@ -26,3 +26,8 @@ It stores it as a damaged file, which the scrub reports and can still mend, and 
 `TestTheLastCopyOfOldEntriesIsNotRemoved` used this bug to hold up a fetch; it now withholds the answer.
 
 **Cost.** The entries after the rot in that one file are not copied. `audit` exits 1 on the new nodes too, until `--retain` has passed. While a member is down the wait goes on, since it may have a whole copy.
+
+## A failed salvage made the wait endless
+
+An independent check (model-run) left a file `stray-1.tar.gz` in a data directory, and `drain` hung. Any name with the prefix counted, and a salvage was tried once.
+Now only folders count, a failed salvage is tried again each minute, and meanwhile `drain` refuses with the folder's name and the cause (`TestANodeStaysUntilItHasHandedOverItsStrayLog`).

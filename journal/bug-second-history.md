@@ -53,3 +53,5 @@ Found by reading the code. The site's salvaged evidence even made it active agai
 later batch from it (`TestAStrayRetirementHoldsUnlessTheSiteHasReportedSince`).
 
 An independent check (model-run) found the reverse: salvaged evidence brought back a site that the cluster had retired. Such a batch is now marked, and does not. The same test covers it.
+
+Another such check found that the mark also hid a site that was retired in both histories and came back in the lost one. Its batches now go unmarked if that history has the site, and the cluster's last retirement of it (`TestASiteThatCameBackInAStrayLogIsListed`).

@@ -46,9 +46,16 @@ func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
 
 // awaitSecondCopy waits while a node has old entries that no other voter has fetched.
 func (l *Ledger) awaitSecondCopy(ctx context.Context, addr string) error {
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
 	var needed bool
 	return l.until(ctx, func(c *replica.Core) { needed = c.HoldsLastCopy(addr) },
-		addr+" must stay: the other voters are still fetching its raw evidence, or it has a stray- folder to hand over", func(Status) bool { return !needed })
+		addr+" must stay: the other voters are still fetching its raw evidence, or it has a stray- folder to hand over", func(s Status) bool {
+			if err := l.failedSalvage(); err != nil && addr == s.Self {
+				refuse(err)
+			}
+			return !needed
+		})
 }
 
 // Replace gives a new node the role of an old one, which it then removes.

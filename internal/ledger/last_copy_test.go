@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,9 +32,14 @@ func TestANodeStaysUntilItHasHandedOverItsStrayLog(t *testing.T) {
 	if nodes[1].Remove(briefly(t), "", holder.cfg.Listen) == nil {
 		t.Fatal("it was removed")
 	}
+	holder.SalvageFailed("stray-1", errors.New("unreadable"))
+	if err := holder.Leave(briefly(t), ready, func() {}); err == nil || !strings.Contains(err.Error(), "stray-1") {
+		t.Fatalf("after a failed salvage, it does not refuse by name: %v", err)
+	}
+	check(t, os.WriteFile(filepath.Join(holder.cfg.Dir, "stray-1.tar.gz"), nil, 0o600))
 	_, err := holder.Salvaged("stray-1")
 	check(t, err)
-	eventually(t, "leave to go", func() bool { return holder.Leave(t.Context(), ready, func() {}) == nil })
+	eventually(t, "leave to go", func() bool { return holder.Leave(briefly(t), ready, func() {}) == nil })
 }
 
 func TestSoundEntriesBeforeLastingRotAreFetched(t *testing.T) {

@@ -84,6 +84,7 @@ type Ledger struct {
 	read   wait.Signal // so are reads
 
 	recovering, filling sync.Mutex
+	unsalvaged          sync.Map // by folder, why its salvage failed
 
 	mu          sync.Mutex
 	refusal     replica.Refusal

@@ -89,7 +89,27 @@ func (l *Ledger) nameStray(folder string) error {
 // Strays lists the folders of logs that were set aside and have yet to be salvaged.
 func (l *Ledger) Strays() ([]string, error) {
 	names, err := l.cfg.FS.List(l.cfg.Dir)
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, strayPrefix) }), err
+	return slices.DeleteFunc(names, func(name string) bool {
+		if !strings.HasPrefix(name, strayPrefix) {
+			return true
+		}
+		info, err := l.cfg.FS.Stat(l.path(name))
+		return err == nil && !info.IsDir()
+	}), err
+}
+
+// SalvageFailed notes why a stray log could not be handed over, or with nil that it is being tried again.
+func (l *Ledger) SalvageFailed(name string, cause error) { l.unsalvaged.Store(name, cause) }
+
+// failedSalvage names a stray log that waiting will not hand over.
+func (l *Ledger) failedSalvage() error {
+	strays, _ := l.Strays()
+	for _, name := range strays {
+		if cause, _ := l.unsalvaged.Load(name); cause != nil {
+			return fmt.Errorf("%s cannot be handed over; repair it, or move it out of the data directory to give it up: %v", l.path(name), cause)
+		}
+	}
+	return nil
 }
 
 func (l *Ledger) hasStrays() bool {

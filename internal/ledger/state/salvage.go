@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -46,6 +47,25 @@ func EvidenceEntry(ticket Ticket, entry []byte) []byte {
 		return BatchEntry(ticket, r, in.Rest())
 	}
 	return nil
+}
+
+// Reopening takes the Salvaged mark off an EvidenceEntry if its site came back, in that history, after its last retirement in this one.
+func (s *State) Reopening(stray *State, entry []byte) []byte {
+	if kind(entry[1]) != kindBatch {
+		return entry
+	}
+	in := readEntry(entry[entryHeaderSize:])
+	r, _ := in.receipt()
+	site := r.Site
+	if agent := stray.Agents[r.ID.Agent]; agent != nil {
+		site = cmp.Or(site, agent.Site)
+	}
+	own := s.lineage(SiteSubject(site))
+	if len(own) == 0 || stray.Sites[site] == nil || !slices.Contains(stray.lineage(SiteSubject(site)), own[len(own)-1]) {
+		return entry
+	}
+	r.Salvaged = false
+	return BatchEntry(ticketOf(entry), r, in.Rest())
 }
 
 // Holds reports whether all of an EvidenceEntry is counted, so that it need not be logged again.

@@ -22,21 +22,24 @@ const (
 	salvageRetry  = 200 * time.Millisecond
 	// A scrub may set old entries aside while the node runs.
 	salvageEvery = 10 * time.Second
+	salvageAgain = time.Minute
 )
 
 // salvage hands the cluster whatever this node confirmed on a log that it then set aside.
 // What the cluster has already is a repeat, and counts once.
 func (n *Node) salvage(ctx context.Context) {
-	failed := map[string]bool{}
+	failed := map[string]time.Time{}
 	for more := true; more; more = wait.Sleep(ctx, salvageEvery) {
 		strays, _ := n.ledger.Strays() // A directory that cannot be listed stops the ledger.
 		for _, name := range strays {
-			if failed[name] {
+			if time.Since(failed[name]) < salvageAgain {
 				continue
 			}
+			n.ledger.SalvageFailed(name, nil)
 			if err := n.salvageLog(ctx, name); err != nil && ctx.Err() == nil {
-				failed[name] = true
-				n.log.Error("cannot recover a log that was set aside; the next start tries again", "folder", name, "error", err)
+				failed[name] = time.Now()
+				n.ledger.SalvageFailed(name, err)
+				n.log.Error("cannot recover a log that was set aside; it is tried again in a minute", "folder", name, "error", err)
 			}
 		}
 	}
@@ -80,6 +83,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 		n.salvageRevocation(ctx, state.Revocation(data), lag) // It may lie beyond damage.
 		ticket := newTicket()
 		if entry := stray.StrayEvidence(ticket, data); entry != nil && !n.holds(entry) {
+			n.inspect(func(s *state.State) { entry = s.Reopening(stray.State, entry) })
 			commits.Go(func() error {
 				if out := n.salvageEvidence(ctx, ticket, entry); out.Took {
 					recovered.Add(1)

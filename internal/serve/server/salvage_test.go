@@ -197,3 +197,17 @@ func TestAStrayRetirementHoldsUnlessTheSiteHasReportedSince(t *testing.T) {
 		}
 	})
 }
+
+func TestASiteThatCameBackInAStrayLogIsListed(t *testing.T) {
+	own, stray := twoHistories(t)
+	stray.do(post(testBatch("back", 1, 0)), nil)
+	stray.do(client.Request{Method: http.MethodDelete, Path: api.PathSites + "/back"}, nil)
+	own[0].restoreFrom(stray[0])
+	stray.do(post(testBatch("back", 2, 0)), nil)
+	own[0].takeStray(stray[0])
+	own[0].inspect(func(s *state.State) {
+		if s.Sites["back"] == nil {
+			t.Errorf("the active sites are %v", s.Sites)
+		}
+	})
+}
