@@ -18,7 +18,7 @@ Found by an independent check (model-run), on real processes.
 
 | how it showed | cause | fix | tests |
 | --- | --- | --- | --- |
-| Cluster time followed a clock that was two days slow, until a right one joined. Every node then trimmed entries that were a minute old. | The leap counted as age. | A node saves cluster time less its own in `LEAPS`. When that rises, it reads earlier dates as that much later, and sends them so. | `TestALeapOfClusterTimeAgesNothing`, `TestEntriesFromBeforeALeapGoOnTime` |
+| Cluster time followed a clock that was two days slow, until a right one joined. Every node then trimmed entries that were a minute old. | The leap counted as age. | A node saves cluster time less its own in `LEAPS`. When that rises, it reads earlier dates as that much later, and sends them so. A piece also says when it was sent, since its sender may leap a moment later. | `TestALeapOfClusterTimeAgesNothing`, `TestEntriesFromBeforeALeapGoOnTime`, `TestAPieceFromANodeYetToLeapIsNotOld` |
 | A node that was two days fast trimmed nothing. | A start's file has the node's own date. | A file dated in the future is closed, and the next sound date stands in for its own. | `TestAStartOnAFastClockDelaysNoTrim` |
 
 **Cost.** A clock that is set back while its node is down looks like a leap, so that node keeps entries for up to `--retain` longer.

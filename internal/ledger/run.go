@@ -85,6 +85,14 @@ func (l *Ledger) now() clock.Time {
 	return now
 }
 
+// noteTime reads the time, and lets the store see whether it has leapt.
+func (l *Ledger) noteTime(disk *store.Store) (now clock.Time, agreed bool) {
+	if now, agreed = l.cfg.Clock(); agreed {
+		disk.NoteTime(now, clock.Now())
+	}
+	return now, agreed
+}
+
 func (l *Ledger) supervise(ctx context.Context) {
 	defer close(l.done)
 	for l.err == nil {
@@ -276,12 +284,8 @@ func (r *run) trim(ctx context.Context) error {
 		applied := min(r.applied.get(), r.committed.Load())
 		status := r.status.Load()
 		covered := min(status.Covered, status.Needed)
-		now, agreed := r.cfg.Clock()
-		if agreed {
-			if err := r.disk.NoteTime(now, clock.Now()); err != nil {
-				return err
-			}
-		} else if !r.disk.Disk().Short {
+		now, agreed := r.noteTime(r.disk)
+		if !agreed && !r.disk.Disk().Short {
 			covered = 0
 		}
 		if err := r.disk.Trim(now, covered, applied); err != nil {

@@ -138,7 +138,8 @@ func (p peerEvents) CopyItem(ctx context.Context, item transport.Item, w io.Writ
 		return err
 	}
 	if item.Piece {
-		return p.store().CopyPiece(p.now(), item.From, item.To, w)
+		now, _ := p.noteTime(p.store())
+		return p.store().CopyPiece(now, item.From, item.To, w)
 	}
 	return p.store().CopyEntries(item.From, item.To, w)
 }

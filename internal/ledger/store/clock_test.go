@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestAStartOnAFastClockDelaysNoTrim(t *testing.T) {
 
 func TestEntriesFromBeforeALeapGoOnTime(t *testing.T) {
 	s := started(t, vfs.NewMem())
-	check(t, s.NoteTime(start, start))
+	s.NoteTime(start, start)
 	write(t, s, 1, 1, 4)
 	save(t, s, 4, "older")
 	check(t, s.rotate(start, segmentHeader{State: s.state, Prev: s.log.last}))
@@ -53,10 +54,20 @@ func TestEntriesFromBeforeALeapGoOnTime(t *testing.T) {
 	save(t, s, 5, "newer")
 	for _, passed := range []time.Duration{0, s.opts.Retain - time.Second, s.opts.Retain + time.Second} {
 		now := start.Add(100*s.opts.Retain + passed)
-		check(t, s.NoteTime(now, start.Add(passed)))
+		s.NoteTime(now, start.Add(passed))
 		check(t, s.Trim(now, 5, 5))
 		if first := s.Disk().First; first > 1 != (passed > s.opts.Retain) {
 			t.Errorf("after %v the first entry is %d", passed, first)
 		}
 	}
+}
+
+func TestAPieceFromANodeYetToLeapIsNotOld(t *testing.T) {
+	leader, s := fallenBehind(t, vfs.NewMem(), 1)
+	install(t, s)
+	var piece bytes.Buffer
+	gap := s.Gaps(start)[0]
+	check(t, leader.CopyPiece(start, gap.From, gap.To, &piece))
+	_, err := s.Fill(start.Add(100*s.opts.Retain), gap, &piece)
+	check(t, err)
 }

@@ -32,9 +32,10 @@ type timeline struct {
 	unsaved bool
 }
 
-// NoteTime takes the agreed time and this machine's. Call it before each Trim by that time.
-func (s *Store) NoteTime(now, own clock.Time) error {
+// NoteTime takes the agreed time and this machine's. Call it before each Trim or CopyPiece by that time.
+func (s *Store) NoteTime(now, own clock.Time) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	t := &s.timeline
 	if by := now.Sub(own) - t.Ahead; !t.Known || by.Abs() > minLeap {
 		t.Leaps = slices.DeleteFunc(t.Leaps, func(l leap) bool { return now.Add(-max(by, 0)).Sub(l.To) > s.opts.Retain })
@@ -43,7 +44,12 @@ func (s *Store) NoteTime(now, own clock.Time) error {
 		}
 		t.Known, t.Ahead, t.unsaved = true, now.Sub(own), true
 	}
-	saved := *t
+}
+
+func (s *Store) saveTimeline() error {
+	s.mu.Lock()
+	saved := s.timeline
+	saved.Leaps, s.timeline.unsaved = slices.Clone(saved.Leaps), false
 	s.mu.Unlock()
 	if !saved.unsaved {
 		return nil
@@ -52,12 +58,13 @@ func (s *Store) NoteTime(now, own clock.Time) error {
 		_, err := w.Write(preambleFrame(saved))
 		return leapsName, err
 	})
+	if !errors.Is(err, ErrNoSpace) {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t.unsaved = err != nil; errors.Is(err, ErrNoSpace) {
-		return nil
-	}
-	return err
+	s.timeline.unsaved = true
+	return nil
 }
 
 // loadTimeline treats a missing or unsound file as saying nothing.

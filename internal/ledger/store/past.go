@@ -156,6 +156,8 @@ type pieceHeader struct {
 	Prev    Position   `json:"prev"`
 	Created clock.Time `json:"created"`
 	Ended   clock.Time `json:"ended"`
+	// Sent is the sender's time, which may have yet to make a leap.
+	Sent clock.Time `json:"sent,omitempty"`
 	// Lost counts the entries at its end that cannot be read. Prev may then lack its term.
 	Lost uint64 `json:"lost,omitempty"`
 }
@@ -175,7 +177,7 @@ func (s *Store) CopyPiece(now clock.Time, from, to uint64, w io.Writer) error {
 		return err
 	}
 	from = max(from, g.first)
-	header := pieceHeader{Prev: Position{Index: from - 1}, Created: g.created, Ended: cmp.Or(g.ended, now)}
+	header := pieceHeader{Prev: Position{Index: from - 1}, Created: g.created, Ended: cmp.Or(g.ended, now), Sent: now}
 	if _, after := s.span(g); after != nil {
 		header.Ended = after.created
 	}
@@ -201,6 +203,9 @@ func (s *Store) Fill(now clock.Time, gap Gap, copied io.Reader) (int64, error) {
 	header, _, err := readPreamble[pieceHeader](copied)
 	if err != nil {
 		return 0, err
+	}
+	if behind := now.Sub(header.Sent).Truncate(time.Millisecond); header.Sent != 0 && behind > minLeap {
+		header.Created, header.Ended = header.Created.Add(behind), header.Ended.Add(behind)
 	}
 	g := &segment{first: header.Prev.Index + 1, last: gap.To, created: header.Created, ended: header.Ended}
 	if g.first < gap.From || g.first > gap.To || now.Sub(g.ended) >= s.opts.Retain {

@@ -38,7 +38,7 @@ func (s *Store) Disk() Disk {
 // Trim deletes what is too old, or what it must to make room. It never passes
 // covered, the newest checkpoint that a majority holds, nor applied.
 func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
-	if err := s.trimAside(now); err != nil {
+	if err := errors.Join(s.saveTimeline(), s.trimAside(now)); err != nil {
 		return err
 	}
 	missing, _ := s.room()
