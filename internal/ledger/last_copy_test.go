@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,9 +32,14 @@ func TestANodeStaysUntilItHasHandedOverItsStrayLog(t *testing.T) {
 	if nodes[1].Remove(briefly(t), "", holder.cfg.Listen) == nil {
 		t.Fatal("it was removed")
 	}
+	holder.SalvageFailed("stray-1", errors.New("unreadable"))
+	if err := holder.Leave(briefly(t), ready, func() {}); err == nil || !strings.Contains(err.Error(), "stray-1") {
+		t.Fatalf("after a failed salvage, it does not refuse by name: %v", err)
+	}
+	check(t, os.WriteFile(filepath.Join(holder.cfg.Dir, "stray-1.tar.gz"), nil, 0o600))
 	_, err := holder.Salvaged("stray-1")
 	check(t, err)
-	eventually(t, "leave to go", func() bool { return holder.Leave(t.Context(), ready, func() {}) == nil })
+	eventually(t, "leave to go", func() bool { return holder.Leave(briefly(t), ready, func() {}) == nil })
 }
 
 func TestSoundEntriesBeforeLastingRotAreFetched(t *testing.T) {
@@ -92,4 +98,35 @@ func TestRetentionGoesByTheAgreedTime(t *testing.T) {
 	}
 	agreed.Store(true)
 	eventually(t, "a trim", func() bool { return n.Status().Disk.First > 1 })
+}
+
+func TestALeapOfClusterTimeAgesNothing(t *testing.T) {
+	t.Parallel()
+	var leaps atomic.Int64
+	n := newNode(t)
+	n.cfg.Retain, n.cfg.Clock = time.Hour, func() (clock.Time, bool) {
+		return clock.Now().Add(time.Duration(leaps.Load()) * 48 * time.Hour), true
+	}
+	for _, entry := range numbered(3) { // Each start begins a file.
+		n.stop()
+		n.start()
+		n.commit(entry)
+		n.checkpoint()
+	}
+	eventually(t, "the time to be noted", func() bool {
+		_, err := os.Stat(filepath.Join(n.cfg.Dir, "LEAPS"))
+		return err == nil
+	})
+	keeps := func(when string) {
+		time.Sleep(time.Second)
+		if first := n.Status().Disk.First; first != 1 {
+			t.Fatalf("a leap %s trimmed the entries before %d", when, first)
+		}
+	}
+	leaps.Add(1)
+	keeps("while it ran")
+	n.stop()
+	leaps.Add(1)
+	n.start()
+	keeps("while it was down")
 }

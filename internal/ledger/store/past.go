@@ -143,7 +143,7 @@ func (s *Store) gaps(now clock.Time, missing int64) (gaps []Gap) {
 	}
 	next := s.segments[0]
 	for _, g := range slices.Backward(append([]*segment{{}}, s.past...)) {
-		if g.last+1 < next.first && now.Sub(next.created) < s.opts.Retain {
+		if g.last+1 < next.first && now.Sub(s.redate(next.created)) < s.opts.Retain {
 			gaps = append(gaps, Gap{From: g.last + 1, To: next.first - 1, next: next})
 		}
 		next = g
@@ -156,6 +156,8 @@ type pieceHeader struct {
 	Prev    Position   `json:"prev"`
 	Created clock.Time `json:"created"`
 	Ended   clock.Time `json:"ended"`
+	// Sent is the sender's time, which may have yet to make a leap.
+	Sent clock.Time `json:"sent,omitempty"`
 	// Lost counts the entries at its end that cannot be read. Prev may then lack its term.
 	Lost uint64 `json:"lost,omitempty"`
 }
@@ -175,10 +177,13 @@ func (s *Store) CopyPiece(now clock.Time, from, to uint64, w io.Writer) error {
 		return err
 	}
 	from = max(from, g.first)
-	header := pieceHeader{Prev: Position{Index: from - 1}, Created: g.created, Ended: cmp.Or(g.ended, now)}
+	header := pieceHeader{Prev: Position{Index: from - 1}, Created: g.created, Ended: cmp.Or(g.ended, now), Sent: now}
 	if _, after := s.span(g); after != nil {
 		header.Ended = after.created
 	}
+	s.mu.Lock()
+	header.Created, header.Ended = s.redate(header.Created), s.redate(header.Ended)
+	s.mu.Unlock()
 	sound := uint64(len(entries))
 	if from == g.first && content.header != nil {
 		header.Prev = content.header.Prev
@@ -198,6 +203,9 @@ func (s *Store) Fill(now clock.Time, gap Gap, copied io.Reader) (int64, error) {
 	header, _, err := readPreamble[pieceHeader](copied)
 	if err != nil {
 		return 0, err
+	}
+	if behind := now.Sub(header.Sent).Truncate(time.Millisecond); header.Sent != 0 && behind > minLeap {
+		header.Created, header.Ended = header.Created.Add(behind), header.Ended.Add(behind)
 	}
 	g := &segment{first: header.Prev.Index + 1, last: gap.To, created: header.Created, ended: header.Ended}
 	if g.first < gap.From || g.first > gap.To || now.Sub(g.ended) >= s.opts.Retain {
@@ -241,7 +249,7 @@ func (s *Store) Fill(now clock.Time, gap Gap, copied io.Reader) (int64, error) {
 // unlinkPast forgets the files of the past that can go, and returns their names. It needs mu.
 func (s *Store) unlinkPast(now clock.Time, upTo uint64, missing *int64) []string {
 	n := 0
-	for ; n < len(s.past) && s.past[n].last <= upTo && (*missing > 0 || now.Sub(s.past[n].ended) >= s.opts.Retain); n++ {
+	for ; n < len(s.past) && s.past[n].last <= upTo && (*missing > 0 || s.expired(now, s.past[n].ended, s.past[n+1:], s.segments)); n++ {
 		*missing -= s.past[n].size
 	}
 	names := segmentNames(s.past[:n])
