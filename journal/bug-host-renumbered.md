@@ -14,3 +14,11 @@ Asking whether the route's source has changed would not do: a host with two upli
 ## The reflector answered forbidden addresses
 
 The same check counted 2,122 packets in 50 s to an agent in `--forbidden`. The reflector asked only whether the sender was in the fleet, and now asks the list too (`TestReflectorSendsNothingToAForbiddenAgent`).
+
+## The fix stranded an agent whose address was away for seconds
+
+An independent check (model-run) took an address away for 5 s. The agent moved to what the kernel offered in the gap, a link-local or a management address. The host never lost that one, so the agent stayed, and its site read healthy. Duplicate address detection makes such a gap in a plain IPv6 renumbering.
+
+An IPv6 source must now be global. A target that has moved also keeps asking for the route's source, and takes each one that it has not used since the loss, so two uplinks cannot make it swing. Traces from a source that was left are dropped, since each held up its target for a minute. The address goes back into the agent's hello.
+
+**Tests.** `TestAnAgentLeavesAFallbackAddressOnceItsHostHasABetterOne`, `TestALinkLocalSourceIsNoWayOut`. **Cost.** After a move, up to 16 more sockets every 2 s.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/plan"
 )
 
 func TestAnAgentFollowsItsHostToANewAddress(t *testing.T) {
@@ -29,5 +30,48 @@ func TestAnAgentFollowsItsHostToANewAddress(t *testing.T) {
 				t.Errorf("it sends %d probes for the usual %d, reports %d lost, and gives %v", sent, usual, lost, a.cfg.Addrs)
 			}
 		})
+	}
+}
+
+func TestAnAgentLeavesAFallbackAddressOnceItsHostHasABetterOne(t *testing.T) {
+	for name, renumbered := range map[string]bool{"the old one is back": false, "a new one comes": true} {
+		t.Run(name, func(t *testing.T) {
+			sc := small(5)
+			old := sc.Sites[0].Agents[0]
+			fallback, next := old.Next().Next().Next(), old
+			if renumbered {
+				next = old.Next().Next()
+				sc.Sites[0].Agents = append(sc.Sites[0].Agents, next)
+			}
+			w, now := newWorld(t, sc), old
+			cfg := w.config(0)
+			cfg.Addrs = []netip.Addr{old, fallback}
+			cfg.Source, cfg.Holds = func(netip.Addr) netip.Addr { return now }, func(addr netip.Addr) bool { return addr == now || addr == fallback }
+			a := w.add(NewCore(cfg, w.now))
+			a.onSend = func(_ clock.Time, b []byte) { a.broken = netip.AddrFrom4([4]byte(b[12:])) == fallback }
+			w.runUntil(30.1)
+			now = fallback
+			w.runUntil(35.1)
+			now, w.byAddr[next] = next, a
+			w.runUntil(60)
+			usual, _ := a.tally(20, 30)
+			if sent, _ := a.tally(45, 55); sent < usual/2 || !slices.Equal(a.cfg.Addrs, []netip.Addr{next, fallback}) {
+				t.Errorf("it sends %d probes for the usual %d, and gives %v", sent, usual, a.cfg.Addrs)
+			}
+		})
+	}
+}
+
+func TestALinkLocalSourceIsNoWayOut(t *testing.T) {
+	old, dst := netip.MustParseAddr("2001:db8:1::1"), netip.MustParseAddr("2001:db8:d::1")
+	now := old
+	c := NewCore(Config{
+		Addrs: []netip.Addr{old}, Targets: []plan.Target{{Addr: dst, Weight: 1}},
+		Source: func(netip.Addr) netip.Addr { return now }, Holds: func(addr netip.Addr) bool { return addr == now },
+	}, 0)
+	now = netip.MustParseAddr("fe80::7")
+	c.followAddresses()
+	if src := c.targets.list[0].src; src != old || !slices.Equal(c.cfg.Addrs, []netip.Addr{old}) {
+		t.Errorf("it probes from %v, and gives %v", src, c.cfg.Addrs)
 	}
 }

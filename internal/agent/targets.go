@@ -48,6 +48,8 @@ type target struct {
 	src    netip.Addr
 	dest   *graph.Dest
 	weight float64
+	// standIns are the sources that it has had since the host last lost one, the latest last.
+	standIns []netip.Addr
 	// rtt is 0 until the target has answered, and length until a trace has reached it.
 	rtt    time.Duration
 	length int
@@ -229,7 +231,11 @@ func (c *Core) newDest(t *target) {
 
 func (c *Core) source(dst netip.Addr) netip.Addr {
 	if c.cfg.Source != nil {
-		return c.cfg.Source(dst)
+		// With no usable IPv6 address the kernel offers a link-local one, which no reply could reach.
+		if src := c.cfg.Source(dst); !src.Is6() || src.IsGlobalUnicast() || dst.IsLoopback() {
+			return src
+		}
+		return netip.Addr{}
 	}
 	for _, addr := range c.cfg.Addrs {
 		if addr.Is4() == dst.Is4() {
