@@ -32,4 +32,12 @@ A short number after two tabs and before a space is refused too, since it may st
 | A target named `PoP #1` before its weight | Weight 1 | Its weight | `TestANumberedNameHidesNoWeight` |
 | `"dup":null` or `"err":null` in an Atlas packet | Set, so the packet was skipped | Absent. A trace keeps its former id. | `TestANullInAnAtlasPacketIsAnAbsentField` |
 
-**Cost.** None known. **Left:** such a table that is already stored gets the warning, but is not widened. A row whose first cell starts with `#` is a comment.
+**Cost.** None known. **Left:** a row whose first cell starts with `#` is a comment.
+
+### What those fixes broke
+
+Another independent check (model-run) found three faults in them.
+
+- Tables of dates, headed `ip,start,end`, were refused as ranges, since the header's cells were matched as one word. Now the first two cells must name a start and an end, and a line is refused only if its own cells make a range. A header in a comment counts too (`TestATableOfDatesIsNoTableOfRanges`).
+- A stored table of ranges was said to be read for the most that it may mean, but only its ends were forbidden. It is now widened (`TestAStoredTableOfRangesIsReadWhole`).
+- An Atlas ping with `"dup":null`, imported under a release, was counted again after the upgrade. Only traces kept their former ids, and now pings do (`TestAPingWithANullKeepsItsFormerID`). It costs two more readings of each ping.

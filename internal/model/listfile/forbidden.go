@@ -2,9 +2,9 @@ package listfile
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"net/netip"
 	"regexp"
 	"strconv"
@@ -31,8 +31,15 @@ func StoredForbidden(name string, r io.Reader) ([]netip.Prefix, error) {
 
 func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error) {
 	var prefixes []netip.Prefix
+	ranges := false
+	noteHeader := func(header, first row) { ranges = namesRanges(header, first) }
 	add := func(r row) error {
 		line := forbiddenLine{prefixes: prefixes}
+		if ranges {
+			if span := rangeOf(r); span.IsValid() {
+				line.prefixes, line.doubt = span.AppendPrefixes(prefixes), fmt.Errorf("the header makes this line a range; write %s", spell(span))
+			}
+		}
 		for _, word := range wordsOf(r.cells) {
 			line.take(word)
 		}
@@ -41,20 +48,60 @@ func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error
 		}
 		return line.doubt
 	}
-	if err := (&list{byPosition: add, doubtHeader: doubtRanges, stored: stored}).read(name, r); err != nil {
+	if err := (&list{byPosition: add, noteHeader: noteHeader, stored: stored}).read(name, r); err != nil {
 		return nil, err
 	}
 	return prefixes, nil
 }
 
-var rangeHeader = regexp.MustCompile(`^(range|ip|addr)?(start|first|from|begin)(ip|addr|address|prefix)?(range|ip|addr)?(end|last|to|stop|count|size)`)
+const rangeNoun = `(range|ipv|ip|address|addr|prefix|network|net)*`
 
-// doubtRanges refuses a table whose first two columns make a range, since each line would be read as its ends alone.
-func doubtRanges(header row) error {
-	if len(header.cells) > 1 && rangeHeader.MatchString(letters(strings.Join(header.cells, ""))) {
-		return errors.New("these columns make each line a range; write the ranges as prefixes")
+var (
+	startHeader = regexp.MustCompile(`^` + rangeNoun + `(start|first|from|begin)` + rangeNoun + `$`)
+	endHeader   = regexp.MustCompile(`^` + rangeNoun + `(end|last|to|stop|count|size)`)
+)
+
+// namesRanges reports whether a table's first two columns are the start of a range, and its end or size.
+func namesRanges(header, first row) bool {
+	names := func(start, end string) bool {
+		return startHeader.MatchString(letters(start)) && endHeader.MatchString(letters(end))
 	}
-	return nil
+	if len(header.cells) < 2 {
+		return false
+	}
+	h := header.compact().cells
+	// White space also parts the words of a name, as in "start ip  end ip".
+	worded := header.separator == ' ' && len(h) > max(2, len(first.cells))
+	return len(h) > 1 && names(h[0], h[1]) || worded && names(h[0]+h[1], strings.Join(h[2:], ""))
+}
+
+// rangeOf reads a line of such a table. The range is not valid if it holds no more than the first cell.
+func rangeOf(r row) netipx.IPRange {
+	start, err := parsePrefix(r.cells[0])
+	if err != nil || len(r.cells) < 2 {
+		return netipx.IPRange{}
+	}
+	from := netipx.RangeOfPrefix(start.Masked())
+	span := from
+	if end, err := parsePrefix(r.cells[1]); err == nil {
+		span = between(start, end)
+	} else if size, err := strconv.ParseUint(r.cells[1], 10, 64); err == nil && size > 0 {
+		first := new(big.Int).SetBytes(from.From().AsSlice())
+		span = netipx.IPRangeFrom(from.From(), addrOf(first.Add(first, new(big.Int).SetUint64(size-1)), start.Addr().BitLen()/8))
+	}
+	if span.From() == from.From() && !from.To().Less(span.To()) {
+		return netipx.IPRange{}
+	}
+	return span
+}
+
+// between is the range that two prefixes end, in either order.
+func between(a, b netip.Prefix) netipx.IPRange {
+	from, to := netipx.RangeOfPrefix(a), netipx.RangeOfPrefix(b)
+	if to.From().Less(from.From()) {
+		from, to = to, from
+	}
+	return netipx.IPRangeFrom(from.From(), to.To())
 }
 
 var (
@@ -141,11 +188,7 @@ func (l *forbiddenLine) widened(word string, prefix netip.Prefix) netipx.IPRange
 	first := l.last.Addr()
 	switch octet, err := strconv.ParseUint(word, 10, 8); {
 	case l.ranging && prefix.IsValid():
-		from, to := netipx.RangeOfPrefix(l.last), netipx.RangeOfPrefix(prefix)
-		if to.From().Less(from.From()) {
-			from, to = to, from
-		}
-		return netipx.IPRangeFrom(from.From(), to.To())
+		return between(l.last, prefix)
 	case l.ranging && err == nil && first.Is4():
 		end := first.As4()
 		end[3] = byte(octet)

@@ -79,3 +79,30 @@ func TestATableOfRangesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestATableOfDatesIsNoTableOfRanges(t *testing.T) {
+	for _, text := range []string{
+		"ip,start,end\n198.19.0.0/24,2026-01-01,2027-01-01", "IP,From,To,Reason\n198.19.0.0/24,2026-01-01,2027-01-01,abuse",
+		"ip first last\n198.19.0.0/24 1767225600 1798761600", "ip,from,country\n198.19.0.0/24,NOC,NL",
+	} {
+		if got := forbidden(text); got != "[198.19.0.0/24]" {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+}
+
+func TestAStoredTableOfRangesIsReadWhole(t *testing.T) {
+	const ends = "\n198.19.0.0/24,198.19.9.0/24"
+	for _, text := range []string{
+		"start,end" + ends, "# start,end" + ends, "network_start,network_end" + ends,
+		"start ip  end ip\n198.19.0.0/24 198.19.9.0/24", "start,count\n198.19.0.64,2000",
+	} {
+		stored, err := StoredForbidden("f", strings.NewReader(text))
+		holds := func(addr string) bool {
+			return slices.ContainsFunc(stored, func(p netip.Prefix) bool { return p.Contains(netip.MustParseAddr(addr)) })
+		}
+		if err != nil || !holds("198.19.5.1") || holds("198.19.10.1") || !strings.HasPrefix(forbidden(text), "f:") {
+			t.Errorf("%q: stored as %v, %v; given anew, %s", text, stored, err, forbidden(text))
+		}
+	}
+}

@@ -70,8 +70,8 @@ type list struct {
 	// byPosition reads an entry that has no header, and byName one that has.
 	byPosition func(row) error
 	byName     func(row, fields) error
-	// doubtHeader, if set, may refuse the last line before the first entry.
-	doubtHeader func(row) error
+	// noteHeader, if set, is shown the first entry and the line before it, which may be a comment.
+	noteHeader func(header, first row)
 	// named lists have names, which may hold a # or a quote.
 	named bool
 	// stored lists were taken by a cluster already, perhaps under a release that refused less.
@@ -145,11 +145,9 @@ func (f *reading) take(text string, line int) (int, error) {
 	case f.rows == maxRows && !f.stored:
 		return line, errTooLong
 	}
-	if f.rows == 0 && f.headings != nil && f.doubtHeader != nil {
-		header := f.headings[len(f.headings)-1]
-		if err := f.refuse(f.doubtHeader(header)); err != nil {
-			return header.line, err
-		}
+	if f.rows == 0 && f.noteHeader != nil {
+		header, _ := f.split(strings.TrimLeft(f.heading, "# "), entry.separator) // A title need not split.
+		f.noteHeader(header, entry)
 	}
 	if f.rows++; f.rows == 1 && f.heading != "" {
 		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); f.refuse(err) != nil {

@@ -99,10 +99,10 @@ func (p *parser) atlas(value *fastjson.Value, text []byte) error {
 		Src: src, Dst: dst, Proto: cmp.Or(protoOf(result.Proto), evidence.ICMP),
 		SrcPort: *cmp.Or(result.ParisID, new(uint16)), DstPort: uint16(result.Measurement), Class: result.Class,
 	}}
-	if kind == "ping" {
-		return p.atlasPing(def, &result)
-	}
 	return p.inEachReading(func(p *parser) error {
+		if kind == "ping" {
+			return p.atlasPing(def, &result)
+		}
 		p.atlasTrace(def, &result)
 		return nil
 	})

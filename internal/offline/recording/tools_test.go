@@ -167,3 +167,20 @@ func TestANullInAnAtlasPacketIsAnAbsentField(t *testing.T) {
 		expectRecords(t, strings.ReplaceAll(strings.ReplaceAll(text, `{"from"`, `{"err":null,"mtu":null,"late":null,"from"`), `{"rtt"`, `{"dup":null,"x":null,"rtt"`), describe(plain)...)
 	}
 }
+
+func TestAPingWithANullKeepsItsFormerID(t *testing.T) {
+	parse := func(packets string) (*parser, *Record) {
+		p := new(parser)
+		p.reset()
+		text := `{"prb_id":5,"msm_id":1,"type":"ping","timestamp":1700000000,"dst_addr":"10.0.0.1","result":[` + packets + `]}`
+		if err := p.parse([]byte(text)); err != nil || len(p.records) != 1 {
+			t.Fatal(p.records, err)
+		}
+		return p, &p.records[0]
+	}
+	// The releases skipped the packet with the null.
+	p, released := parse(`{"x":"*"},{"rtt":2}`)
+	if _, now := parse(`{"rtt":1,"dup":null},{"x":"*"},{"rtt":2}`); len(now.former) != 1 || now.former[0] != p.digestOf(released) {
+		t.Errorf("its former digests are %v", now.former)
+	}
+}
