@@ -15,6 +15,8 @@ Asking whether the route's source has changed would not do: a host with two upli
 
 The same check counted 2,122 packets in 50 s to an agent in `--forbidden`. The reflector asked only whether the sender was in the fleet, and now asks the list too (`TestReflectorSendsNothingToAForbiddenAgent`).
 
+That made a forbidden agent report its peers as losing everything, as a later check found. It now takes no peer while the cluster's list holds its own address (`TestAForbiddenAgentDoesNotTakeItsPeersSilenceForLoss`). **Left:** it cannot know of a peer's own `--forbidden`, so flows that were running when that peer restarted with one show as lost.
+
 ## The fix stranded an agent whose address was away for seconds
 
 An independent check (model-run) took an address away for 5 s. The agent moved to what the kernel offered in the gap, a link-local or a management address. The host never lost that one, so the agent stayed, and its site read healthy. Duplicate address detection makes such a gap in a plain IPv6 renumbering.

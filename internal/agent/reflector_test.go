@@ -148,3 +148,23 @@ func TestReflectorRestartInventsNoForwardLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAForbiddenAgentDoesNotTakeItsPeersSilenceForLoss(t *testing.T) {
+	w, sender, reflector := pair(t)
+	forbid := func(version uint64, list ...netip.Prefix) {
+		for _, a := range []*testAgent{reflector, sender} {
+			next := a.orders.assignment
+			next.Version, next.Forbidden = version, list
+			a.Apply(w.now, plan.Update{Assignment: &next})
+		}
+	}
+	w.runUntil(10)
+	forbid(2, netip.PrefixFrom(sender.cfg.Addrs[0], 32))
+	w.runUntil(25)
+	forbid(3)
+	w.runUntil(45)
+	_, lost := sender.tally(0, 45)
+	if sent, _ := sender.tally(30, 45); lost > 0 || sent == 0 {
+		t.Errorf("it reports %d lost, and sends %d once it is allowed again", lost, sent)
+	}
+}

@@ -95,5 +95,6 @@ func (c *Core) announce(old, now netip.Addr, lost func(netip.Addr) bool) {
 	const most = 16
 	if addrs = addrs[:min(len(addrs), most)]; !slices.Equal(addrs, c.cfg.Addrs) {
 		c.cfg.Addrs, c.report.helloAt = addrs, 0
+		c.targets.unrouted = true // Peers that could not answer the old address may answer this one.
 	}
 }

@@ -152,7 +152,9 @@ func (c *Core) chooseTargets() {
 		}
 	}
 	for _, reflector := range a.Peers {
-		c.admit(targetKey{addr: reflector}, 0, known[targetKey{addr: reflector}])
+		if key := (targetKey{addr: reflector}); !c.shunnedBy(reflector.Addr()) {
+			c.admit(key, 0, known[key])
+		}
 	}
 	for _, t := range before {
 		if s.byKey[t.key] != t {
@@ -172,6 +174,12 @@ func (c *Core) chooseTargets() {
 	c.dropStrangers()
 	c.reviewTargets()
 	c.prober.stale = true
+}
+
+// shunnedBy reports whether the cluster's list forbids a peer to answer this agent. Its silence would pass for loss.
+func (c *Core) shunnedBy(peer netip.Addr) bool {
+	src := c.source(peer)
+	return slices.ContainsFunc(c.orders.assignment.Forbidden, func(p netip.Prefix) bool { return p.Contains(src) })
 }
 
 func (c *Core) setQuota() {
