@@ -21,6 +21,6 @@ That made a forbidden agent report its peers as losing everything, as a later ch
 
 An independent check (model-run) took an address away for 5 s. The agent moved to what the kernel offered in the gap, a link-local or a management address. The host never lost that one, so the agent stayed, and its site read healthy. Duplicate address detection makes such a gap in a plain IPv6 renumbering.
 
-An IPv6 source must now be global. A target that has moved also keeps asking for the route's source, and takes each one that it has not used since the loss, so two uplinks cannot make it swing. Traces from a source that was left are dropped, since each held up its target for a minute. The address goes back into the agent's hello.
+An IPv6 source must now be global. A target that has moved also keeps asking for the route's source, and takes each one that it has not used since the loss, so two uplinks cannot make it swing. Traces from a source that was left are dropped, since each held up its target for a minute. The address goes back into the agent's hello, in the lost one's place.
 
 **Tests.** `TestAnAgentLeavesAFallbackAddressOnceItsHostHasABetterOne`, `TestALinkLocalSourceIsNoWayOut`. **Cost.** After a move, up to 16 more sockets every 2 s.

@@ -86,6 +86,15 @@ func (c *Core) announce(old, now netip.Addr, lost func(netip.Addr) bool) {
 	if at < 0 {
 		return
 	}
+	// Peers use the first address that they can, so the one that follows a fallback takes the lost one's place.
+	switch {
+	case lost(old):
+		c.targets.vacated = at
+	case slices.Contains(c.cfg.Addrs, now):
+		return
+	default:
+		at = min(c.targets.vacated, len(c.cfg.Addrs))
+	}
 	var addrs []netip.Addr
 	for _, addr := range slices.Insert(slices.Clone(c.cfg.Addrs), at, now) {
 		if !slices.Contains(addrs, addr) && (addr != old || !lost(old)) {

@@ -45,7 +45,11 @@ func TestAnAgentLeavesAFallbackAddressOnceItsHostHasABetterOne(t *testing.T) {
 			}
 			w, now := newWorld(t, sc), old
 			cfg := w.config(0)
-			cfg.Addrs = []netip.Addr{old, fallback}
+			want := []netip.Addr{next, fallback}
+			if cfg.Addrs = []netip.Addr{old, fallback}; renumbered {
+				slices.Reverse(cfg.Addrs)
+				slices.Reverse(want)
+			}
 			cfg.Source, cfg.Holds = func(netip.Addr) netip.Addr { return now }, func(addr netip.Addr) bool { return addr == now || addr == fallback }
 			a := w.add(NewCore(cfg, w.now))
 			a.onSend = func(_ clock.Time, b []byte) { a.broken = netip.AddrFrom4([4]byte(b[12:])) == fallback }
@@ -55,7 +59,7 @@ func TestAnAgentLeavesAFallbackAddressOnceItsHostHasABetterOne(t *testing.T) {
 			now, w.byAddr[next] = next, a
 			w.runUntil(60)
 			usual, _ := a.tally(20, 30)
-			if sent, _ := a.tally(45, 55); sent < usual/2 || !slices.Equal(a.cfg.Addrs, []netip.Addr{next, fallback}) {
+			if sent, _ := a.tally(45, 55); sent < usual/2 || !slices.Equal(a.cfg.Addrs, want) {
 				t.Errorf("it sends %d probes for the usual %d, and gives %v", sent, usual, a.cfg.Addrs)
 			}
 		})

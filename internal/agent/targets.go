@@ -93,6 +93,8 @@ type targetSet struct {
 	walls [len(methods)]uint8
 	// unrouted says that some target had no route when they were last chosen.
 	unrouted bool
+	// vacated is the place among the agent's addresses of the last one that the host lost.
+	vacated int
 }
 
 // maxTargets keeps the agent's flows, which may double for a while, within what the cluster holds for it.
