@@ -24,3 +24,5 @@ An independent check (model-run) took an address away for 5 s. The agent moved t
 An IPv6 source must now be global. A target that has moved also keeps asking for the route's source, and takes each one that it has not used since the loss, so two uplinks cannot make it swing. Traces from a source that was left are dropped, since each held up its target for a minute. The address goes back into the agent's hello, in the lost one's place.
 
 **Tests.** `TestAnAgentLeavesAFallbackAddressOnceItsHostHasABetterOne`, `TestALinkLocalSourceIsNoWayOut`. **Cost.** After a move, up to 16 more sockets every 2 s.
+
+**Not explained.** With peers on the renumbered uplink, 30% loss that began 15 s after the move opened no incident in 4 of 9 runs, though the agent probed and reported it. Three of those had the hello in the wrong order, since mended. The build before this fix missed it in none of 5.
