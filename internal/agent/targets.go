@@ -48,6 +48,8 @@ type target struct {
 	src    netip.Addr
 	dest   *graph.Dest
 	weight float64
+	// standIns are the sources that it has had since the host last lost one, the latest last.
+	standIns []netip.Addr
 	// rtt is 0 until the target has answered, and length until a trace has reached it.
 	rtt    time.Duration
 	length int
@@ -91,6 +93,8 @@ type targetSet struct {
 	walls [len(methods)]uint8
 	// unrouted says that some target had no route when they were last chosen.
 	unrouted bool
+	// vacated is the place among the agent's addresses of the last one that the host lost.
+	vacated int
 }
 
 // maxTargets keeps the agent's flows, which may double for a while, within what the cluster holds for it.
@@ -150,7 +154,9 @@ func (c *Core) chooseTargets() {
 		}
 	}
 	for _, reflector := range a.Peers {
-		c.admit(targetKey{addr: reflector}, 0, known[targetKey{addr: reflector}])
+		if key := (targetKey{addr: reflector}); !c.shunnedBy(reflector.Addr()) {
+			c.admit(key, 0, known[key])
+		}
 	}
 	for _, t := range before {
 		if s.byKey[t.key] != t {
@@ -170,6 +176,12 @@ func (c *Core) chooseTargets() {
 	c.dropStrangers()
 	c.reviewTargets()
 	c.prober.stale = true
+}
+
+// shunnedBy reports whether the cluster's list forbids a peer to answer this agent. Its silence would pass for loss.
+func (c *Core) shunnedBy(peer netip.Addr) bool {
+	src := c.source(peer)
+	return slices.ContainsFunc(c.orders.assignment.Forbidden, func(p netip.Prefix) bool { return p.Contains(src) })
 }
 
 func (c *Core) setQuota() {
@@ -229,7 +241,11 @@ func (c *Core) newDest(t *target) {
 
 func (c *Core) source(dst netip.Addr) netip.Addr {
 	if c.cfg.Source != nil {
-		return c.cfg.Source(dst)
+		// With no usable IPv6 address the kernel offers a link-local one, which no reply could reach.
+		if src := c.cfg.Source(dst); !src.Is6() || src.IsGlobalUnicast() || dst.IsLoopback() {
+			return src
+		}
+		return netip.Addr{}
 	}
 	for _, addr := range c.cfg.Addrs {
 		if addr.Is4() == dst.Is4() {
