@@ -168,6 +168,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A leftover `--force-alone` split a healthy cluster](bug-force-alone-left-in-the-command.md)
 - [A link behind a dead one read as watched](bug-link-behind-a-dead-one.md)
 - [A link was named on hop counts alone](bug-named-on-hop-counts.md)
+- [A listed prefix was known only by the address that is probed](bug-prefix-probed-at-another-address.md)
 - [A long do-not-probe list was digested for each agent](bug-forbidden-list-digested-for-each-agent.md)
 - [A long gap was taken for a silent region](bug-long-gap-taken-for-silence.md)
 - [A lossy router was named as one of its links](bug-router-named-as-a-link.md)
@@ -188,14 +189,18 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A revoked admin's upload took effect](bug-revoked-admin-upload.md)
 - [A revoked admin's waiting `cluster replace` went through](bug-revoked-admin-changes-members.md)
 - [A revoked node went on receiving the log](bug-revoked-node-receives-the-log.md)
+- [A revoked sender's batch was counted](bug-revoked-senders-batch-counts.md)
 - [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
+- [A second start on a full disk exited](bug-second-start-on-a-full-disk.md)
 - [A shard was copied from an abandoned history](bug-shard-from-another-history.md)
 - [A site that lost every probe looked well](bug-dark-site-looked-well.md)
+- [A slow clock backdates a revoked admin's revocation](bug-slow-clock-backdates-a-stray-revocation.md)
 - [A start that found damage deleted the entries after it](bug-damage-deletes-later-segments.md)
 - [A stored list stopped inference, or changed its meaning](bug-stored-list-stopped-inference.md)
 - [A trial waited 30 s for flows that were gone](bug-trial-outlives-its-flows.md)
 - [A verdict listed links that the evidence does not bear out](bug-link-that-no-trace-shows.md)
 - [A verdict that nothing probed stayed for good, with a false reason](bug-verdict-with-no-end.md)
+- [A verdict that was lost from sight took on another fault](bug-lost-verdict-takes-another-fault.md)
 - [A voter that returned after an accepted loss was overwritten, or stopped the cluster](bug-late-voter-not-salvaged.md)
 - [A way back got a link named, though the siblings suffered too](bug-siblings-suffer-too.md)
 - [A wide fault had the impact of one of its parts](bug-impact-of-one-finding.md)
@@ -219,6 +224,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Less harm, or a pause in it, passed for a repair](bug-pause-taken-for-a-repair.md)
 - [Long lists, and lists in a row, stalled the cluster](bug-long-and-repeated-lists.md)
 - [Lost replies pulled a claim before the fault](bug-claim-ends-inside-a-tunnel.md)
+- [No leader when only a worker holds its own promotion](bug-only-a-worker-holds-its-promotion.md)
 - [Old workers kept new nodes from a lone survivor](bug-force-alone-with-workers.md)
 - [One Atlas file made an idle log grow 70 times as fast](bug-imported-sites.md)
 - [One slow clock erased the raw evidence on every node](bug-slow-clock-erases-raw-evidence.md)
@@ -244,6 +250,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The model of flows traced slow links as quick](bug-model-traces-without-delay.md)
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
+- [The wait for another burst cost a verdict its name, or its end](bug-wait-for-another-burst.md)
 - [The wrong network was called](bug-wrong-network-called.md)
 - [Three ways for a page or its end never to go out](bug-one-alert-blocks-the-rest.md)
 - [Tickets and pages left things out, or contradicted themselves](bug-tickets-and-lists-mislead.md)
