@@ -19,7 +19,9 @@ Taking every withdrawn guess for a move mended this too, but flows then lost the
 
 **Two more causes** showed when other fixes altered the probes of the row "a longer way to a last link". It had passed by luck.
 - A flow under trial never took a new round trip for its usual one. Trials follow whichever flows are slow, so after a move that no trace showed they kept those slow for good.
-  Such flows now learn too, but only after routes were seen to change, and while no other delay has a verdict.
+  Such a flow now learns too, if its own path may have changed since its last timely reply.
+  The first attempt let every flow under trial learn after any reroute. An independent check (model-run) showed within minutes that a real delay, begun soon after an unrelated reroute, then went after 200 s, in 11 runs of 11.
+  `TestADelayAfterAnUnrelatedRerouteLasts` guards that.
 - The vigil over the older delay then took flows that were late by just the detour for still suffering. It now adds the detour to their usual round trip, if the two sizes differ plainly.
   A delay that eases to within an eighth of the detour's size is therefore taken for repaired.
 

@@ -26,6 +26,7 @@ func (in *incident) note(worries []*worry) {
 	in.Harms = in.Harms[:min(len(in.Harms), 1)]
 	for _, w := range worries {
 		h := w.Harm
+		h.Shared = w.shared()
 		if len(in.Harms) > 0 {
 			h.Calm = min(h.Calm, in.Harms[0].Calm) // A later trial's past holds the fault.
 		}

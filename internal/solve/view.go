@@ -24,6 +24,8 @@ type court struct {
 	stirred func(clock.Time) bool
 	// faults lists the trials that have found a fault inside the network, or lean to one.
 	faults []*trial
+	// sick has the addresses of the agents that were found to suffer alone.
+	sick []netip.Addr
 	// listed counts the verdicts that have named a place inside the network, and are still listed.
 	listed int
 	// faultsOut lists the links of each finding, by the likely routers that they lead out of.

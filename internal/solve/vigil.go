@@ -23,6 +23,8 @@ type harm struct {
 	Excess                 time.Duration
 	Onset                  clock.Time
 	Even, Bursts, Recorded bool
+	// Shared is set if it has no place, and hurt several agents. Its Flows may yet all be one agent's.
+	Shared bool
 	// Usual is set if it may be how the flows are from now on, as after a reroute or behind a balancer.
 	Usual bool
 	// Rerouted is when routes changed under a delay that has no place, and Detour what they added to it.
@@ -198,7 +200,11 @@ func (g *vigil) accepted(p *Params, blinked clock.Time) bool {
 
 func (g *vigil) weigh(v *view) {
 	h, lately := &g.Harm, v.Heard.Add(-v.stretched(2*v.Patience))
-	if g.Taken = len(v.panel) == 0 && v.taken > 0 || !h.Placed && v.taken > len(v.panel) || g.metLimit(v); g.Taken {
+	taken := v.taken
+	if h.Shared {
+		taken -= v.ofSickAgents()
+	}
+	if g.Taken = len(v.panel) == 0 && taken > 0 || !h.Placed && taken > len(v.panel) || g.metLimit(v); g.Taken {
 		return
 	}
 	rate := 0.8 * h.Rate

@@ -312,6 +312,8 @@ func (s *Solver) fret(t *trial) {
 			if w.WayBack = w.WayBack || old.WayBack && !w.Outward && !w.Even; len(w.Prefixes) == 0 && w.WayBack {
 				w.Sites, w.Prefixes = old.Sites, old.Prefixes
 			}
+		case t.foundSickAgent() && old.shared():
+			// What several agents saw is left to a vigil.
 		case t.Finding.placed():
 			t.Incident, t.Extent = cmp.Or(t.Incident, old.Incident), max(t.Extent, old.Reach.Share)
 			s.absorb(old)
@@ -357,10 +359,11 @@ func (s *Solver) easing(alarms []alarm) []alarm {
 
 // calm drops the worries that a finding has come to explain, and those whose gauges are quiet. That is no proof: gauges count the probes that they expect.
 func (s *Solver) calm() {
+	sick := s.sickAgents()
 	s.Worries = slices.DeleteFunc(s.Worries, func(w *worry) bool {
 		explained := 0
 		for _, f := range w.Sufferers {
-			if s.explained(w.Symptom, f, nil) {
+			if s.explained(w.Symptom, f, nil) && !(w.shared() && slices.Contains(sick, f.Tuple.Src)) {
 				explained++
 			}
 		}

@@ -68,8 +68,8 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 	}
 	detour := milliseconds(cmp.Or(t.Detour, seam.SlightDetour))
 	// A trial that rests on the old round trip must not see it drift. But trials follow
-	// whichever flows are slow, so after a reroute those would never get to learn the new one.
-	if f.Followed && t.Detour != seam.AnyDetour {
+	// whichever flows are slow, so one that was itself rerouted would never learn the new one.
+	if f.Followed && (t.Detour != seam.AnyDetour || !f.Delay.Unsure) {
 		detour = 0
 	}
 	for _, rtt := range rtts {

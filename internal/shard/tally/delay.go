@@ -25,6 +25,8 @@ type Delay struct {
 	Above uint8
 	// Wavered is set if the last reply of a slow run was timely.
 	Wavered bool
+	// Unsure is set if the flow may have moved, and no timely reply has come since.
+	Unsure bool
 }
 
 const (
@@ -83,7 +85,7 @@ func (d *Delay) observe(rtt float32, at Second, detour float32) (slow bool) {
 		// Slowness that passes so soon is jitter, or paths of unlike length taken at random.
 		d.Spread += (d.Excess - d.Spread) / 12
 	}
-	d.Run = 0
+	d.Run, d.Unsure = 0, false
 	d.Usual += off / 16
 	d.Spread += (max(off, -off) - d.Spread) / 16
 	return false

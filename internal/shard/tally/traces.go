@@ -34,9 +34,12 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 		return
 	}
 	// A flow that is slow as well has left its way, and the old round trip would make it slow for good.
-	if change == topo.Kept && t.Timing(id).Run > 0 && t.m.MayHaveMoved(&flow.Path, &before, at) {
-		change = topo.Moved
-		t.m.Renew(id, at)
+	if change == topo.Kept && flow.Path.Link != before.Link && t.m.MayHaveMoved(&flow.Path, &before, at) {
+		timing := t.Timing(id)
+		if timing.Unsure = true; timing.Run > 0 {
+			change = topo.Moved
+			t.m.Renew(id, at)
+		}
 	}
 	if flow.Path.Link != before.Link {
 		var sent, lost uint32
