@@ -41,3 +41,8 @@ Another independent check (model-run) found three faults in them.
 - Tables of dates, headed `ip,start,end`, were refused as ranges, since the header's cells were matched as one word. Now the first two cells must name a start and an end, and a line is refused only if its own cells make a range. A header in a comment counts too (`TestATableOfDatesIsNoTableOfRanges`).
 - A stored table of ranges was said to be read for the most that it may mean, but only its ends were forbidden. It is now widened (`TestAStoredTableOfRangesIsReadWhole`).
 - An Atlas ping with `"dup":null`, imported under a release, was counted again after the upgrade. Only traces kept their former ids, and now pings do (`TestAPingWithANullKeepsItsFormerID`). It costs two more readings of each ping.
+
+A third check (model-run) found two faults in that reading of ranges.
+
+- A note after a range's end or size hid the range, since the whole cell was parsed. Now the line's first two words are (`TestAStoredTableOfRangesIsReadWhole`).
+- Comments such as `# From Tom` and `# from last audit` were taken for headers, which widened stored lists. A comment must now name the end in whole words, and not read as such a sentence (`TestAPlainCommentIsNoHeaderOfRanges`).

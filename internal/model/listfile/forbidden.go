@@ -32,7 +32,7 @@ func StoredForbidden(name string, r io.Reader) ([]netip.Prefix, error) {
 func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error) {
 	var prefixes []netip.Prefix
 	ranges := false
-	noteHeader := func(header, first row) { ranges = namesRanges(header, first) }
+	noteHeader := func(header, first row, comment bool) { ranges = namesRanges(header, first, comment) }
 	add := func(r row) error {
 		line := forbiddenLine{prefixes: prefixes}
 		if ranges {
@@ -54,40 +54,72 @@ func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error
 	return prefixes, nil
 }
 
-const rangeNoun = `(range|ipv|ip|address|addr|prefix|network|net)*`
+const (
+	rangeNoun = `(range|ipv|ip|address|addr|prefix|network|net)*`
+	endName   = `^` + rangeNoun + `(end|last|to|stop|count|size)`
+)
 
 var (
 	startHeader = regexp.MustCompile(`^` + rangeNoun + `(start|first|from|begin)` + rangeNoun + `$`)
-	endHeader   = regexp.MustCompile(`^` + rangeNoun + `(end|last|to|stop|count|size)`)
+	endHeader   = regexp.MustCompile(endName)
+	// endWords is for comments, in which "Tom" and "today" name no end.
+	endWords = regexp.MustCompile(strings.ReplaceAll(endName+`(ing)?`+rangeNoun, `)*`, `| )*`) + `\b`)
+	// sentence matches a comment such as "from last audit".
+	sentence   = regexp.MustCompile(`^from (last|end|stop|count|size) \pL`)
+	nonLetters = regexp.MustCompile(`\PL+`)
+	sizeWord   = regexp.MustCompile(`^(\d+)([kKmM]?)$`)
 )
 
 // namesRanges reports whether a table's first two columns are the start of a range, and its end or size.
-func namesRanges(header, first row) bool {
+func namesRanges(header, first row, comment bool) bool {
+	spaced := func(text string) string { return nonLetters.ReplaceAllString(strings.ToLower(text), " ") }
 	names := func(start, end string) bool {
-		return startHeader.MatchString(letters(start)) && endHeader.MatchString(letters(end))
+		return startHeader.MatchString(letters(start)) && endHeader.MatchString(letters(end)) && (!comment || endWords.MatchString(spaced(end)))
 	}
 	if len(header.cells) < 2 {
 		return false
 	}
 	h := header.compact().cells
-	// White space also parts the words of a name, as in "start ip  end ip".
-	worded := header.separator == ' ' && len(h) > max(2, len(first.cells))
-	return len(h) > 1 && names(h[0], h[1]) || worded && names(h[0]+h[1], strings.Join(h[2:], ""))
+	if len(h) < 3 || header.separator != ' ' {
+		return len(h) > 1 && names(h[0], h[1])
+	}
+	if comment && sentence.MatchString(spaced(strings.Join(h, " "))) {
+		return false
+	}
+	// White space also parts the words of a name, as in "start ip  end ip". But "ip first last" may head an address and two dates.
+	dated := !startHeader.MatchString(letters(h[0])) && endHeader.MatchString(letters(h[2])) &&
+		len(h) <= len(first.cells) && !addressLike.MatchString(first.cells[1])
+	return names(h[0], h[1]) || !dated && names(h[0]+h[1], strings.Join(h[2:], " "))
+}
+
+// sizeOf reads a number of addresses, such as 1000 or 4k. It is zero for any other word.
+func sizeOf(word string) *big.Int {
+	size := new(big.Int)
+	if m := sizeWord.FindStringSubmatch(word); m != nil {
+		if n, err := strconv.ParseUint(m[1], 10, 64); err == nil {
+			size.Lsh(size.SetUint64(n), map[string]uint{"k": 10, "m": 20}[strings.ToLower(m[2])])
+		}
+	}
+	return size
 }
 
 // rangeOf reads a line of such a table. The range is not valid if it holds no more than the first cell.
 func rangeOf(r row) netipx.IPRange {
-	start, err := parsePrefix(r.cells[0])
-	if err != nil || len(r.cells) < 2 {
+	words := wordsOf(r.cells)
+	if len(words) < 2 {
+		return netipx.IPRange{}
+	}
+	start, err := parsePrefix(words[0])
+	if err != nil {
 		return netipx.IPRange{}
 	}
 	from := netipx.RangeOfPrefix(start.Masked())
 	span := from
-	if end, err := parsePrefix(r.cells[1]); err == nil {
+	if end, err := parsePrefix(words[1]); err == nil {
 		span = between(start, end)
-	} else if size, err := strconv.ParseUint(r.cells[1], 10, 64); err == nil && size > 0 {
+	} else if size := sizeOf(words[1]); size.Sign() > 0 {
 		first := new(big.Int).SetBytes(from.From().AsSlice())
-		span = netipx.IPRangeFrom(from.From(), addrOf(first.Add(first, new(big.Int).SetUint64(size-1)), start.Addr().BitLen()/8))
+		span = netipx.IPRangeFrom(from.From(), addrOf(first.Add(first, size.Sub(size, big.NewInt(1))), start.Addr().BitLen()/8))
 	}
 	if span.From() == from.From() && !from.To().Less(span.To()) {
 		return netipx.IPRange{}

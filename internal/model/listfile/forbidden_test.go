@@ -1,6 +1,7 @@
 package listfile
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -92,10 +93,14 @@ func TestATableOfDatesIsNoTableOfRanges(t *testing.T) {
 }
 
 func TestAStoredTableOfRangesIsReadWhole(t *testing.T) {
-	const ends = "\n198.19.0.0/24,198.19.9.0/24"
+	const ends, noted = "\n198.19.0.0/24,198.19.9.0/24", "\n198.19.0.0/24 198.19.9.0/24 asked by their NOC"
 	for _, text := range []string{
 		"start,end" + ends, "# start,end" + ends, "network_start,network_end" + ends,
 		"start ip  end ip\n198.19.0.0/24 198.19.9.0/24", "start,count\n198.19.0.64,2000",
+		"start,end" + ends + " abuse", "start,end\n198.19.0.0/24,,198.19.9.0/24", "# start,end (inclusive)" + ends,
+		"start,count\n198.19.0.64,2000 addresses", "start,size\n198.19.0.64,2k", "start ip  count\n198.19.0.64 2000 their NOC",
+		"first ip  last ip" + noted, "start ip  end ip  note" + noted, "ip start  ip end" + noted,
+		"# start ip  end ip" + noted, "# from to reason" + noted,
 	} {
 		stored, err := StoredForbidden("f", strings.NewReader(text))
 		holds := func(addr string) bool {
@@ -103,6 +108,21 @@ func TestAStoredTableOfRangesIsReadWhole(t *testing.T) {
 		}
 		if err != nil || !holds("198.19.5.1") || holds("198.19.10.1") || !strings.HasPrefix(forbidden(text), "f:") {
 			t.Errorf("%q: stored as %v, %v; given anew, %s", text, stored, err, forbidden(text))
+		}
+	}
+}
+
+func TestAPlainCommentIsNoHeaderOfRanges(t *testing.T) {
+	for _, comment := range []string{"# From Tom", "# from last audit", "# from today on", "# first country"} {
+		for line, want := range map[string]string{
+			"198.19.0.0/24 20260101":      "[198.19.0.0/24]",
+			"198.19.0.0/24 198.19.9.0/24": "[198.19.0.0/24 198.19.9.0/24]",
+		} {
+			text := comment + "\n" + line
+			stored, err := StoredForbidden("f", strings.NewReader(text))
+			if err != nil || fmt.Sprint(stored) != want || forbidden(text) != want {
+				t.Errorf("%q: stored as %v, %v; given anew, %s", text, stored, err, forbidden(text))
+			}
 		}
 	}
 }

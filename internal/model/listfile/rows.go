@@ -71,7 +71,7 @@ type list struct {
 	byPosition func(row) error
 	byName     func(row, fields) error
 	// noteHeader, if set, is shown the first entry and the line before it, which may be a comment.
-	noteHeader func(header, first row)
+	noteHeader func(header, first row, comment bool)
 	// named lists have names, which may hold a # or a quote.
 	named bool
 	// stored lists were taken by a cluster already, perhaps under a release that refused less.
@@ -147,7 +147,7 @@ func (f *reading) take(text string, line int) (int, error) {
 	}
 	if f.rows == 0 && f.noteHeader != nil {
 		header, _ := f.split(strings.TrimLeft(f.heading, "# "), entry.separator) // A title need not split.
-		f.noteHeader(header, entry)
+		f.noteHeader(header, entry, f.headings == nil)
 	}
 	if f.rows++; f.rows == 1 && f.heading != "" {
 		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); f.refuse(err) != nil {
