@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -90,4 +91,34 @@ func (l listing) run(t *testing.T) (wrong error) {
 		wrong = errors.Join(wrong, fmt.Errorf("the impact is %.3f on %d prefixes, and should be 0.9 on 3", share, prefixes))
 	}
 	return wrong
+}
+
+func TestKnownADeadHostNamesAPrefixThatIsOnlyProbedAtIt(t *testing.T) {
+	t.Parallel()
+	dead := object{"kind": "target_loss", "prefix": "10.1.3.0/24", "loss": 1, "at_s": 60}
+	sc := ending{links: plain, events: []object{dead}, to: 110}.scenario(t)
+	healthy := netip.MustParsePrefix("10.9.1.0/24")
+	text := fmt.Sprintf("%s %s 5\n", healthy, sc.Prefixes[3].Target)
+	for i, p := range sc.Prefixes {
+		text += fmt.Sprintf("10.1.%d.0/24 %s 1\n", i, p.Target)
+	}
+	targets, err := listfile.Targets("targets", strings.NewReader(text))
+	check(t, err)
+	run := lab.Virtual{Scenario: sc, Cores: 1, Inspect: func(_ clock.Time, e *engine.Engine) {
+		if targets != nil {
+			e.SetTargets(targets)
+			targets = nil
+		}
+	}}
+	var wrong error
+	run.Answered = func(a verdict.Answer) {
+		for _, v := range a.Verdicts {
+			if v.Scope == verdict.ScopeDestination && slices.Contains(v.Evidence.Prefixes, healthy) {
+				wrong = fmt.Errorf("the trouble of a host in 10.1.3.0/24 is put on %s", healthy)
+			}
+		}
+	}
+	_, err = run.Run(t.Context())
+	check(t, err)
+	knownbug.Shows(t, wrong)
 }
