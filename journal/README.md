@@ -193,6 +193,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
 - [A second start on a full disk exited](bug-second-start-on-a-full-disk.md)
 - [A shard was copied from an abandoned history](bug-shard-from-another-history.md)
+- [A sick agent's finding took away a verdict that several agents bore out](bug-sick-agent-took-a-verdict.md)
 - [A site that lost every probe looked well](bug-dark-site-looked-well.md)
 - [A slow clock backdates a revoked admin's revocation](bug-slow-clock-backdates-a-stray-revocation.md)
 - [A start that found damage deleted the entries after it](bug-damage-deletes-later-segments.md)
@@ -239,6 +240,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Readers of links throttled each other, and every look-up](bug-link-reads-throttled.md)
 - [Reading the log could stop short](bug-log-read-stops-short.md)
 - [Salvage dropped imported records](bug-salvage-drops-imported-records.md)
+- [Salvage from a history whose time was ahead throttled its agents](bug-salvage-throttles-agents.md)
 - [Searches missed incidents](bug-search-misses-incidents.md)
 - [Swapping each disk in turn lost raw evidence](bug-swapping-disks-loses-raw-evidence.md)
 - [Targets and AS lists were misread, and ordinary ones refused](bug-lists-misread.md)

@@ -77,8 +77,11 @@ func WrongSite(own, claimed string) error {
 
 // charge holds a new batch against its agent's allowances and its credential.
 func (s *State) charge(agent *agentRecord, r *Receipt) {
-	agent.FlowsWhole = flowAllowance.spend(agent.FlowsWhole, r.Received, r.Growth.Flows)
-	agent.LinksWhole = linkAllowance.spend(agent.LinksWhole, r.Received, r.Growth.Links)
+	// A salvaged batch adds nothing, and is dated by a history whose time may have been ahead.
+	if r.Growth != (Growth{}) || s.earlier() {
+		agent.FlowsWhole = flowAllowance.spend(agent.FlowsWhole, r.Received, r.Growth.Flows)
+		agent.LinksWhole = linkAllowance.spend(agent.LinksWhole, r.Received, r.Growth.Links)
+	}
 	switch site := s.SiteOf[r.Credential]; {
 	case site != "":
 		r.Site = site

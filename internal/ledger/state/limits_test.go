@@ -47,6 +47,14 @@ func TestGrowthIsLimitedAndTheAllowanceComesBack(t *testing.T) {
 	}
 }
 
+func TestASalvagedBatchFromTheFutureUsesNoAllowance(t *testing.T) {
+	s := New()
+	offer(t, s, Receipt{ID: evidence.BatchID{Incarnation: 1, Seq: 1}, Received: at(48 * 3600), Backlog: true, Salvaged: true})
+	if code := offer(t, s, Receipt{ID: evidence.BatchID{Incarnation: 1, Seq: 2}, Received: at(1), Growth: Growth{Flows: 1}}); code != "" {
+		t.Errorf("its agent's next flow is %s", code)
+	}
+}
+
 func TestGapsAreLimitedButCanBeFilled(t *testing.T) {
 	s := New()
 	send := func(incarnation, seq uint64) api.Code {
