@@ -44,6 +44,6 @@ func TestADelayEndsWithItsRepairWhateverWayItsFlowsTake(t *testing.T) {
 func TestADelayAfterAnUnrelatedRerouteLasts(t *testing.T) {
 	t.Parallel()
 	check(t, ending{
-		links: plain, events: []object{costed(38, 0, "m2-n2", 9, 9), delayed("z-e1", 30)}, from: 70, to: 280, want: someOpen,
+		links: plain, events: []object{costed(38, 0, "m2-n2", 9, 9), delayed("m1-n1", 30)}, from: 70, to: 280, want: someOpen,
 	}.run(t))
 }
