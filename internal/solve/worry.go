@@ -363,7 +363,7 @@ func (s *Solver) calm() {
 	s.Worries = slices.DeleteFunc(s.Worries, func(w *worry) bool {
 		explained := 0
 		for _, f := range w.Sufferers {
-			if s.explained(w.Symptom, f, nil) && !(w.shared() && slices.Contains(sick, f.Tuple.Src)) {
+			if s.explained(w.Symptom, f, nil) && (!w.shared() || !slices.Contains(sick, f.Tuple.Src)) {
 				explained++
 			}
 		}
