@@ -14,7 +14,8 @@ import (
 	"hopscope/internal/model/plan"
 )
 
-const recalledFile = "forbidden.txt"
+// The data directory may hold the operator's own lists, so this is a name that nobody would give one.
+const recalledFile = "recalled.hopscope"
 
 // recaller keeps the cluster's do-not-probe list on disk, for a start at which the cluster is away.
 type recaller struct {

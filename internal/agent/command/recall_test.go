@@ -2,6 +2,7 @@ package command
 
 import (
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -28,5 +29,18 @@ func TestTheNextStartRecallsTheNewestList(t *testing.T) {
 		if got, err := (&recaller{path: r.path}).load(); err != nil || !slices.Equal(got, step.want) {
 			t.Errorf("step %d: %v, %v", i, got, err)
 		}
+	}
+}
+
+func TestTheOperatorsOwnListInTheDataDirectoryIsLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	own := filepath.Join(dir, "forbidden.txt")
+	if err := os.WriteFile(own, []byte("198.51.100.0/24\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	given := &plan.Assignment{Forbidden: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}}
+	(&recaller{Uplink: planned{update: plan.Update{Assignment: given}}, path: filepath.Join(dir, recalledFile)}).Plan()
+	if text, err := os.ReadFile(own); err != nil || string(text) != "198.51.100.0/24\n" {
+		t.Errorf("it now holds %q, %v", text, err)
 	}
 }

@@ -19,14 +19,14 @@ func padding(separator rune) func(rune) bool {
 // split cuts a line into cells, without its comment and its empty last cells.
 // The separator is the header's, or else whatever follows the first word.
 // With an error it returns the cells before the one at fault.
-func (l *list) split(line string, usual rune) (row, error) {
+func (l *list) split(line string, usual rune, table layout) (row, error) {
 	if usual == ' ' || !strings.ContainsRune(line, usual) {
 		usual = separatorOf(strings.TrimFunc(line, isBlank))
 	}
-	return l.splitAt(line, usual)
+	return l.splitAt(line, usual, table)
 }
 
-func (l *list) splitAt(text string, separator rune) (r row, err error) {
+func (l *list) splitAt(text string, separator rune, table layout) (r row, err error) {
 	r = row{separator: separator, text: text}
 	whole := strings.TrimFunc(text, padding(separator))
 	if strings.ContainsRune(whole, 0) {
@@ -34,6 +34,9 @@ func (l *list) splitAt(text string, separator rune) (r row, err error) {
 	}
 	// Each is told how much of the line is left.
 	comment := func(left int) bool {
+		if left < len(whole) && table.holdsText(len(r.cells), separator) && !spacedRemark.MatchString(whole[len(whole)-left:]) {
+			return false
+		}
 		return !l.named && (l.byName == nil || separator == ' ') || !inName(whole[:len(whole)-left], whole[len(whole)-left:])
 	}
 	line := whole
@@ -60,16 +63,17 @@ func (l *list) splitAt(text string, separator rune) (r row, err error) {
 }
 
 var (
-	endsInWord = regexp.MustCompile(`(^|[\s,;|])[^\s,;|:]*\pL\.? ?$`)
+	endsInWord   = regexp.MustCompile(`(^|[\s,;|])[^\s,;|:]*\pL\.? ?$`)
+	spacedRemark = regexp.MustCompile(`^#+ +[^\d ]`)
 	// remark matches the comments of block lists. A row whose first cell is empty starts the same way.
 	remark = regexp.MustCompile(`^;+\s*([^\d\s;"][^;]*)?$`)
 )
 
 // inName reports whether a # is part of a name, as in "District #12" or "C# Hosting".
 func inName(before, rest string) bool {
-	numbered := len(rest) > 1 && rest[1] >= '0' && rest[1] <= '9'
+	digit := len(rest) > 1 && rest[1] >= '0' && rest[1] <= '9'
 	const longestWord = 64
-	return endsInWord.MatchString(before[max(0, len(before)-longestWord):]) && (numbered || !strings.HasSuffix(before, " "))
+	return endsInWord.MatchString(before[max(0, len(before)-longestWord):]) && (digit || !strings.HasSuffix(before, " "))
 }
 
 func isRemark(line string) bool {

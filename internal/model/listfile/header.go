@@ -90,6 +90,10 @@ func cellsNamed(header []string, c column) (at []int) {
 	return at
 }
 
+func namesAColumn(cell string, among ...column) bool {
+	return slices.ContainsFunc(among, func(c column) bool { return cellsNamed([]string{cell}, c) != nil })
+}
+
 func namesAnAddress(header row) bool {
 	return cellsNamed(header.cells, prefixColumn) != nil || cellsNamed(header.cells, addressColumn) != nil
 }
@@ -109,10 +113,9 @@ type layout struct {
 // If it is a header that leaves the columns in doubt, so much is said beside the best reading.
 func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt error) {
 	separator := sharedSeparator(heading, entry)
-	header, err := l.splitAt(strings.TrimLeft(heading, "# "), separator)
-	first, err2 := l.splitAt(entry, separator)
-	if err != nil || err2 != nil || len(header.cells) < 2 || l.columns == nil {
-		return layout{}, nil //nolint:nilerr // The entry's own error is given when it is read.
+	header, err := l.splitAt(strings.TrimLeft(heading, "# "), separator, layout{})
+	if err != nil || len(header.cells) < 2 || l.columns == nil {
+		return layout{}, nil //nolint:nilerr // A title need not split.
 	}
 	if separator == ' ' && slices.ContainsFunc(header.cells, joiningWord.MatchString) {
 		return layout{}, nil
@@ -127,6 +130,10 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 		if len(at) > 1 && c == l.value {
 			doubt = fmt.Errorf("the header has both %.40q and %.40q; rename the one that is not %s", header.cells[at[0]], header.cells[at[1]], l.valueName)
 		}
+	}
+	first, err := l.splitAt(entry, separator, table)
+	if err != nil {
+		return layout{}, nil //nolint:nilerr // The entry's own error is given when it is read.
 	}
 	misplaced := table.findAddress(first) && namesAnAddress(header)
 	comment := strings.HasPrefix(heading, "#")
@@ -222,6 +229,12 @@ func sharedSeparator(a, b string) rune {
 		return ' '
 	}
 	return best
+}
+
+// holdsText reports whether a cell is free text with a value still to come, so that a # in it starts no comment.
+func (t layout) holdsText(cell int, separator rune) bool {
+	return separator != ' ' && separator == t.header.separator && cell < len(t.meaning) && t.meaning[cell] >= nameColumn &&
+		slices.ContainsFunc(t.meaning[cell:], func(c column) bool { return c < nameColumn })
 }
 
 // usual reports whether reading by position would give what the header says.

@@ -117,7 +117,7 @@ func (l *list) read(name string, r io.Reader) error {
 		err = fmt.Errorf("%s:%d: the line is over %d bytes long", name, line+1, maxLineBytes)
 	case scanner.Err() != nil:
 		err = fmt.Errorf("%s:%d: %w", name, line+1, scanner.Err())
-	case file.rows == 0 && len(headings) > 0 && !slices.ContainsFunc(headings, namesAnAddress):
+	case file.rows == 0 && len(headings) > 0 && !slices.ContainsFunc(headings, isHeader):
 		err = fmt.Errorf("%s:%d: %w", name, headings[0].line, notAddress(headings[0].compact().cells[0]))
 	}
 	return l.refuse(err)
@@ -125,13 +125,15 @@ func (l *list) read(name string, r io.Reader) error {
 
 // take reads one line. With an error it returns the line at fault.
 func (f *reading) take(text string, line int) (int, error) {
-	entry, err := f.split(text, f.table.header.separator)
+	entry, err := f.split(text, f.table.header.separator, f.table)
 	entry.line = line
 	switch {
 	case isRemark(text):
 		return 0, nil
 	case f.refuse(err) != nil:
 		return line, err
+	case f.mayBeNumbered(text) && !f.stored:
+		return line, errors.New("this line may be an entry or a comment; quote its first cell, or put a space after the #")
 	case len(entry.cells) == 0:
 		if text = strings.TrimFunc(text, isBlank); f.rows == 0 && f.headings == nil && strings.HasPrefix(text, "#") && !addressLike.MatchString(text) {
 			f.heading, f.headingLine = text, line
@@ -146,14 +148,14 @@ func (f *reading) take(text string, line int) (int, error) {
 		return line, errTooLong
 	}
 	if f.rows == 0 && f.noteHeader != nil {
-		header, _ := f.split(strings.TrimLeft(f.heading, "# "), entry.separator) // A title need not split.
+		header, _ := f.split(strings.TrimLeft(f.heading, "# "), entry.separator, layout{}) // A title need not split.
 		f.noteHeader(header, entry, f.headings == nil)
 	}
 	if f.rows++; f.rows == 1 && f.heading != "" {
 		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); f.refuse(err) != nil {
 			return f.headingLine, err
 		}
-		if entry, err = f.split(text, f.table.header.separator); f.refuse(err) != nil || len(entry.cells) == 0 {
+		if entry, err = f.split(text, f.table.header.separator, f.table); f.refuse(err) != nil || len(entry.cells) == 0 {
 			return line, err
 		}
 		entry.line = line
@@ -161,8 +163,31 @@ func (f *reading) take(text string, line int) (int, error) {
 	return line, f.use(entry)
 }
 
+// mayBeNumbered reports whether a line starts with a cell such as #101, in a table whose first column is not the address.
+func (f *reading) mayBeNumbered(text string) bool {
+	if len(f.headings) == 0 || !numbered.MatchString(text) || !addressLike.MatchString(text) {
+		return false
+	}
+	header := f.headings[len(f.headings)-1]
+	cell, _, cut := strings.Cut(text, string(header.separator))
+	return cut && !addressLike.MatchString(cell) && namesAnAddress(header) && header.separator != ' ' &&
+		!namesAColumn(header.cells[0], prefixColumn, addressColumn, weightColumn, asnColumn)
+}
+
+// isHeader reports whether a line that stands alone names columns, and is not a message that shares a word with them.
+func isHeader(r row) bool {
+	word := func(cell string) bool {
+		return !namesAColumn(cell, prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn, asnColumn, nameColumn)
+	}
+	return namesAnAddress(r) && (r.separator != ' ' || strings.Contains(r.text, "\t") || !slices.ContainsFunc(r.cells, word))
+}
+
 // takesHeading reports whether a line before the first entry is a title or a header. Only a header may follow what may be one.
 func (f *reading) takesHeading(r row) bool {
+	// The address may stand after a # that only the header shows to be text.
+	if addressLike.MatchString(r.text) && slices.ContainsFunc(f.headings, isHeader) {
+		return false
+	}
 	return isHeading(r) && len(f.headings) < maxHeaderLines && (namesAnAddress(r) || !slices.ContainsFunc(f.headings, endsHeadings))
 }
 
@@ -198,7 +223,8 @@ func (r row) inOrder(f fields) row {
 var (
 	errTooLong = fmt.Errorf("a list holds at most %d entries", maxRows)
 	// ruled matches a line drawn under a header.
-	ruled = regexp.MustCompile(`^[\s|+]*[-=]{2}[-=\s|+]*$`)
+	ruled    = regexp.MustCompile(`^[\s|+]*[-=]{2}[-=\s|+]*$`)
+	numbered = regexp.MustCompile(`^#\d`)
 )
 
 // scanLines is bufio.ScanLines, but a CR on its own also ends a line.
