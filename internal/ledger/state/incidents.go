@@ -17,14 +17,23 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		v := &verdicts[i]
 		old := gone[v.ID]
-		delete(gone, v.ID)
-		same := old != nil && old.Claim() == v.Claim()
-		if v.Evidence == nil && old != nil && (same || v.State == verdict.Cleared) {
+		if v.Evidence == nil && old != nil && (old.Claim() == v.Claim() || v.State == verdict.Cleared) {
 			v.Evidence = old.Evidence
 		}
 		// A node that replays answers of version 1 must end as one that has them in its checkpoint.
 		if !s.upgrading() {
 			v.Follow(old)
+		}
+	}
+	if !s.earlier() {
+		verdict.GradeOutages(verdicts)
+	}
+	for i := range verdicts {
+		v := &verdicts[i]
+		old := gone[v.ID]
+		delete(gone, v.ID)
+		same := old != nil && old.Claim() == v.Claim()
+		if !s.upgrading() {
 			// Alerts are derived from the changes, so these hold all that picks an alert's labels.
 			same = same && old.Graded() == v.Severity && slices.Equal(old.ASNs, v.ASNs)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
 
@@ -19,5 +20,32 @@ func TestHostsGoingOffDoNotPushAPagedFaultOutOfHistory(t *testing.T) {
 	}
 	if len(l.Changes) > maxChanges || len(l.Past) > maxPast || l.Changes[0].ID != "paged" || l.Past[0].ID != "paged" || l.Changes[1].ID == "0-0" {
 		t.Errorf("%d changes from %s, and %d verdicts from %s", len(l.Changes), l.Changes[0].ID, len(l.Past), l.Past[0].ID)
+	}
+}
+
+func TestHostsThatFailTogetherPageOnce(t *testing.T) {
+	for _, c := range []struct {
+		hosts, apartS, want int
+	}{{20, 1, 1}, {9, 1, 0}, {20, 600, 0}} {
+		l := &timeline{State: New()}
+		var hosts []verdict.Verdict
+		for i := range c.hosts {
+			hosts = append(hosts, verdict.Verdict{
+				ID: fmt.Sprint(i), State: verdict.Named, Place: verdict.Place{Scope: verdict.ScopeDestination},
+				Since: clock.FromSeconds(float64(i * c.apartS)), Impact: &verdict.Impact{TrafficShare: 0.025, Prefixes: 1},
+			})
+			// Each new one is the heaviest, and must not page again.
+			hosts[i].Impact.TrafficShare += float64(i) / 1e4
+			l.solve(float64(1+i), hosts...)
+		}
+		paged := 0
+		for _, change := range l.Changes {
+			if change.Severity == verdict.Critical {
+				paged++
+			}
+		}
+		if paged != c.want {
+			t.Errorf("%+v: %d pages", c, paged)
+		}
 	}
 }

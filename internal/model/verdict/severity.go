@@ -54,7 +54,7 @@ func (v *Verdict) deserves(shown clock.Time) Severity {
 	case hurt == nil:
 		return Critical
 	case v.Scope == ScopeDestination:
-		if hurt.Prefixes >= manyHosts && hurt.TrafficShare >= manyHostsShare {
+		if hurt.isOutage() {
 			return Critical
 		}
 	case v.State == Named && hurt.TrafficShare >= namedShare:

@@ -162,6 +162,9 @@ func (e *episode) alerts(r Reading, all []*episode) (alerts []Alert) {
 		}
 	}
 	a.Summary, a.Outcome = e.summary(a.Ends, all)
+	if group, hurt := e.latest.FailedWith(r.Answer.Verdicts); e.listed && len(group) > 1 {
+		a.Summary += fmt.Sprintf(" In all, %d prefixes with %.1f%% of traffic failed together.", hurt.Prefixes, 100*hurt.TrafficShare)
+	}
 	if e.held(r) && a.Outcome != outcomeUnconfirmed {
 		return nil
 	}

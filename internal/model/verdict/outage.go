@@ -1,0 +1,56 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+)
+
+// Destinations whose harm began within this of each other failed together.
+const together = time.Minute
+
+func (v *Verdict) hurtsHosts() bool {
+	return v.State == Named && v.Scope == ScopeDestination && v.Impact != nil
+}
+
+// FailedWith returns the verdicts on destinations that failed together with v, which is among them.
+func (v *Verdict) FailedWith(all []Verdict) (group []*Verdict, hurt Impact) {
+	for i := range all {
+		if o := &all[i]; v.hurtsHosts() && o.hurtsHosts() && o.Symptom == v.Symptom && o.Since.Sub(v.Since).Abs() <= together {
+			group = append(group, o)
+			hurt.Prefixes += o.Impact.Prefixes
+			hurt.TrafficShare = min(1, hurt.TrafficShare+o.Impact.TrafficShare)
+		}
+	}
+	return group, hurt
+}
+
+func (i Impact) isOutage() bool { return i.Prefixes >= manyHosts && i.TrafficShare >= manyHostsShare }
+
+// GradeOutages makes one verdict critical for each outage that is spread over several verdicts on destinations.
+func GradeOutages(all []Verdict) {
+	var hosts []*Verdict
+	for i := range all {
+		if all[i].hurtsHosts() {
+			hosts = append(hosts, &all[i])
+		}
+	}
+	slices.SortStableFunc(hosts, func(a, b *Verdict) int { return cmp.Compare(b.Impact.TrafficShare, a.Impact.TrafficShare) })
+	type onset struct {
+		symptom Symptom
+		since   clock.Time
+	}
+	tried := map[onset]bool{}
+	for _, v := range hosts {
+		if tried[onset{v.Symptom, v.Since}] {
+			continue
+		}
+		tried[onset{v.Symptom, v.Since}] = true
+		group, hurt := v.FailedWith(all)
+		if hurt.isOutage() && !slices.ContainsFunc(group, func(o *Verdict) bool { return o.Severity == Critical }) {
+			v.Severity = Critical
+		}
+	}
+}
