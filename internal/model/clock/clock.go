@@ -10,8 +10,8 @@ import (
 // pointer, so large tables of it cost the garbage collector nothing.
 type Time int64
 
-// From converts a standard time.
-func From(t time.Time) Time { return Time(t.UnixNano()) }
+// From converts a standard time. One that is centuries away becomes the nearest that a Time holds.
+func From(t time.Time) Time { return Time(t.Sub(time.Unix(0, 0))) }
 
 // FromSeconds converts Unix seconds, keeping microseconds: a float holds no more.
 func FromSeconds(s float64) Time { return Time(math.Round(s*1e6)) * 1e3 }
