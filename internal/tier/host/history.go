@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,6 +20,8 @@ import (
 
 // keptPrints is far more entries than a node applies while a snapshot is packed.
 const keptPrints = 1 << 17
+
+var errOtherHistory = errors.New("the two nodes hold different histories of the cluster")
 
 // imprint stands for the history up to an entry.
 type imprint struct{ index, sum uint64 }
@@ -43,17 +47,64 @@ func (h *Host) historyAt(ctx context.Context, index uint64) (string, error) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	sum, err := h.sumAt(index)
+	return fmt.Sprint(sum), err
+}
+
+// sumAt needs mu.
+func (h *Host) sumAt(index uint64) (uint64, error) {
 	at, found := slices.BinarySearchFunc(h.imprints, index, func(p imprint, index uint64) int { return cmp.Compare(p.index, index) })
 	if !found {
-		return "", fmt.Errorf("this node has not lately applied an entry %d", index)
+		return 0, fmt.Errorf("this node has not lately applied an entry %d", index)
 	}
-	return fmt.Sprint(h.imprints[at].sum), nil
+	return h.imprints[at].sum, nil
 }
 
 func (h *Host) checkHistory(ctx context.Context, index uint64, theirs string) error {
 	ours, err := h.historyAt(ctx, index)
 	if err == nil && ours != theirs {
-		err = fmt.Errorf("its entry %d is of another history than this node's", index)
+		err = errOtherHistory
 	}
 	return err
+}
+
+// Plans and look-ups cannot wait for an entry. So request and answer each name their sender's last, and the node that is further on compares.
+const headerApplied = "Hopscope-Applied"
+
+func (h *Host) stampApplied(header http.Header) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n := len(h.imprints); n > 0 {
+		header.Set(headerApplied, fmt.Sprint(h.imprints[n-1].index, h.imprints[n-1].sum))
+	}
+}
+
+func (h *Host) checkApplied(header http.Header) error {
+	var theirs imprint
+	if stamp := header.Get(headerApplied); stamp == "" {
+		return nil
+	} else if _, err := fmt.Sscan(stamp, &theirs.index, &theirs.sum); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if theirs.index > h.applied {
+		return nil
+	}
+	ours, err := h.sumAt(theirs.index)
+	if err == nil && ours != theirs.sum {
+		err = errOtherHistory
+	}
+	return err
+}
+
+// inOneHistory serves only a caller whose history is this node's.
+func (h *Host) inOneHistory(serve handler) handler {
+	return func(w http.ResponseWriter, r *http.Request, id tier.ID) error {
+		h.stampApplied(w.Header())
+		if err := h.checkApplied(r.Header); err != nil {
+			return err
+		}
+		return serve(w, r, id)
+	}
 }

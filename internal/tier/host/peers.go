@@ -25,10 +25,12 @@ const (
 	slowestRate = 256 << 10
 )
 
+type handler func(http.ResponseWriter, *http.Request, tier.ID) error
+
 // Handler serves the other nodes.
 func (h *Host) Handler() http.Handler {
 	mux := http.NewServeMux()
-	handle := func(pattern string, serve func(http.ResponseWriter, *http.Request, tier.ID) error) {
+	handle := func(pattern string, serve handler) {
 		mux.HandleFunc("POST "+PathPrefix+pattern, func(w http.ResponseWriter, r *http.Request) {
 			<-h.started
 			var id tier.ID
@@ -47,9 +49,9 @@ func (h *Host) Handler() http.Handler {
 		})
 	}
 	handle("{shard}/snapshot", h.serveSnapshot)
-	handle("{shard}/answer", h.serveAnswer)
-	handle("{shard}/atlas", h.serveAtlas)
-	handle("plans", h.servePlans)
+	handle("{shard}/answer", h.inOneHistory(h.serveAnswer))
+	handle("{shard}/atlas", h.inOneHistory(h.serveAtlas))
+	handle("plans", h.inOneHistory(h.servePlans))
 	return mux
 }
 
@@ -72,6 +74,7 @@ func (h *Host) callVia(ctx context.Context, via http.RoundTripper, addr, path st
 		return err
 	}
 	request.Header.Set(headerCluster, h.cluster())
+	h.stampApplied(request.Header)
 	response, err := via.RoundTrip(request)
 	if err != nil {
 		return fmt.Errorf("%s: %w", addr, err)
@@ -80,6 +83,9 @@ func (h *Host) callVia(ctx context.Context, via http.RoundTripper, addr, path st
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 256))
 		return fmt.Errorf("%s: %s", addr, bytes.TrimSpace(text))
+	}
+	if err := h.checkApplied(response.Header); err != nil {
+		return fmt.Errorf("%s: %w", addr, err)
 	}
 	return read(response)
 }
