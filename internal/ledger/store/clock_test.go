@@ -71,3 +71,29 @@ func TestAPieceFromANodeYetToLeapIsNotOld(t *testing.T) {
 	_, err := s.Fill(start.Add(100*s.opts.Retain), gap, &piece)
 	check(t, err)
 }
+
+func TestAClockSetBackAcrossARestartDelaysNoTrim(t *testing.T) {
+	fs := vfs.NewMem()
+	s := started(t, fs)
+	retain := s.opts.Retain
+	write(t, s, 1, 1, 4)
+	save(t, s, 4, "older")
+	check(t, s.rotate(start, segmentHeader{State: s.state, Prev: s.log.last}))
+	write(t, s, 1, 5, 6)
+	save(t, s, 5, "newer")
+	run := func(from, to, clockError time.Duration) (first uint64) {
+		for passed := from; passed <= to; passed += retain / 100 {
+			s.NoteTime(start.Add(passed), start.Add(passed+clockError))
+			check(t, s.Trim(start.Add(passed), 5, 5))
+		}
+		return s.Disk().First
+	}
+	run(0, retain*8/10, 0)
+	check(t, s.Close())
+	s, err := Open(options(fs))
+	check(t, err)
+	check(t, s.Start(start.Add(-100*retain), Owner{Addr: "a:1"}))
+	if early, late := run(retain*81/100, retain*99/100, -100*retain), run(retain, retain*11/10, -100*retain); early != 1 || late == 1 {
+		t.Errorf("the first entry is %d just before it is due to go, and %d soon after", early, late)
+	}
+}

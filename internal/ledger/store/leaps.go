@@ -27,8 +27,11 @@ type timeline struct {
 	Known bool `json:"known"`
 	// Ahead is cluster time less this machine's.
 	Ahead time.Duration `json:"ahead"`
-	Leaps []leap        `json:"leaps,omitempty"`
+	// Seen is the last cluster time that was noted. It is saved now and then.
+	Seen  clock.Time `json:"seen"`
+	Leaps []leap     `json:"leaps,omitempty"`
 
+	saved   clock.Time
 	unsaved bool
 }
 
@@ -38,11 +41,16 @@ func (s *Store) NoteTime(now, own clock.Time) {
 	defer s.mu.Unlock()
 	t := &s.timeline
 	if by := now.Sub(own) - t.Ahead; !t.Known || by.Abs() > minLeap {
+		// A clock that was set back raises Ahead too. But no leap is longer than cluster time has moved.
+		by = min(by, now.Sub(t.Seen))
 		t.Leaps = slices.DeleteFunc(t.Leaps, func(l leap) bool { return now.Add(-max(by, 0)).Sub(l.To) > s.opts.Retain })
 		if t.Known && by > 0 {
 			t.Leaps = append(t.Leaps, leap{To: now, By: by})
 		}
 		t.Known, t.Ahead, t.unsaved = true, now.Sub(own), true
+	}
+	if t.Seen = now; t.unsaved || now.Sub(t.saved) > min(max(s.opts.Retain/16, minLeap), time.Minute) {
+		t.saved, t.unsaved = now, true
 	}
 }
 
