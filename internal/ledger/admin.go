@@ -49,10 +49,12 @@ func (l *Ledger) awaitSecondCopy(ctx context.Context, addr string) error {
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
 	var needed bool
-	return l.until(ctx, func(c *replica.Core) { needed = c.HoldsLastCopy(addr) },
-		addr+" must stay: the other voters are still fetching its raw evidence, or it has a stray- folder to hand over", func(s Status) bool {
-			if err := l.failedSalvage(); err != nil && addr == s.Self {
-				refuse(err)
+	var failure string
+	l.run.Load().noteSalvaging()
+	return l.until(ctx, func(c *replica.Core) { needed, failure = c.HoldsLastCopy(addr), c.Unsalvaged(addr) },
+		addr+" must stay: the other voters are still fetching its raw evidence, or it has a stray- folder to hand over", func(Status) bool {
+			if failure != "" {
+				refuse(errors.New(failure))
 			}
 			return !needed
 		})

@@ -36,6 +36,13 @@ func TestANodeStaysUntilItHasHandedOverItsStrayLog(t *testing.T) {
 	if err := holder.Leave(briefly(t), ready, func() {}); err == nil || !strings.Contains(err.Error(), "stray-1") {
 		t.Fatalf("after a failed salvage, it does not refuse by name: %v", err)
 	}
+	eventually(t, "another node to refuse by name", func() bool {
+		err := nodes[1].Remove(briefly(t), "", holder.cfg.Listen)
+		if err == nil {
+			t.Fatal("it was removed")
+		}
+		return strings.Contains(err.Error(), "stray-1 cannot be handed over")
+	})
 	check(t, os.WriteFile(filepath.Join(holder.cfg.Dir, "stray-1.tar.gz"), nil, 0o600))
 	_, err := holder.Salvaged("stray-1")
 	check(t, err)

@@ -71,7 +71,7 @@ func (l *Ledger) start(reopened, mayBeFull bool) error {
 	if err != nil {
 		return errors.Join(err, disk.Close())
 	}
-	core.SetSalvaging(l.hasStrays())
+	core.SetSalvaging(l.salvaging())
 	l.status.Store(new(core.Status()))
 	l.run.Store(&run{Ledger: l, disk: disk, core: core, toWrite: wait.NewSignal(), toApply: wait.NewSignal()})
 	return nil
@@ -291,8 +291,12 @@ func (r *run) trim(ctx context.Context) error {
 		if err := r.disk.Trim(now, covered, applied); err != nil {
 			return err
 		}
-		salvaging := r.hasStrays()
-		r.step(func(c *replica.Core) { c.SetSalvaging(salvaging) })
+		r.noteSalvaging()
 	}
 	return nil
+}
+
+func (r *run) noteSalvaging() {
+	salvaging, failure := r.salvaging()
+	r.step(func(c *replica.Core) { c.SetSalvaging(salvaging, failure) })
 }

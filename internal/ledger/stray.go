@@ -101,20 +101,15 @@ func (l *Ledger) Strays() ([]string, error) {
 // SalvageFailed notes why a stray log could not be handed over, or with nil that it is being tried again.
 func (l *Ledger) SalvageFailed(name string, cause error) { l.unsalvaged.Store(name, cause) }
 
-// failedSalvage names a stray log that waiting will not hand over.
-func (l *Ledger) failedSalvage() error {
-	strays, _ := l.Strays()
+// salvaging reports whether there is a stray log, and names one that waiting will not hand over.
+func (l *Ledger) salvaging() (pending bool, failure string) {
+	strays, _ := l.Strays() // A directory that cannot be listed stops the store.
 	for _, name := range strays {
 		if cause, _ := l.unsalvaged.Load(name); cause != nil {
-			return fmt.Errorf("%s cannot be handed over; repair it, or move it out of the data directory to give it up: %v", l.path(name), cause)
+			return true, fmt.Sprintf("%s cannot be handed over; repair it, or move it out of the data directory to give it up: %v", l.path(name), cause)
 		}
 	}
-	return nil
-}
-
-func (l *Ledger) hasStrays() bool {
-	strays, _ := l.Strays() // A directory that cannot be listed stops the store.
-	return len(strays) > 0
+	return len(strays) > 0, ""
 }
 
 // ScavengeStray visits every entry that can be read in a log that was set aside, and counts the damaged places.

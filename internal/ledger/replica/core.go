@@ -106,8 +106,9 @@ type Core struct {
 	applied      uint64
 	recentCommit uint64 // the commit index at most a second ago
 
-	leaving   int
-	salvaging bool
+	leaving    int
+	salvaging  bool
+	unsalvaged string
 
 	rejoin    rejoin
 	recovery  recovery

@@ -44,25 +44,37 @@ func (c *Core) isLeaving(addr string) bool {
 	return p.hello != nil && p.hello.Leaving
 }
 
-// SetSalvaging says whether the node has a log that it set aside still to hand over.
-func (c *Core) SetSalvaging(salvaging bool) { c.salvaging = salvaging }
+// SetSalvaging says whether the node has a log that it set aside still to hand over, and why it cannot, if that has failed.
+func (c *Core) SetSalvaging(salvaging bool, failure string) {
+	c.salvaging, c.unsalvaged = salvaging, failure
+}
+
+// Unsalvaged says why a running node cannot hand over a log that it set aside, or returns "".
+func (c *Core) Unsalvaged(addr string) string {
+	if h := c.account(addr); h != nil {
+		return h.Unsalvaged
+	}
+	return ""
+}
+
+// account is what a node says of itself, or nil if it is silent.
+func (c *Core) account(addr string) *Hello {
+	if addr == c.addr {
+		return new(c.hello())
+	} else if p := c.peer(addr); c.recent(p) {
+		return p.hello
+	}
+	return nil
+}
 
 // HoldsLastCopy reports that a running node has entries to hand over, or old ones that no other voter has and some voter is fetching.
 func (c *Core) HoldsLastCopy(addr string) bool {
-	account := func(addr string) *Hello {
-		if addr == c.addr {
-			return new(c.hello())
-		} else if p := c.peer(addr); c.recent(p) {
-			return p.hello
-		}
-		return nil
-	}
-	holder, fetching := account(addr), false
+	holder, fetching := c.account(addr), false
 	if holder == nil || holder.Salvaging {
 		return holder != nil
 	}
 	for _, voter := range c.known.Voters {
-		switch h := account(voter); {
+		switch h := c.account(voter); {
 		case h == nil || voter == addr || h.Leaving: // A drained voter's disk may be about to go too.
 		case h.Last.Index < holder.Checkpoint: // It may be sent that checkpoint, and skip the entries before.
 			fetching = true

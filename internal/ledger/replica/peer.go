@@ -42,7 +42,8 @@ type Hello struct {
 	First      uint64         `json:"first,omitempty"`    // as in store.Disk
 	Filling    bool           `json:"filling,omitempty"`
 	Cramped    bool           `json:"cramped,omitempty"`
-	Salvaging  bool           `json:"salvaging,omitempty"` // has a log that it set aside still to hand over
+	Salvaging  bool           `json:"salvaging,omitempty"`  // has a log that it set aside still to hand over
+	Unsalvaged string         `json:"unsalvaged,omitempty"` // why it cannot
 	Refusing   Refusal        `json:"refusing,omitempty"`
 
 	// Workers do not greet each other, so a voter names those that it hears, each with whether it is joining.
@@ -217,7 +218,7 @@ func (c *Core) hello() Hello {
 		Members: c.known, Leader: c.leader, Term: state.Term, Last: last, Checkpoint: checkpoint.Index,
 		Short: c.store.Disk().Short, Unfit: c.unfit(), Shaky: !c.steadyWithout(nil), Refusing: c.ownRefusal(),
 		Rejoining: !c.rejoin.admitted, Blank: c.state.Partial || state.Partial, Floor: c.rejoin.floor, Logged: logged.Version,
-		First: c.store.Disk().First, Filling: c.store.Disk().Filling, Cramped: c.store.Disk().Cramped, Salvaging: c.salvaging,
+		First: c.store.Disk().First, Filling: c.store.Disk().Filling, Cramped: c.store.Disk().Cramped, Salvaging: c.salvaging, Unsalvaged: c.unsalvaged,
 		Forced: c.forced(), Order: c.ownOrder(), Leaving: c.leaving > 0, Peerless: slices.Equal(c.owner.Peers, []string{c.addr}),
 	}
 	if logged.Version > c.known.Version {
