@@ -1,6 +1,9 @@
 package state
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"hopscope/internal/model/api"
@@ -17,6 +20,69 @@ var (
 // maxRuns bounds an agent's unbroken runs of counted batches, which are kept for ever.
 // Each start takes one, and so does each batch that never came.
 const maxRuns = 1 << 17
+
+// maxAgents bounds the names that are remembered. To forget one would let its batches count twice.
+const maxAgents = 1 << 17
+
+// An answer lists every site that lags, and must fit in one entry. So sites with agents may take
+// sitesBytes of it, and imported ones as much again. Each takes its name and perSite.
+const (
+	sitesBytes = 4 << 20
+	perSite    = len(`{"site":"","newest":"2006-01-02T15:04:05.999999999Z"},`)
+	// escaped is the most that JSON makes of one byte.
+	escaped = len(`\u003c`)
+)
+
+func listedSize(site string) int {
+	size := perSite + len(site)
+	for _, r := range site {
+		switch r {
+		case '"', '\\', '<', '>', '&', '\u2028', '\u2029':
+			size += escaped - 1
+		}
+	}
+	return size
+}
+
+// roomForSites reports whether these sites may be active beside the others of their kind.
+func (s *State) roomForSites(live bool, names ...string) bool {
+	size := 0
+	for _, name := range names {
+		if site := s.Sites[name]; name != "" && (site == nil || live && !site.Live) {
+			size += listedSize(name)
+		}
+	}
+	if size == 0 || size+len(s.Sites)*(perSite+escaped*evidence.MaxName) <= sitesBytes {
+		return true
+	}
+	for name, site := range s.Sites {
+		if site.Live == live {
+			size += listedSize(name)
+		}
+	}
+	return size <= sitesBytes
+}
+
+// RoomForSitesOf refuses an import's chunk that would make too many sites active.
+func (s *State) RoomForSitesOf(b *evidence.Batch, now clock.Time) error {
+	if s.roomForSites(false, slices.Collect(maps.Keys(recentSites(b, now)))...) {
+		return nil
+	}
+	return api.Errorf(api.TooLarge, "imports have reached the limit of about 60,000 sites with results from the last %v. "+
+		"Import the same files again after that time: records that are saved count once", recordedSiteLife)
+}
+
+// checkNames refuses a new agent or site past its limit, unless the batch has been acknowledged already.
+func (s *State) checkNames(r *Receipt, agent *agentRecord) error {
+	switch {
+	case r.Salvaged || s.earlier():
+	case s.Agents[r.ID.Agent] == nil && len(s.Agents) >= maxAgents:
+		return overLimit("the cluster has reached the limit of %d agents' names; give agent %q the name of one that is gone", maxAgents, r.ID.Agent)
+	case !s.roomForSites(true, cmp.Or(r.Site, agent.Site)):
+		return overLimit("the cluster has reached the limit of about 60,000 active sites; retire those that are gone")
+	}
+	return nil
+}
 
 // Growth counts what a batch may add to the map.
 type Growth struct {
@@ -60,6 +126,9 @@ func (s *State) Check(r *Receipt) error {
 	agent := s.Agents[r.ID.Agent]
 	if agent == nil {
 		agent = new(agentRecord)
+	}
+	if err := s.checkNames(r, agent); err != nil {
+		return err
 	}
 	if inc := agent.Incarnations[r.ID.Incarnation]; agent.Runs >= maxRuns && (inc == nil || !inc.Counted.adjoins(r.ID.Seq)) {
 		return overLimit("agent %q has reached the limit of %d starts and missing batches; give it a new name", r.ID.Agent, maxRuns)

@@ -2,6 +2,8 @@ package state
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"hopscope/internal/model/api"
@@ -88,5 +90,61 @@ func TestACredentialKeepsToItsFirstSite(t *testing.T) {
 		if got := offer(t, s, step.Receipt); got != step.want || len(s.Sites) != 1 || s.Sites[step.site] == nil {
 			t.Errorf("step %d: %q, with sites %v", i, got, s.Sites)
 		}
+	}
+}
+
+func TestAgentsNamesAreLimitedAndNoneIsForgotten(t *testing.T) {
+	s := New()
+	report := func(agent int, seq uint64, salvaged bool) Outcome {
+		return s.Apply(BatchEntry(1, Receipt{ID: evidence.BatchID{Agent: fmt.Sprint(agent), Seq: seq}, Salvaged: salvaged}, nil))
+	}
+	for agent := range maxAgents {
+		if out := report(agent, 1, false); !out.Took {
+			t.Fatalf("agent %d: %v", agent, out.Err)
+		}
+	}
+	if report(maxAgents, 1, false).Err == nil {
+		t.Error("a name past the limit was taken")
+	}
+	if report(0, 1, false).Took || !report(0, 2, false).Took || !report(maxAgents, 1, true).Took {
+		t.Error("at the limit, a repeat counts, or a known agent or salvage is refused")
+	}
+}
+
+// The names are those that take the most room, and all sites then fall silent.
+func TestAnAnswerFitsInAnEntryHoweverManySitesLag(t *testing.T) {
+	const most, entryLimit = 24_000, 32 << 20
+	s := New()
+	name := func(kind string, n int) string { return fmt.Sprint(strings.Repeat("&", 240), kind, n) }
+	imported := 0
+	for ; imported < most; imported += 500 {
+		b := &evidence.Batch{Recorded: true}
+		for i := range 500 {
+			b.Flows = append(b.Flows, evidence.FlowDef{Ref: evidence.Ref(i), Site: name("file", imported+i)})
+			b.Probes = append(b.Probes, evidence.Probes{Flow: evidence.Ref(i), Time: epoch, Sent: 1})
+		}
+		if s.RoomForSitesOf(b, epoch) != nil {
+			break
+		}
+		s.Apply(ChunkEntry(1, &api.Chunk{IDs: []api.RecordID{{byte(imported / 500)}}, Batch: []byte{0}}, b, epoch))
+	}
+	report := func(agent int, seq uint64) bool {
+		id := evidence.BatchID{Agent: fmt.Sprint(agent), Seq: seq}
+		return s.Apply(BatchEntry(1, Receipt{ID: id, Site: name("live", agent), Results: 1, Received: epoch, Newest: epoch}, nil)).Took
+	}
+	live := 0
+	for live < most && report(live, 1) {
+		live++
+	}
+	if imported < 2000 || live < 2000 || len(s.Sites) != imported+live || !report(0, 2) {
+		t.Fatalf("of %d imported and %d live sites, %d are active, or one of them is refused", imported, live, len(s.Sites))
+	}
+	cut := s.Apply(CutEntry(at(30))).Work.Cut
+	if size := len(must(AnswerEntry(Solved{Cut: *cut}, Solved{}))); len(cut.Lagging) != len(s.Sites) || size > entryLimit/2 {
+		t.Errorf("an answer with %d sites takes %d bytes", len(cut.Lagging), size)
+	}
+	s.Apply(must(ChangeEntry(1, Change{RetireSite: name("live", 1000)})))
+	if !report(live, 1) {
+		t.Error("a retired site made no room")
 	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -221,7 +222,9 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		if err := decodeBatch(chunk.Batch, b, true); err != nil {
 			return err
 		}
-		n.inspect(func(s *state.State) { out.Known, err = s.Known(&chunk), s.RoomFor(&chunk) })
+		n.inspect(func(s *state.State) {
+			out.Known, err = s.Known(&chunk), cmp.Or(s.RoomFor(&chunk), s.RoomForSitesOf(b, now))
+		})
 		if out.Known != nil {
 			return nil
 		} else if err != nil {
