@@ -16,6 +16,8 @@ type checker struct {
 	acked     uint64
 	leaders   map[uint64]string
 	violation error
+	// onAck, if set, is given each entry as it is acknowledged.
+	onAck func(data []byte)
 
 	// Acks and Reads count checked answers; Digest identifies the run.
 	Acks, Reads int
@@ -60,7 +62,9 @@ func (m *machine) Apply(index uint64, data []byte) {
 			w.failf("%s applied entry %d without acknowledged entries before it", m.node.addr, index)
 		}
 		w.digests[index], w.acked = m.digest, index
-		w.Acks++
+		if w.Acks++; w.onAck != nil {
+			w.onAck(data)
+		}
 		w.Digest = m.digest ^ uint64(w.now)
 	}
 	m.check()
