@@ -1,6 +1,6 @@
 # A node on a slow link was sent one checkpoint after another
 
-Found by a model's reading of the code, and then shown by a model's check of the clients' record. It is only partly fixed.
+Found by a model's reading of the code, and then shown by a model's check of the clients' record. The rest of the fix is in [a later entry](bug-slow-link-spent-on-checkpoints.md).
 
 **How it showed.** On a link with 1.5 times the log's rate, a restarted voter was sent 8 or 9 checkpoints, and was not ready in 180 s. At twice the rate it took 103 s.
 

@@ -55,10 +55,11 @@ func (c *Checkpoint) Skip() {
 	c.broken = errors.New("another node's checkpoint was restored meanwhile")
 }
 
-// NewCheckpoint copies the state and the book.
-func NewCheckpoint(s *state.State, b *Book) (*Checkpoint, error) {
-	c := &Checkpoint{state: s.Snapshot()}
-	return c, gob.NewEncoder(&c.book).Encode(b)
+// NewCheckpoint copies the state and the book. It borrows the book only for its own part: the state can take seconds, and Raft waits for the book.
+func NewCheckpoint(s *state.State, borrow func(func(*Book))) (c *Checkpoint, err error) {
+	c = &Checkpoint{state: s.Snapshot()}
+	borrow(func(b *Book) { err = gob.NewEncoder(&c.book).Encode(b) })
+	return c, err
 }
 
 // Write saves the checkpoint as of the entry at last. Each snapshot must be from between its first entry and that.

@@ -159,7 +159,7 @@ func (s *sim) load(id ID) *Copy {
 func (s *sim) save() {
 	var file bytes.Buffer
 	var snapshots [Count][]byte
-	from, c := len(s.log), must(NewCheckpoint(s.State, s.Book))
+	from, c := len(s.log), must(NewCheckpoint(s.State, func(read func(*Book)) { read(s.Book) }))
 	for _, id := range All() {
 		s.deliver()
 		if s.meanwhile != nil {

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/tier"
 )
@@ -84,7 +85,7 @@ func (n *Node) considerCheckpoint(before, now clock.Time) {
 		period *= 2
 	}
 	period = min(period, n.config.CheckpointInterval)
-	if now/clock.Time(period) == before/clock.Time(period) || !n.clocks.caughtUp.Load() || n.checkpoints.underWay.Load() {
+	if now/clock.Time(period) == before/clock.Time(period) || !n.clocks.caughtUp.Load() || n.checkpoints.underWay.Load() || n.fetchingLog(now) {
 		return
 	}
 	// After a restart, the shards need every core until the watermark has passed it.
@@ -96,13 +97,17 @@ func (n *Node) considerCheckpoint(before, now clock.Time) {
 	}
 }
 
+// fetchingLog reports that a cut came late, and that the leader has more. To fetch shards then could take all that the link has to spare.
+func (n *Node) fetchingLog(cut clock.Time) bool {
+	now, _ := n.clocks.now()
+	return now.Sub(cut) > 2*state.CutInterval && !n.ledger.Current()
+}
+
 // startCheckpoint needs applying.
 func (n *Node) startCheckpoint() (c checkpoint) {
 	c.index = n.applied
-	n.host.Inspect(func(b *tier.Book) {
-		c.busy, c.generation = b.Busy, b.Generation
-		c.Checkpoint, c.err = tier.NewCheckpoint(n.state, b)
-	})
+	n.host.Inspect(func(b *tier.Book) { c.busy, c.generation = b.Busy, b.Generation })
+	c.Checkpoint, c.err = tier.NewCheckpoint(n.state, n.host.Inspect)
 	n.checkpoints.open = append(n.checkpoints.open, c.Checkpoint)
 	return c
 }
