@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
 	"hopscope/internal/ledger/replica"
+	"hopscope/internal/ledger/transport"
 	"hopscope/internal/model/clock"
 )
 
@@ -174,7 +174,7 @@ func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role
 	if err := checkAddr(addr); err != nil {
 		return err
 	}
-	if host, _, _ := net.SplitHostPort(l.cfg.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
+	if !transport.Dialable(l.cfg.Advertise) {
 		return fmt.Errorf("other nodes cannot reach this one at %s; restart it with --advertise", l.cfg.Advertise)
 	}
 	if _, err := l.ReadBarrier(ctx); err != nil {

@@ -89,6 +89,14 @@ func (c *Config) complete() (err error) {
 	return nil
 }
 
+// Self returns the address by which other nodes will know this one, or "" if Open will refuse the Config.
+func (c Config) Self() string {
+	if c.complete() != nil {
+		return ""
+	}
+	return c.Advertise
+}
+
 func checkAddr(addr string) error {
 	host, port, err := net.SplitHostPort(addr)
 	if n, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || n == 0 || host == "" || strings.ContainsAny(host, " /") {

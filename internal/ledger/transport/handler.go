@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -29,7 +30,7 @@ func (t *Transport) serve(limit time.Duration, receive func(*decoder) error) htt
 			return
 		}
 		if to := r.URL.Query().Get("to"); to != t.Addr {
-			http.Error(w, fmt.Sprintf("this node is %q, not %q; every node must spell --peers alike", t.Addr, to), http.StatusMisdirectedRequest)
+			http.Error(w, t.misdirected(to), http.StatusMisdirectedRequest)
 			return
 		}
 		body := &ackingReader{ctx: t.ctx, body: r.Body, w: w, control: control, limit: limit}
@@ -42,6 +43,20 @@ func (t *Transport) serve(limit time.Duration, receive func(*decoder) error) htt
 		// The server would otherwise wait for the rest of the body.
 		_ = control.SetReadDeadline(time.Now())
 	}
+}
+
+// misdirected says what to do about a peer that calls this node by another address.
+func (t *Transport) misdirected(to string) string {
+	if !Dialable(t.Addr) {
+		return fmt.Sprintf("it listens on %s, and has no address for other nodes; restart it with --advertise %s", t.Addr, to)
+	}
+	return fmt.Sprintf("this node is %q, not %q; every node must spell --peers alike", t.Addr, to)
+}
+
+// Dialable reports whether an address names a host, and not only a port.
+func Dialable(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return host != "" && !net.ParseIP(host).IsUnspecified()
 }
 
 func (t *Transport) receiveStream(d *decoder) error {

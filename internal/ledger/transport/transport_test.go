@@ -176,6 +176,17 @@ func TestOtherSpellingOfAnAddressIsExplained(t *testing.T) {
 	}
 }
 
+func TestANodeWithNoAddressSaysHowToGiveItOne(t *testing.T) {
+	for _, listen := range []string{":7400", "0.0.0.0:7400", "[::]:7400"} {
+		lone := httptest.NewServer(New(Config{Addr: listen}).Handler())
+		addr := lone.Listener.Addr().String()
+		err := New(Config{RoundTripper: lone.Client().Transport}).post(addr, streamPath, time.Minute, io.NopCloser(bytes.NewReader(keepAlive)))
+		if lone.Close(); err == nil || !strings.Contains(err.Error(), "--advertise "+addr) {
+			t.Errorf("on %s: %v", listen, err)
+		}
+	}
+}
+
 func TestDamagedFramesAreRejected(t *testing.T) {
 	frame, err := appendFrame(nil, replica.Envelope{From: "a:1", Hello: &replica.Hello{Term: 3}})
 	if err != nil {

@@ -103,6 +103,7 @@ type Node struct {
 	cutResults atomic.Uint64
 	glances    *glances
 	crossings  crossings
+	unpacked   unpackedLists
 
 	answered, leaderChanged wait.Beacon
 	faults                  chan error
@@ -192,11 +193,15 @@ func (n *Node) secure() (serverTLS *tls.Config, err error) {
 		return nil, err
 	}
 	n.peers.TLSClientConfig, n.meek.TLSClientConfig = n.guard.PeerTLS(), n.guard.PeerTLS()
-	hosts := []string{"localhost", "127.0.0.1", "::1"}
-	for _, addr := range n.config.addrs() {
+	return n.guard.ServerTLS(append([]string{"localhost", "127.0.0.1", "::1"}, n.config.hosts()...)...)
+}
+
+// hosts are those that a browser may call this node by. A worker on `:PORT` has one that no flag gives.
+func (c *Config) hosts() (hosts []string) {
+	for _, addr := range append(c.addrs(), cmp.Or(c.Ledger.Self(), c.Ledger.Listen)) {
 		hosts = append(hosts, hostOf(addr))
 	}
-	return n.guard.ServerTLS(hosts...)
+	return hosts
 }
 
 // Addr is the address that the other nodes know this one by.

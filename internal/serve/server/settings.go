@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"runtime"
 	"time"
 
 	"hopscope/internal/base/wait"
@@ -21,18 +22,20 @@ func (n *Node) getSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 	if _, err := n.ReadAs(r.Context(), caller); err != nil {
 		return err
 	}
-	text, err := n.setting(name)
+	list, err := n.unpacked.share(n.packedSetting(name))
 	if err == nil {
-		writeBody(w, contentText, text)
+		writeBody(w, contentText, list.text)
 	}
+	runtime.KeepAlive(list)
 	return err
 }
 
-func (n *Node) setting(name api.Setting) ([]byte, error) {
-	var setting state.Setting
+func (n *Node) packedSetting(name api.Setting) (setting state.Setting) {
 	n.inspect(func(s *state.State) { setting = s.Setting(name) })
-	return setting.Text()
+	return setting
 }
+
+func (n *Node) setting(name api.Setting) ([]byte, error) { return n.packedSetting(name).Text() }
 
 func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 	name := api.Setting(r.PathValue("name"))
