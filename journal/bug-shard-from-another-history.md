@@ -8,4 +8,4 @@
 
 **Test.** `TestASnapshotIsTakenOnlyFromThisNodesHistory`.
 
-**Cost.** A hash for each entry, and a few MB. A node that is over 5 s behind cannot load from a twin. Plans fetched from another node are not checked in this way.
+**Cost.** A hash for each entry, and a few MB. A node that is over 5 s behind cannot load from a twin. [Plans and look-ups](bug-plan-from-another-history.md) are checked without the wait.
