@@ -7,13 +7,18 @@ import (
 	"net/http"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/tier"
 )
 
-const auditProgressEvery = time.Second
+const (
+	auditProgressEvery = time.Second
+	auditTries         = 10
+	auditRetry         = 300 * time.Millisecond
+)
 
 // audit checks and repairs this node's files, replays its raw log into a fresh state
 // machine, and compares the outcome with the live one. It streams its progress.
@@ -48,6 +53,26 @@ func (n *Node) audit(w http.ResponseWriter, r *http.Request, caller auth.Princip
 }
 
 func (n *Node) auditLog(ctx context.Context, report *api.Audit, progress func()) {
+	start := *report
+	err := n.recount(ctx, report, progress)
+	// A disk that is short of room is trimmed even during an audit. What is left is quicker to read.
+	for tries := 1; errors.Is(err, ledger.ErrTrimmed) || errors.Is(err, ledger.ErrNoCheckpoint); tries++ {
+		if tries == auditTries || !wait.Sleep(ctx, auditRetry) {
+			break
+		}
+		*report = start
+		err = n.recount(ctx, report, progress)
+	}
+	if err != nil {
+		report.Problems = append(report.Problems, fmt.Sprintf("cannot read the log: %v", err))
+	}
+	if differed := n.host.Differed(); differed > 0 {
+		report.Problems = append(report.Problems, fmt.Sprintf("copies of shards on this node have differed from the log %d times", differed))
+	}
+}
+
+// recount replays all of the log that the node keeps now.
+func (n *Node) recount(ctx context.Context, report *api.Audit, progress func()) error {
 	n.applying.Lock()
 	report.To = n.applied
 	live := n.state.Summary()
@@ -65,14 +90,10 @@ func (n *Node) auditLog(ctx context.Context, report *api.Audit, progress func())
 			replay, err = n.replay(ctx, report, progress)
 		}
 	}
-	if err != nil {
-		report.Problems = append(report.Problems, fmt.Sprintf("cannot read the log: %v", err))
-	} else {
+	if err == nil {
 		replay.Finish(live)
 	}
-	if differed := n.host.Differed(); differed > 0 {
-		report.Problems = append(report.Problems, fmt.Sprintf("copies of shards on this node have differed from the log %d times", differed))
-	}
+	return err
 }
 
 // auditFiles checks every stored byte, also of evidence that is too old to replay.

@@ -4,10 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"hopscope/internal/ledger"
+	"hopscope/internal/model/api"
 )
 
 // withHistory returns a cluster whose first node has 30 results in segments behind its checkpoints.
@@ -76,5 +78,26 @@ func TestLoneNodeOutlivesRotThatItHasCounted(t *testing.T) {
 		}
 		m.stop()
 		m.start()
+	}
+}
+
+// Nothing holds the log here, as nothing does on a disk that is short of room.
+func TestAnAuditOutlivesTheTrimmingOfItsLog(t *testing.T) {
+	c := startCluster(t, 1, Config{Ledger: ledger.Config{Retain: time.Millisecond}})
+	m := c[0]
+	c.do(post(testBatch("a", 1, 0)), nil)
+	c.settle()
+	must(0, m.Checkpoint(t.Context()))
+	c.do(post(testBatch("a", 2, 0)), nil)
+	var report api.Audit
+	m.auditLog(t.Context(), &report, sync.OnceFunc(func() {
+		eventually(t, "the log to be trimmed", func() bool {
+			time.Sleep(100 * time.Millisecond)
+			must(0, m.Checkpoint(t.Context()))
+			return m.ledger.Status().Disk.First > report.To
+		})
+	}))
+	if len(report.Problems) > 0 || report.Inherited+report.Recounted != 20 {
+		t.Errorf("got %+v, want 20 results", report)
 	}
 }
