@@ -14,6 +14,8 @@ const (
 	slewDivisor = 100
 	// offsetDrift is how far a voter's clock may move before the log is told.
 	offsetDrift = time.Second
+	// A sound clock gains or loses less than one part in soundDivisor.
+	soundDivisor = 1000
 )
 
 // Timekeeper is one node's estimate of cluster time: the median of the voters'
@@ -24,6 +26,8 @@ type Timekeeper struct {
 	ahead  map[string]time.Duration
 	median time.Duration
 	ready  bool
+	// heardAt is the time of the newest reading, and votedAt what that was at the last vote.
+	heardAt, votedAt clock.Time
 	// Cluster time was at least floor when our clock read floorAt.
 	floor, floorAt clock.Time
 }
@@ -33,7 +37,7 @@ func (k *Timekeeper) Hear(node string, reading, at clock.Time) {
 	if k.ahead == nil {
 		k.ahead = map[string]time.Duration{}
 	}
-	k.ahead[node] = reading.Sub(at)
+	k.ahead[node], k.heardAt = reading.Sub(at), at
 }
 
 // Forget drops the reading of a node that has fallen silent. Its clock may have been set since.
@@ -69,11 +73,12 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 	}
 	slices.Sort(guesses)
 	guess, earlier := guesses[len(guesses)/2], guesses[(len(guesses)-1)/2]
-	// In a tie, the clock that has moved is the wrong one. With nothing to go by, the later hides no outage.
-	// But before the first cut there is none to hide, and only the earlier can be put right by a voter that returns.
-	moved := k.ready && k.median-earlier < guess-k.median
-	if first := k.floor == 0 && len(readings) < len(voters); guess-earlier > offsetDrift && (moved || first) {
+	// With nothing to go by in a tie, the later hides no outage. But before the first cut there is
+	// none to hide, and only the earlier can be put right by a voter that returns.
+	if first := k.floor == 0 && len(readings) < len(voters); first && guess-earlier > offsetDrift {
 		guess = earlier
+	} else if k.ready {
+		guess = k.steadier(earlier, guess)
 	}
 	for _, voter := range voters {
 		if _, ok := k.ahead[voter]; !ok {
@@ -82,7 +87,17 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 	}
 	slices.Sort(readings)
 	low, high := readings[(len(readings)-1)/2], readings[len(readings)/2]
-	k.median, k.ready = min(max(guess, low), high), true
+	k.median, k.ready, k.votedAt = min(max(guess, low), high), true, k.heardAt
+}
+
+// steadier breaks a tie against the clock that has moved, by a step or by drifting.
+// The median goes towards the nearer one, and no faster than a sound clock could.
+func (k *Timekeeper) steadier(earlier, later time.Duration) time.Duration {
+	step := k.heardAt.Sub(k.votedAt) / soundDivisor
+	if k.median-earlier < later-k.median {
+		step = -step
+	}
+	return min(max(k.median+step, earlier), later)
 }
 
 // HeardAll reports whether every one of the nodes has been heard.

@@ -31,6 +31,9 @@ const (
 type clocks struct {
 	mu     sync.Mutex
 	keeper state.Timekeeper
+	// The keeper goes by this node's clock less slewed, since a time daemon slews even the monotonic one. lastSlew is as readSlew gave it.
+	slewed   time.Duration
+	lastSlew *time.Duration
 	// agreed is when the voters' clocks were last undisputed.
 	agreed clock.Time
 	// first is the first cluster time that this run of the node knew.
@@ -62,11 +65,23 @@ func (c *clocks) with(use func(*state.Timekeeper)) {
 func (c *clocks) now() (clock.Time, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.keeper.Now(clock.Now())
+	return c.keeper.Now(c.steady(clock.Now()))
+}
+
+// steady needs mu.
+func (c *clocks) steady(at clock.Time) clock.Time { return at.Add(-c.slewed) }
+
+func (c *clocks) noteSlew(slew time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lastSlew != nil {
+		c.slewed += slew - *c.lastSlew
+	}
+	c.lastSlew = &slew
 }
 
 func (c *clocks) sawCut(cut clock.Time) {
-	c.with(func(k *state.Timekeeper) { k.SawCut(cut, clock.Now()) })
+	c.with(func(k *state.Timekeeper) { k.SawCut(cut, c.steady(clock.Now())) })
 }
 
 func (n *Node) tick(ctx context.Context) {
@@ -81,6 +96,9 @@ func (n *Node) tick(ctx context.Context) {
 		case <-ticker.C:
 		}
 		n.clocks.tick(clock.Now())
+		if slew, ok := readSlew(); ok {
+			n.clocks.noteSlew(slew)
+		}
 		status := n.ledger.Status()
 		if status.Leader != last.Leader || status.Term != last.Term {
 			last, leaderSince, ticks = status, time.Now(), ticksPerCut
@@ -122,7 +140,7 @@ func (c *clocks) hear(members []ledger.Member, logged map[string]time.Duration, 
 	k := &c.keeper
 	for _, m := range members {
 		if m.ClockKnown {
-			k.Hear(m.Addr, at.Add(m.ClockOffset), at)
+			k.Hear(m.Addr, at.Add(m.ClockOffset), c.steady(at))
 		} else {
 			k.Forget(m.Addr)
 		}
@@ -137,7 +155,7 @@ func (c *clocks) hear(members []ledger.Member, logged map[string]time.Duration, 
 	if !disputed || logIsCurrent && at.Sub(c.agreed) > disputePatience {
 		k.Vote(voters, logged)
 	}
-	if now, timed := k.Now(at); timed {
+	if now, timed := k.Now(c.steady(at)); timed {
 		c.first.CompareAndSwap(0, int64(now))
 	}
 	return voters, k.HeardAll(voters)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"hopscope/internal/ledger"
@@ -42,5 +43,38 @@ func TestASilentVotersOldClockHasNoVote(t *testing.T) {
 	}
 	if now, timed := c.now(); !timed || now.Sub(clock.Now()).Abs() > time.Minute {
 		t.Errorf("the time is known (%v) to be %v ahead", timed, now.Sub(clock.Now()))
+	}
+}
+
+// The node leads, and one voter of three is dead. A daemon slews a machine's monotonic clock along with its wall clock.
+func TestOneDriftingClockDoesNotMoveClusterTime(t *testing.T) {
+	for name, rate := range map[string]struct{ own, ownWall, other float64 }{
+		"the other is fast": {other: 0.08}, "the other is slow": {other: -0.08}, "the other creeps": {other: 0.003},
+		"it is slewed fast": {own: 0.08}, "it is slewed slow": {own: -0.08}, "its wall clock is fast": {ownWall: 0.08},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var c clocks
+			began, voters := clock.Now(), []string{"dead", "other", "own"}
+			logged := map[string]time.Duration{"dead": 0, "other": 0, "own": 0}
+			for range 4000 {
+				passed := float64(clock.Now().Sub(began)) / (1 + rate.own)
+				gained := func(rate float64) time.Duration { return time.Duration(rate * passed) }
+				c.noteSlew(time.Hour + gained(rate.own))
+				c.hear([]ledger.Member{
+					{Addr: "dead", Voter: true},
+					{Addr: "other", Voter: true, ClockKnown: true, ClockOffset: 5*time.Millisecond + gained(rate.other) - gained(rate.own)},
+					{Addr: "own", Voter: true, ClockKnown: true, ClockOffset: gained(rate.ownWall)},
+				}, logged, true, clock.Now())
+				if drifted := c.keeper.Drifted(voters, logged); drifted != nil {
+					logged = drifted
+				}
+				now, _ := c.now()
+				if wrong := now.Sub(began) - gained(1); wrong.Abs() > 50*time.Millisecond {
+					t.Fatalf("%s: after %v, cluster time is off by %v", name, gained(1), wrong)
+				}
+				c.sawCut(now)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
 	}
 }
