@@ -38,10 +38,16 @@ func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
 	if l.roleOf(addr) == replica.Outside {
 		return fmt.Errorf("%s is not a member", addr)
 	}
-	if err := l.awaitSecondCopy(ctx, addr); err != nil {
-		return err
+	for {
+		if err := l.awaitSecondCopy(ctx, addr); err != nil {
+			return err
+		}
+		// The leader checks again, since the second copy's node may have been removed meanwhile.
+		err, needed := l.reduce(ctx, by, addr, replica.Outside), false
+		if l.call(func(c *replica.Core) { needed = c.HoldsLastCopy(addr) }); !needed || !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
 	}
-	return l.reduce(ctx, by, addr, replica.Outside)
 }
 
 // awaitSecondCopy waits while a node has old entries that no other voter has fetched.
@@ -167,7 +173,7 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 func (l *Ledger) reduce(ctx context.Context, by, addr string, role replica.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current")
+	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current, and one must have its raw evidence")
 }
 
 func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role, hint string) error {

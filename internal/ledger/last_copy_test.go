@@ -137,3 +137,44 @@ func TestALeapOfClusterTimeAgesNothing(t *testing.T) {
 	n.start()
 	keeps("while it was down")
 }
+
+func TestRemovalsAskedTogetherLeaveACopyOfOldEntries(t *testing.T) {
+	t.Parallel()
+	nodes := newCluster(t, 3)
+	for _, n := range nodes {
+		n.cfg.Retain = time.Hour
+		n.start()
+	}
+	holders, wiped := nodes[:2], nodes[2]
+	for _, entry := range numbered(3) {
+		nodes[0].commit(entry)
+		for _, n := range nodes {
+			n.expect(entry)
+			n.checkpoint()
+		}
+		for _, n := range nodes {
+			n.stop()
+			n.start()
+		}
+	}
+	for _, n := range holders {
+		n.expect()
+		n.withholdOldEntries()
+	}
+	wiped.wipe()
+	wiped.start()
+	wiped.expect()
+	eventually(t, "a gap", func() bool { return wiped.Status().Disk.Filling })
+	time.Sleep(time.Second) // Each node has then heard the others' figures.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ended := make(chan error, 2)
+	for _, n := range holders {
+		go func() { ended <- wiped.Remove(ctx, "", n.cfg.Listen) }()
+	}
+	check(t, <-ended)
+	time.AfterFunc(4*time.Second, cancel)
+	if <-ended == nil {
+		t.Error("both copies were removed")
+	}
+}

@@ -141,6 +141,7 @@ func (c *Core) considerChange(change Change) {
 	switch {
 	case m.Version == 0 || change.Base != m.Version || m.RoleOf(change.Addr) == role:
 	case role == Voter && !c.caughtUp(change.Addr):
+	case role == Outside && c.HoldsLastCopy(change.Addr): // Removals that were asked together may each have counted on the others.
 	case (role == Voter || m.IsVoter(change.Addr)) && !c.wouldHaveQuorum(change, next):
 	case change.Addr == c.addr:
 		c.handOver() // The next leader makes the change.
