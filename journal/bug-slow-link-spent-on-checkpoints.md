@@ -17,6 +17,9 @@ The nearer it came, the further each attempt got, and the more it took from the 
 These are single runs, on three shared cores. After headers and hellos the link gains about 0.25 s of log a second, so 17 s away cannot take much under 70 s.
 The node then stayed ready for the rest of the run, 87 s, in which it took on 9 shards.
 
+After 32 s away, with a checkpoint every 10 s, it was sent one and was ready in 34 s. But each of its own then took 20 s or more to fetch, and it refused reads meanwhile.
+That is left: a checkpoint's connections get as much of a full link as the log's does.
+
 **Test.** `TestANodeThatIsFetchingTheLogStartsNoCheckpoint` checks the rule. No test shapes a link.
 
 **Cost.** A node that stays behind saves no checkpoint, and so trims nothing, until its disk is short.

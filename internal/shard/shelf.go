@@ -18,6 +18,7 @@ const (
 	caughtUpAfter = 15 * time.Minute
 	// So it is while batches of its are missing, unless none has come or gone missing for lostAfter.
 	lostAfter   = time.Hour
+	doubtFor    = 30 * time.Second
 	keepShelved = keepSite
 	maxShelved  = 1 << 18
 )
@@ -33,8 +34,8 @@ type Shelf struct {
 // Run follows the numbers of the batches of an agent's present start.
 type Run struct {
 	Incarnation, Last, Missing uint64
-	// Changed is when Missing last did.
-	Changed clock.Time
+	// Changed is when Missing last did, and Doubted when a batch first came after that.
+	Changed, Doubted clock.Time
 }
 
 // take relies on the log to give no number twice.
@@ -94,8 +95,23 @@ func (s *Shard) noteLateness(agent topo.AgentID, b *evidence.Batch, offset time.
 		s.Shelf.Runs = map[string]Run{}
 	}
 	if run := s.Shelf.Runs[b.ID.Agent]; !late || run.Incarnation == b.ID.Incarnation {
-		s.Shelf.Runs[b.ID.Agent] = run.take(b.ID, s.tally.Now)
+		run = run.take(b.ID, s.tally.Now)
+		if run.mayLackPaths(s.tally.Now) {
+			s.tryPlanner(func() { s.planner.Restate(b.ID.Agent, b.ID.Incarnation) })
+		}
+		s.Shelf.Runs[b.ID.Agent] = run
 	}
+}
+
+// mayLackPaths reports that missing batches have stopped coming, as when the cluster has gone back to an older log.
+// An agent reports a change of path only once. This holds for doubtFor, in which the planner asks it once.
+func (r *Run) mayLackPaths(now clock.Time) bool {
+	// The wait starts at a later cut, since Changed may be that of one before an outage.
+	if r.Doubted <= r.Changed {
+		r.Doubted = now
+	}
+	waited := now.Sub(r.Doubted)
+	return r.Missing > 0 && waited > restateAfter && waited <= restateAfter+doubtFor
 }
 
 // shelve is given each flow that is about to leave the map.
