@@ -16,6 +16,8 @@ const (
 	offsetDrift = time.Second
 	// A sound clock gains or loses less than one part in soundDivisor.
 	soundDivisor = 1000
+	// Of two clocks that are further apart than widestTie, the later is not believed on its own word.
+	widestTie = 2 * time.Hour
 )
 
 // Timekeeper is one node's estimate of cluster time: the median of the voters'
@@ -79,6 +81,9 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 		guess = earlier
 	} else if k.ready {
 		guess = k.steadier(earlier, guess)
+	} else if sinceCut := k.heardAt.Add(earlier).Sub(k.floor); guess-earlier > widestTie && k.floor != 0 && sinceCut >= 0 {
+		// Too early can be put right, and too late cannot. To pass StaleAfter is enough to hide no outage.
+		guess = earlier + max(StaleAfter+offsetDrift-sinceCut, 0)
 	}
 	for _, voter := range voters {
 		if _, ok := k.ahead[voter]; !ok {
