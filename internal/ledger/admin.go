@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
 	"hopscope/internal/ledger/replica"
+	"hopscope/internal/ledger/transport"
 	"hopscope/internal/model/clock"
 )
 
@@ -38,10 +38,16 @@ func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
 	if l.roleOf(addr) == replica.Outside {
 		return fmt.Errorf("%s is not a member", addr)
 	}
-	if err := l.awaitSecondCopy(ctx, addr); err != nil {
-		return err
+	for {
+		if err := l.awaitSecondCopy(ctx, addr); err != nil {
+			return err
+		}
+		// The leader checks again, since the second copy's node may have been removed meanwhile.
+		err, needed := l.reduce(ctx, by, addr, replica.Outside), false
+		if l.call(func(c *replica.Core) { needed = c.HoldsLastCopy(addr) }); !needed || !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
 	}
-	return l.reduce(ctx, by, addr, replica.Outside)
 }
 
 // awaitSecondCopy waits while a node has old entries that no other voter has fetched.
@@ -49,10 +55,12 @@ func (l *Ledger) awaitSecondCopy(ctx context.Context, addr string) error {
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
 	var needed bool
-	return l.until(ctx, func(c *replica.Core) { needed = c.HoldsLastCopy(addr) },
-		addr+" must stay: the other voters are still fetching its raw evidence, or it has a stray- folder to hand over", func(s Status) bool {
-			if err := l.failedSalvage(); err != nil && addr == s.Self {
-				refuse(err)
+	var failure string
+	l.run.Load().noteSalvaging()
+	return l.until(ctx, func(c *replica.Core) { needed, failure = c.HoldsLastCopy(addr), c.Unsalvaged(addr) },
+		addr+" must stay: the other voters are still fetching its raw evidence, or it has a stray- folder to hand over", func(Status) bool {
+			if failure != "" {
+				refuse(errors.New(failure))
 			}
 			return !needed
 		})
@@ -165,14 +173,14 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 func (l *Ledger) reduce(ctx context.Context, by, addr string, role replica.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current")
+	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current, and one must have its raw evidence")
 }
 
 func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role, hint string) error {
 	if err := checkAddr(addr); err != nil {
 		return err
 	}
-	if host, _, _ := net.SplitHostPort(l.cfg.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
+	if !transport.Dialable(l.cfg.Advertise) {
 		return fmt.Errorf("other nodes cannot reach this one at %s; restart it with --advertise", l.cfg.Advertise)
 	}
 	if _, err := l.ReadBarrier(ctx); err != nil {
