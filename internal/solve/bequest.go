@@ -14,8 +14,9 @@ import (
 // mostBequeathed bounds the places that are probed for one such verdict.
 const mostBequeathed = 8
 
-// inherit keeps vigils for the inherited verdicts, and returns those whose flows are all proved well, as cleared.
-func (s *Solver) inherit(open []verdict.Verdict) (cleared []verdict.Verdict) {
+// inherit keeps vigils for the inherited verdicts. It returns those whose flows are all proved well, as cleared,
+// and now and then those whose harm goes on, as measured anew.
+func (s *Solver) inherit(open []verdict.Verdict) (news []verdict.Verdict) {
 	s.Vigils = slices.DeleteFunc(s.Vigils, func(g *vigil) bool {
 		return g.Bequest != "" && !slices.ContainsFunc(open, func(v verdict.Verdict) bool { return v.ID == g.Bequest })
 	})
@@ -25,11 +26,41 @@ func (s *Solver) inherit(open []verdict.Verdict) (cleared []verdict.Verdict) {
 			for _, h := range s.harmsOf(&v) {
 				s.newVigil(h).Bequest = v.ID
 			}
-		} else if s.settleBequest(&v, vigils) {
-			cleared = append(cleared, v)
+		} else if s.settleBequest(&v, vigils) || s.remeasure(&v, vigils) {
+			news = append(news, v)
 		}
 	}
-	return cleared
+	return news
+}
+
+// remeasure dates the verdict's harm anew, if a vigil has seen it well after the last date.
+func (s *Solver) remeasure(v *verdict.Verdict, vigils []*vigil) bool {
+	for _, g := range vigils {
+		if g.Ended == 0 && g.Hurt.Sub(max(v.Measured, g.Trial.Opened)) > time.Minute && (g.Harm.Symptom == loss || g.holdsDelay(s.atlas)) {
+			v.Measured = g.Hurt
+			return true
+		}
+	}
+	return false
+}
+
+// holdsDelay reports whether most traces show the link adding about the delay or more. That its flows count as slow shows nothing: see reckonUsual.
+func (g *vigil) holdsDelay(a *atlas) bool {
+	across, votes := a.selector(g.Harm.Place), 0
+	for _, m := range g.Trial.Members {
+		at, crosses := locate(&across, m.Flow)
+		if !crosses || !g.Harm.Placed || at.from == 0 || at.to > len(m.Flow.Hops) {
+			continue
+		}
+		switch near, far := m.Flow.Hops[at.from-1].RTT, m.Flow.Hops[at.to-1].RTT; {
+		case near == 0 || far == 0:
+		case far-near >= g.Harm.Excess*3/4:
+			votes++
+		default:
+			votes--
+		}
+	}
+	return votes > 0
 }
 
 // settleBequest clears the verdict if its vigils allow. A link that is listed both ways may be traced in only one.

@@ -17,9 +17,11 @@ import (
 
 const (
 	showClearedFor = time.Minute
-	// A new engine may never be able to tell an old delay from a long link. It gives up after so long.
+	// A verdict goes once nothing has shown its harm for unprovenFor.
 	unprovenFor = time.Hour
-	deadLoss    = 0.9
+	// A new engine cannot tell an old delay from a long link, and takes it for one after slowFor.
+	slowFor  = 24 * time.Hour
+	deadLoss = 0.9
 	// inherited marks the ids that a solver is asked about, which may be the same as its own.
 	inherited = "was:"
 )
@@ -57,7 +59,7 @@ type Estate struct {
 
 type bequest struct {
 	Verdict verdict.Verdict
-	// Waited is how long the fleet has reported since, and Idle how long of that nothing has crossed its links.
+	// Waited is how long the fleet has reported since its harm was last seen, and Idle how long of that nothing has crossed its links.
 	Waited, Idle time.Duration
 	// Cleared is when probes showed a repair.
 	Cleared clock.Time
@@ -115,12 +117,11 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 	}
 	all, unclaimed := slices.Clone(found), slices.Clone(e.Unclaimed)
 	all = slices.DeleteFunc(all, func(v verdict.Verdict) bool {
-		id, mended := strings.CutPrefix(v.ID, inherited)
-		if j := slices.IndexFunc(unclaimed, func(b bequest) bool { return mended && b.Verdict.ID == id }); j >= 0 {
-			b := &unclaimed[j]
-			b.Verdict.State, b.Verdict.Reason, b.Verdict.Ended, b.Verdict.EndUnseen, b.Cleared = verdict.Cleared, "", v.Ended, v.EndUnseen, cut.Time
+		id, old := strings.CutPrefix(v.ID, inherited)
+		if j := slices.IndexFunc(unclaimed, func(b bequest) bool { return old && b.Verdict.ID == id }); j >= 0 {
+			unclaimed[j].hear(&v, cut.Time)
 		}
-		return mended
+		return old
 	})
 	heirs := map[string]ancestor{}
 	for i := range all {
@@ -146,6 +147,16 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 		}
 	}
 	return all
+}
+
+// hear takes the solver's word that the fault is over, or that it goes on.
+func (b *bequest) hear(said *verdict.Verdict, now clock.Time) {
+	switch v := &b.Verdict; {
+	case said.State == verdict.Cleared:
+		v.State, v.Reason, v.Ended, v.EndUnseen, b.Cleared = verdict.Cleared, "", said.Ended, said.EndUnseen, now
+	case v.Symptom != verdict.Delay || now.Sub(b.Left) < slowFor:
+		v.Measured, b.Waited, b.Idle = said.Measured, 0, 0
+	}
 }
 
 // age brings the bequest up to the cut, and reports whether it is still shown.

@@ -28,7 +28,7 @@ type Cut struct {
 	Globals *Globals
 	// Silent lists, in order, the sites that have stopped reporting and are expected back.
 	Silent []string
-	// Inherited are the verdicts that an earlier engine left open. Step adds to its own those that it proves cleared.
+	// Inherited are the verdicts that an earlier engine left open. Step adds to its own those that it proves cleared, or has measured anew.
 	Inherited []verdict.Verdict
 }
 
