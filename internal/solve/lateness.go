@@ -157,7 +157,11 @@ func (t *trial) lateness(m *member, c *seam.Count) count {
 		return count{}
 	}
 	a := m.arm(c.TTL)
-	switch a.Late, a.Timed = c.RTT-m.Usual[c.TTL], c.At; {
+	a.Late, a.Timed = c.RTT-m.Usual[c.TTL], c.At
+	if n, ok := t.offset(m.Flow, a); ok {
+		return n
+	}
+	switch {
 	case a.Late > 3*t.Excess || a.Late < -t.Excess/2:
 		return count{}
 	case a.Late > t.Excess/3:

@@ -41,6 +41,11 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 			t.m.Renew(id, at)
 		}
 	}
+	// The round trip that it learns on a new way back may hold the delay that it had, so it must not pass for one from before.
+	if change == topo.ReturnMoved && t.Timing(id).Run > 0 {
+		change = topo.Moved
+		t.m.Renew(id, at)
+	}
 	if flow.Path.Link != before.Link {
 		var sent, lost uint32
 		if change == topo.Moved {
