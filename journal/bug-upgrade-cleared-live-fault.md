@@ -11,7 +11,7 @@ A new engine cannot name such faults: a dead link's flows have never answered it
 A slow flow is well once its round trip has fallen by the delay, or to that of the router before the link.
 
 **Limit.** A delay that was repaired before the new engine saw it may never be proved gone, since a long link looks the same.
-A verdict with no proof goes, uncleared, after an hour in which the fleet reported, or after 10 minutes if nothing crosses its links and they were not dead. So does a link that is still dead or slow then.
+A verdict with no proof goes, uncleared, after an hour in which the fleet reported, or after 10 minutes if nothing crosses its links and they were not dead. One whose harm is seen [now stays](bug-inherited-verdict-timed-out.md).
 
 **Tests.** `TestAnInheritedVerdictClearsOnlyWithItsFault`, `TestAnInheritedVerdictWithNoProofGoesUncleared`.
 `TestOpenVerdictsOutliveTheirEngine` had asked for the bug, and now asks that probing alone clears nothing.

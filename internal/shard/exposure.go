@@ -101,9 +101,12 @@ func (x placeIndex) visit(f *topo.Flow, found func(place int)) {
 	if len(x.byPrefix) == 0 {
 		return
 	}
-	for _, i := range x.byPrefix[x.lists.Prefix(f.Tuple.Dst.Addr())] {
-		if sites := x.places[i].Sites; sites == nil || slices.Contains(sites, site) {
-			found(i)
+	home, _ := x.lists.Home(f.Tuple.Dst.Addr())
+	for _, prefix := range []netip.Prefix{x.lists.Prefix(f.Tuple.Dst.Addr()), home} {
+		for _, i := range x.byPrefix[prefix] {
+			if sites := x.places[i].Sites; sites == nil || slices.Contains(sites, site) {
+				found(i)
+			}
 		}
 	}
 }

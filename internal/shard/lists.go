@@ -103,6 +103,26 @@ func (l *Lists) Prefix(dest netip.Addr) netip.Prefix {
 	return l.Around(dest)
 }
 
+// Home returns the narrowest watched prefix that is probed at a destination and holds it, and its part in the weight of all that are probed there.
+// If none holds it, that is what Prefix returns, with all the weight.
+func (l *Lists) Home(dest netip.Addr) (home netip.Prefix, part float64) {
+	var own, all float64
+	for _, t := range l.shared[dest] {
+		if all += t.Weight; t.Prefix.Contains(dest) {
+			if own += t.Weight; t.Prefix.Bits() > home.Bits() {
+				home = t.Prefix
+			}
+		}
+	}
+	switch {
+	case !home.IsValid():
+		return l.Prefix(dest), 1
+	case all == 0:
+		return home, 1
+	}
+	return home, own / all
+}
+
 // Count returns how many watched prefixes these stand for, which Prefix has returned.
 func (l *Lists) Count(prefixes []netip.Prefix) int {
 	n := len(prefixes)

@@ -30,6 +30,8 @@ type incident struct {
 	Firm bool
 	// Was holds the links of a firm name that has been refuted.
 	Was []verdict.Link
+	// BesideReroute is set on a delay that the routes which changed as it began do not explain.
+	BesideReroute bool
 	// Wide is set if it is more than one host's trouble.
 	Wide   bool
 	Rate   float64
@@ -186,7 +188,7 @@ func (in *incident) remember() {
 func (s *Solver) resume(in *incident, began period) {
 	if !in.open() {
 		// The flows' past may reach into the last spell.
-		in.Began, in.Forward, in.Verdict.Since = began, s.Now, max(began.At, in.Verdict.Ended)
+		in.Began, in.Forward, in.Verdict.Since, in.BesideReroute = began, s.Now, max(began.At, in.Verdict.Ended), false
 	}
 }
 
@@ -322,6 +324,7 @@ func (s *Solver) worried(in *incident, worries []*worry) {
 		in.Forward = s.Now
 	}
 	rerouted := in.Symptom == delay && slices.ContainsFunc(worries, func(w *worry) bool { return w.Rerouted })
+	in.BesideReroute = s.besideReroute(in, main)
 	ripe := s.Now.Sub(in.Began.At) >= wayBackAfter && s.Now.Sub(in.Forward) >= wayBackAlone && s.goesOn(worries)
 	switch {
 	case v.State == verdict.Named && !main.Sure && !rerouted && s.Now.Sub(seen) <= wayBackFor:
@@ -338,6 +341,9 @@ func (s *Solver) worried(in *incident, worries []*worry) {
 		}
 		if rerouted && (!main.Outward || in.Excess < 2*slightDetour) {
 			v.Reason = verdict.Rerouted
+		}
+		if in.BesideReroute && v.Reason == verdict.Rerouted {
+			v.Reason = onWayBack
 		}
 	}
 	in.Why = v.Reason

@@ -168,10 +168,7 @@ func TestKnownEndings(t *testing.T) {
 		"loss narrows to a tenth of the flows": {
 			links: plain, events: []object{lossy(40, 90, "m1-n1", 0.5, 0), lossy(90, 0, "m1-n1", 0.5, 0.1)}, from: 60, to: 200, want: someOpen,
 		},
-		"a delay on a last link begins with an unrelated reroute": {
-			links: plain, events: []object{costed(38, 0, "m2-n2", 9, 9), delayed("z-e1", 30)}, from: 70, to: 280, want: someOpen,
-		},
-		"a rehash of unequal ways back": {
+		"a rehash of unequal ways back is slow to become usual": {
 			links: plain, unusual: map[string]object{"m1-n1": {"delay_ms": 30}}, events: []object{rehashed(60, "z")}, from: 230, to: 240, want: noneOpen,
 		},
 	} {

@@ -93,7 +93,7 @@ func (l listing) run(t *testing.T) (wrong error) {
 	return wrong
 }
 
-func TestKnownADeadHostNamesAPrefixThatIsOnlyProbedAtIt(t *testing.T) {
+func TestADeadHostNamesNoPrefixThatIsOnlyProbedAtIt(t *testing.T) {
 	t.Parallel()
 	dead := object{"kind": "target_loss", "prefix": "10.1.3.0/24", "loss": 1, "at_s": 60}
 	sc := ending{links: plain, events: []object{dead}, to: 110}.scenario(t)
@@ -111,14 +111,21 @@ func TestKnownADeadHostNamesAPrefixThatIsOnlyProbedAtIt(t *testing.T) {
 		}
 	}}
 	var wrong error
+	named := false
 	run.Answered = func(a verdict.Answer) {
 		for _, v := range a.Verdicts {
-			if v.Scope == verdict.ScopeDestination && slices.Contains(v.Evidence.Prefixes, healthy) {
-				wrong = fmt.Errorf("the trouble of a host in 10.1.3.0/24 is put on %s", healthy)
+			if v.Scope != verdict.ScopeDestination {
+				continue
+			}
+			named = named || slices.Contains(v.Prefixes, sc.Prefixes[3].Prefix)
+			// Its own prefix has 1 part in 45, and with the other 6.
+			if slices.Contains(slices.Concat(v.Prefixes, v.Evidence.Prefixes), healthy) || v.Impact.TrafficShare > 2.0/45 {
+				wrong = fmt.Errorf("the trouble of a host in 10.1.3.0/24 is put on %s, with %.3f of the traffic", v.Evidence.Prefixes, v.Impact.TrafficShare)
 			}
 		}
 	}
 	_, err = run.Run(t.Context())
-	check(t, err)
-	knownbug.Shows(t, wrong)
+	if check(t, errors.Join(err, wrong)); !named {
+		t.Error("the host's own prefix was never named")
+	}
 }

@@ -47,3 +47,13 @@ func TestADelayAfterAnUnrelatedRerouteLasts(t *testing.T) {
 		links: plain, events: []object{costed(38, 0, "m2-n2", 9, 9), delayed("m1-n1", 30)}, from: 70, to: 280, want: someOpen,
 	}.run(t))
 }
+
+func TestADelayWithNoPlaceAfterAnUnrelatedRerouteLasts(t *testing.T) {
+	t.Parallel()
+	for name, at := range map[string]float64{"at once": 38, "soon after": 25} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ending{links: plain, events: []object{delayed("z-e1", 30), costed(at, 0, "m2-n2", 9, 9)}, from: 70, to: 300, want: someOpen}.outlasts(t)
+		})
+	}
+}

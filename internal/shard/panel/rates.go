@@ -90,6 +90,11 @@ func (d *Desk) measure(id topo.FlowID, seconds float32) {
 	f.Rate = min(f.Rate, d.allowed(id, false))
 }
 
+// stopped reports whether a live flow has long had no results. Under a trial, its rate would stand for as long as the orders do.
+func (d *Desk) stopped(id topo.FlowID) bool {
+	return !d.Map.Flows[id].Recorded && d.Tally.Now.Sub(d.Tally.Flows[id].Newest.Time()) > 90*time.Second
+}
+
 // look measures every flow's rate, and returns the steps whose sums have changed.
 func (d *Desk) look() []seam.Rate {
 	m, r := d.Map, &d.Rates
@@ -113,7 +118,7 @@ func (d *Desk) look() []seam.Rate {
 	for id := range topo.FlowID(len(d.Flows)) {
 		d.measure(id, seconds)
 		d.backOff(id)
-		if d.Flows[id].Rate == 0 || !d.shown(id) {
+		if d.Flows[id].Rate == 0 || !d.shown(id) || d.stopped(id) {
 			continue
 		}
 		f, load := &m.Flows[id], Load{d.Flows[id].Rate, d.share(id)}
