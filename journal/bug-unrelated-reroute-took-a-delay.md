@@ -6,10 +6,12 @@
 
 **Cause.** Any change of routes, anywhere, let a delay with no place become usual.
 
-**Fix.** `bystander.go`. A delay of 20 ms or more is not put down to a reroute if all flows of its place have it, most of them were traced since on their old paths, and those come from three sites or more.
+**Fix.** `bystander.go`. A delay of 20 ms or more is not put down to a reroute if all flows of its place have it, and a dozen of them, from three sites or more, were traced since on their old paths. Those must be over an eighth as many as have moved.
 Only the first trial can tell, so the incident remembers it until routes change again.
 
 **Test.** `TestADelayWithNoPlaceAfterAnUnrelatedRerouteLasts`. Checked in virtual time only, on three seeds.
+
+**A wrong guess.** At first it asked whether most of the flows that suffer had stayed. Flows that move stop suffering, so 6 that seemed to stay outvoted 639 that had left, and `TestALongerWayBecomesTheUsualOne` failed.
 
 **Cost.** A longer way back for all those flows, with as many hops and no change to their way out, now keeps an `undetermined` verdict. It already did if no other route changed.
 

@@ -1,30 +1,31 @@
 package solve
 
-import (
-	"slices"
-
-	"hopscope/internal/model/seam"
-)
-
 // A reroute brings a delay to the flows that it moves, or to those whose replies it happens to move. One that all flows
 // of a place have, from several sites and on the paths that they had before, is not that reroute's.
 
 // besideReroute reports whether the routes that changed as a delay began leave it unexplained. A later change may add to it.
 func (s *Solver) besideReroute(in *incident, w *worry) bool {
-	const fewestSites = 3
+	const fewestSites, fewestFlows = 3, 12
 	if s.Now.Sub(in.Began.At) > 3*stirLag {
 		return in.BesideReroute && !s.stirred(s.Now)
 	}
-	if in.BesideReroute || w.Symptom != delay || !w.Even || w.Unsteady || w.Excess < slightDetour || !s.stirredBefore(in.Began.At) {
-		// Only the first trial can tell. For later ones, flows that have moved since count as well.
+	t := first(s.Trials, func(t *trial) bool { return t.ID == w.Trial })
+	if t == nil || w.Symptom != delay || !w.Even || w.Unsteady || w.Excess < slightDetour || !s.stirredBefore(in.Began.At) {
+		// Later trials find it uneven, since the flows that did move have learnt the delay.
 		return in.BesideReroute
 	}
-	stayed := slices.DeleteFunc(slices.Clone(w.Sufferers), func(f *seam.Flow) bool {
-		return f.Traced < in.Began.At || f.Moved && in.Began.At.Sub(f.Since) < history
-	})
+	// Flows that have moved are no longer among those that suffer, so they are counted from all members.
 	var sites []string
-	for _, f := range stayed {
-		sites = including(sites, f.Site)
+	stayed, left, across := 0, 0, s.atlas.selector(t.Suspect)
+	for _, m := range t.Members {
+		f := m.Flow
+		switch _, crosses := locate(&across, f); {
+		case f.Moved && in.Began.At.Sub(f.Since) < history, f.Since > in.Began.At, !crosses && m.Seed:
+			left++
+		case crosses && f.Traced > in.Began.At && m.since(0).K > 0:
+			stayed, sites = stayed+1, including(sites, f.Site)
+		}
 	}
-	return len(sites) >= fewestSites && 2*len(stayed) > len(w.Sufferers)
+	// A few always seem to have stayed. But one branch less moves most flows of the others too.
+	return len(sites) >= fewestSites && stayed >= fewestFlows && 8*stayed > left
 }
