@@ -16,3 +16,5 @@ Only the first trial can tell, so the incident remembers it until routes change 
 **Cost.** A longer way back for all those flows, with as many hops and no change to their way out, now keeps an `undetermined` verdict. It already did if no other route changed.
 
 **Left.** A delay that only one or two sites cross, or that only some flows have, can still pass for a longer way.
+
+With all the fixes to delays of that day, `lab bench --loop --size tiny --class delay,return-delay,calm-reroutes,delay-and-loss --runs 12 --seed 9100` gave the same table as before: 19 of 48 named, and no false blame, false all-clear or stuck verdict.
