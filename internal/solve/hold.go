@@ -51,6 +51,7 @@ func (v *view) review() {
 	if outOfSight(f.Doubt) {
 		f.Doubt = unproven
 	}
+	v.Worst = v.worst()
 	bursts := f.Bursts || v.recurs
 	stage, since := v.repair(f.Rate*shares[v.cell/len(rates)]*0.8, bursts)
 	v.easing = stage == eased || f.Doubt == unproven
@@ -106,6 +107,11 @@ func (v *view) review() {
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
 	}
+}
+
+// worst returns Worst with the present finding counted in.
+func (t *trial) worst() float64 {
+	return max(t.Worst, t.Finding.Rate*oneIf(t.Finding.Kind == inNetwork && t.Symptom == loss && t.Live))
 }
 
 // heal ends a finding whose flows have been well since a time, once that has outlasted the pauses between its bursts.

@@ -3,7 +3,6 @@ package solve
 import (
 	"cmp"
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -40,10 +39,11 @@ func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 	}
 	// Harm that was no news needs no proof, and its finding hides other faults.
 	if !v.Finding.Quiet || v.Incident != 0 {
-		switch lesser := v.lesser(rate, since); {
-		case lesser >= v.Margin, v.narrowed(since):
+		doubt := 1 - v.watched(since).Seconds()/wellFor.Seconds()
+		switch lesser, few := v.lesser(rate, since), v.remnant(since, doubt); {
+		case lesser >= v.Margin, few == lessened:
 			return lessened, since
-		case lesser > -max(v.Bracket*oneIf(v.Live), 1.5*v.Witness*(1-v.watched(since).Seconds()/wellFor.Seconds())):
+		case lesser > -max(v.Bracket*oneIf(v.Live), 1.5*v.Witness*doubt), few == eased:
 			return eased, since
 		}
 	}
@@ -79,23 +79,6 @@ func (v *view) lesser(rate float64, since clock.Time) float64 {
 		least++
 	}
 	return slices.Max(sum[least:len(rates)])
-}
-
-// narrowed reports whether a few flows, to several targets, have gone on losing what a named link lost of all. The panel's sum would drown them.
-// Beside another fault they may be its echo.
-func (v *view) narrowed(since clock.Time) bool {
-	f := &v.Finding
-	if f.Kind != inNetwork || v.Symptom != loss || !v.Live || slices.ContainsFunc(v.faults, func(t *trial) bool { return t != v.trial }) {
-		return false
-	}
-	var targets []netip.Addr
-	for _, w := range v.panel {
-		// The first second may hold the end of the fault.
-		if c := w.since(since.Add(time.Second)); c.versus(v.over(f.Rate), v.over(f.Rate/8)) >= v.Margin {
-			targets = including(targets, w.Flow.Tuple.Dst)
-		}
-	}
-	return len(targets) > 1
 }
 
 // calmOf returns the rate of bad probes that flows had before a fault of the given rate, or else the background.

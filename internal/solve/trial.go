@@ -64,6 +64,8 @@ type trial struct {
 	// Peak is the most that the finding has surely added, and Fell when it was last tried anew for adding less.
 	Peak float64
 	Fell clock.Time
+	// Worst is the most loss that a finding inside the network has added to live flows.
+	Worst float64
 	// Rhythm is that of its loss, if it comes in bursts.
 	Rhythm rhythm
 	// Extent is the share of traffic that the gauges showed to suffer with it.

@@ -23,6 +23,8 @@ type harm struct {
 	Excess                 time.Duration
 	Onset                  clock.Time
 	Even, Bursts, Recorded bool
+	// Worst is its trial's.
+	Worst float64
 	// Shared is set if it has no place, and hurt several agents. Its Flows may yet all be one agent's.
 	Shared bool
 	// Usual is set if it may be how the flows are from now on, as after a reroute or behind a balancer.
@@ -61,7 +63,7 @@ func harmOf(t *trial) harm {
 	f := &t.Finding
 	return harm{
 		Symptom: t.Symptom, Place: t.Suspect, Placed: true, Rate: min(f.Rate, cmp.Or(t.Rise, f.Rate)), Calm: t.Base, Excess: t.Excess,
-		Onset: t.Onset, Even: f.Even, Bursts: f.Bursts, Recorded: !t.Live, Size: 1,
+		Onset: t.Onset, Even: f.Even, Bursts: f.Bursts, Recorded: !t.Live, Size: 1, Worst: t.worst(),
 	}
 }
 
@@ -84,7 +86,8 @@ func (s *Solver) newVigil(h harm) *vigil {
 	s.LastTrial++
 	t := &trial{
 		ID: s.LastTrial, Symptom: h.Symptom, Suspect: h.Place, Tried: []place{h.Place}, Live: !h.Recorded, Base: h.Calm, Excess: h.Excess,
-		Onset: h.Onset, Opened: s.Now, Aimed: s.Now, Dosed: true, Finding: finding{Even: h.Even, Bursts: h.Bursts, At: s.Now}, members: map[seam.FlowID]*member{},
+		Onset: h.Onset, Opened: s.Now, Aimed: s.Now, Dosed: true, Worst: h.Worst,
+		Finding: finding{Even: h.Even, Bursts: h.Bursts, At: s.Now}, members: map[seam.FlowID]*member{},
 	}
 	for _, f := range h.Flows {
 		if f.ID != 0 {
@@ -105,7 +108,7 @@ func (g *vigil) draw(c *court) {
 	t, d := g.Trial, c.selector(g.Harm.Place)
 	t.Calls, t.Drawn, g.Kin = t.Calls[:min(len(t.Calls), 100)], c.now, true
 	if g.Harm.Placed {
-		t.call(c, call{Place: t.Suspect}, d, c.Controls, c.ControlRate)
+		t.call(c, call{Place: t.Suspect}, d, max(c.Controls, c.Panel*int(oneIf(t.Worst >= heavy))), c.ControlRate)
 		if t.Symptom == loss {
 			return
 		}
