@@ -29,6 +29,7 @@ func (in *incident) note(worries []*worry) {
 		h.Shared = w.shared()
 		if len(in.Harms) > 0 {
 			h.Calm = min(h.Calm, in.Harms[0].Calm) // A later trial's past holds the fault.
+			h.News = h.News || slices.ContainsFunc(in.Harms, func(o harm) bool { return o.News && o.Place == h.Place })
 		}
 		h.Usual = h.Usual || in.Why == verdict.Rerouted
 		switch i := slices.IndexFunc(in.Harms, func(o harm) bool { return o.Place == h.Place }); {
@@ -77,6 +78,7 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 	v := &in.Verdict
 	// The longer way has become the usual one if the gauges no longer ring for it.
 	vigils := slices.DeleteFunc(s.vigilsOf(in), func(g *vigil) bool {
+		s.heed(g)
 		return g.Taken || len(worries) == 0 && g.Ended == 0 && g.accepted(&s.params, in.Blinked)
 	})
 	if in.Lost = len(worries) == 0; len(vigils) == 0 {

@@ -37,6 +37,12 @@ func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 	if !over {
 		return notEased, 0
 	}
+	if bursts && v.struckSince(since) {
+		// A small burst is lost in the sum of a long calm.
+		if since = v.Rhythm.Struck; v.watched(since) < quietFor(true) {
+			return eased, since
+		}
+	}
 	// Harm that was no news needs no proof, and its finding hides other faults.
 	if !v.Finding.Quiet || v.Incident != 0 {
 		doubt := 1 - v.watched(since).Seconds()/wellFor.Seconds()

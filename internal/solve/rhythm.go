@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"time"
 
 	"hopscope/internal/model/clock"
@@ -8,39 +9,95 @@ import (
 
 // A rhythm is what has been seen of loss that comes in bursts. A calm is no repair until it has far outlasted the pauses between them.
 type rhythm struct {
-	// Pause is the longest calm after which the loss came back, or 0 if there has been none. Struck is the time of the last burst.
-	Pause  time.Duration
-	Struck clock.Time
+	// Pause and Least are the longest and shortest calm after which the loss came back, or 0 if there has been none.
+	Pause, Least time.Duration
+	// First and Struck are the times of the first and last burst.
+	First, Struck clock.Time
+	// Well is when heavy loss was last seen to stop. Another trial may see it come back.
+	Well clock.Time
 }
 
-func (r *rhythm) add(o rhythm) { r.Pause, r.Struck = max(r.Pause, o.Pause), max(r.Struck, o.Struck) }
+func (r *rhythm) add(o rhythm) {
+	if gap := o.First.Sub(r.Well); r.Well != 0 && gap > swingStep && gap < quietFor(true) {
+		r.paused(gap)
+	}
+	if o.Pause != 0 {
+		r.paused(o.Pause)
+		r.paused(o.Least)
+	}
+	r.First, r.Struck, r.Well = cmp.Or(r.First, o.First), max(r.Struck, o.Struck), max(r.Well, o.Well)
+}
 
-// over returns when a calm has lasted long enough, given when the flows were last out of sight.
+func (r *rhythm) paused(d time.Duration) {
+	r.Pause, r.Least = max(r.Pause, d), min(cmp.Or(r.Least, d), d)
+}
+
+// regular reports whether several pauses have all been about as long, as when a timer brings a link back. No far longer one is then to be feared.
+func (r *rhythm) regular() bool {
+	return r.Pause <= r.Least*5/4+slotLength && r.Struck.Sub(r.First) >= 5*r.Pause
+}
+
+// over returns when a calm has lasted long enough, given when the flows were last out of sight. One short spell may be the first of many.
 func (r *rhythm) over(blinked clock.Time) clock.Time {
-	const pauses, longest = 5, 48 * time.Second
-	if r.Pause == 0 {
+	const longest, short = 48 * time.Second, 5 * time.Second
+	if r.Pause == 0 && (r.Well == 0 || r.First == 0 || r.Struck.Sub(r.First) >= short) {
 		return 0
+	}
+	pauses := time.Duration(5)
+	if r.regular() {
+		pauses = 2
 	}
 	return max(r.Struck, blinked).Add(min(max(pauses*r.Pause, quietFor(true)), longest))
 }
 
 // timeBursts brings the trial's rhythm up to date. A recording has too few probes to show one.
 func (v *view) timeBursts() {
-	const fewest = 3
 	if v.Symptom != loss || !v.Live {
 		return
 	}
+	r := &v.Rhythm
 	var last moment
 	var between count
-	for _, m := range v.course {
-		if m.all.K < fewest || m.all.rate() < heavy || m.all.versus(m.all.rate(), v.base) < v.Margin*2/3 {
+	// Steady loss has worse moments too, but those between them are not clean.
+	clean := func(rate float64) bool {
+		return last.at != 0 && between.rate() < rate/10 && between.versus(v.base, rate/2) >= v.Hurt
+	}
+	for i, m := range v.course {
+		if m.all.K > 0 && !v.isBurst(m.all) && i > 0 && v.course[i-1].at == m.at-1 && v.course[i-1].at != last.at {
+			both := v.course[i-1].all
+			if both.add(m.all, 1); v.isBurst(both) {
+				between.add(v.course[i-1].all, -1)
+				m.all = both // It lies across two slots.
+			}
+		}
+		if !v.isBurst(m.all) {
 			between.add(m.all, 1)
 			continue
 		}
-		// Steady loss has worse moments too, but those between them are not clean.
-		if rate := min(last.all.rate(), m.all.rate()); last.at != 0 && between.rate() < rate/10 && between.versus(v.base, rate/2) >= v.Hurt {
-			v.Rhythm.Pause = max(v.Rhythm.Pause, slotTime(m.at).Sub(slotTime(last.at)))
+		if clean(min(last.all.rate(), m.all.rate())) {
+			r.paused(slotTime(m.at).Sub(slotTime(last.at)))
 		}
-		last, between, v.Rhythm.Struck = m, count{}, max(v.Rhythm.Struck, slotTime(m.at))
+		last, between = m, count{}
+		if r.First == 0 && !v.Retry && v.Opened.Sub(v.Onset) < 2*v.Patience {
+			r.First = v.Onset // An outage's losses are reported late, and its trial sees only the rest.
+		}
+		r.First, r.Struck = cmp.Or(r.First, slotTime(m.at)), max(r.Struck, slotTime(m.at))
 	}
+	if v.p >= 2*heavy && clean(v.p) {
+		r.Well = max(r.Well, slotTime(last.at))
+	}
+}
+
+func (v *view) isBurst(c count) bool {
+	const fewest = 3
+	return c.K >= fewest && c.rate() >= heavy && c.versus(c.rate(), v.base) >= v.Margin*2/3
+}
+
+// struckSince reports whether a burst stands out of the calm since a time. Flows that keep losing for other reasons make none.
+func (v *view) struckSince(since clock.Time) bool {
+	var calm count
+	for _, w := range v.panel {
+		calm.add(w.since(since), 1)
+	}
+	return v.Rhythm.Struck > since && calm.rate() < v.over(heavy/4)
 }

@@ -23,6 +23,8 @@ type harm struct {
 	Excess                 time.Duration
 	Onset                  clock.Time
 	Even, Bursts, Recorded bool
+	// News is set if its flows were seen well before it.
+	News bool
 	// Worst is its trial's.
 	Worst float64
 	// Shared is set if it has no place, and hurt several agents. Its Flows may yet all be one agent's.
@@ -51,6 +53,8 @@ type vigil struct {
 	Doubt string
 	// Taken is set if findings, or a limit, explain its flows.
 	Taken bool
+	// Hushed is set while only quiet findings explain them.
+	Hushed bool
 	// Kin is set once it has drawn other flows than the harm's own.
 	Kin bool
 }
@@ -63,7 +67,7 @@ func harmOf(t *trial) harm {
 	f := &t.Finding
 	return harm{
 		Symptom: t.Symptom, Place: t.Suspect, Placed: true, Rate: min(f.Rate, cmp.Or(t.Rise, f.Rate)), Calm: t.Base, Excess: t.Excess,
-		Onset: t.Onset, Even: f.Even, Bursts: f.Bursts, Recorded: !t.Live, Size: 1, Worst: t.worst(),
+		Onset: t.Onset, Even: f.Even, Bursts: f.Bursts, Recorded: !t.Live, Size: 1, Worst: t.worst(), News: !f.Quiet,
 	}
 }
 
@@ -127,6 +131,10 @@ func (g *vigil) look(c *court) {
 	}
 	if t.Looked = c.now; !t.Live {
 		c = c.recorded()
+	}
+	if g.Hushed {
+		all := *c
+		all.explained, c = func(symptom, *seam.Flow, *trial) bool { return false }, &all
 	}
 	t.forget(c.now.Add(-t.stretched(vigilWindow)))
 	if g.Bequest != "" && t.Symptom == delay {
@@ -269,7 +277,8 @@ func (g *vigil) prescribe(v *view) {
 		g.draw(v.court)
 	}
 	dose := easingDose
-	if g.Doubt != "" || v.now.Sub(g.Hurt) < v.Patience {
+	// Few probes would miss most bursts of a light loss, and so their rhythm.
+	if g.Doubt != "" || v.now.Sub(g.Hurt) < v.Patience && !(g.Harm.Bursts && g.Harm.Rate < heavy && v.Symptom == loss) {
 		dose = holdDose / 2
 	}
 	fresh := keep(v.panel, func(w *witness) bool { return !slices.Contains(heard, w) })

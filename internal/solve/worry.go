@@ -112,7 +112,7 @@ func (v *view) worryOf() *worry {
 	}
 	w.Harm = harm{
 		Symptom: v.Symptom, Place: v.Suspect, Flows: w.Sufferers, Rate: v.p, Calm: calmOf(before, v.base, v.p), Excess: v.Excess,
-		Onset: v.Onset, Even: w.Even, Bursts: v.recurs, Recorded: !v.Live, Usual: v.Symptom == delay && v.p < rises[delay][0], Size: v.p * min(1, w.Reach.Share),
+		Onset: v.Onset, Even: w.Even, Bursts: v.recurs, News: v.wereWell(before), Recorded: !v.Live, Usual: v.Symptom == delay && v.p < rises[delay][0], Size: v.p * min(1, w.Reach.Share),
 	}
 	return w
 }
@@ -192,8 +192,18 @@ func (t *trial) overdue(now clock.Time, began period) bool {
 	if t.Unloaded {
 		wait = undosedFor
 	}
+	if t.relapsed() {
+		return true
+	}
 	// A target that died under another fault has no date of its own.
 	return now.Sub(t.Opened) >= wait && (began.From != 0 && began.At <= t.Opened && !t.Retry && !t.Chronic || t.masked())
+}
+
+// relapsed reports whether heavy loss is back on the flows of a name that has just cleared. That was shown to be no limit.
+func (t *trial) relapsed() bool {
+	return slices.ContainsFunc(t.Cured, func(c cure) bool {
+		return t.Rhythm.First > c.Until && !slices.ContainsFunc(t.Members, func(m *member) bool { return m.Seed && !c.covers(m.Flow, c.Until) })
+	})
 }
 
 func (t *trial) masked() bool {
@@ -307,6 +317,7 @@ func (s *Solver) fret(t *trial) {
 		case w != nil && (w.Began.meets(old.Began) || w.Symptom == delay || old.Trial == t.ID && !w.Outward):
 			// A few flows' past may be calm by chance, so a trial keeps its first date for harm that has no place.
 			w.Began, w.Rerouted, w.Incident = old.Began, w.Rerouted || old.Rerouted, cmp.Or(old.Incident, w.Incident)
+			w.Harm.News = w.Harm.News || old.Harm.News && old.Trial == t.ID
 			w.Echo = old.Echo && !w.Sure && old.Trial == t.ID
 			// A trial that moves on starts its tests afresh, but what they have shown of the harm holds.
 			if w.WayBack = w.WayBack || old.WayBack && !w.Outward && !w.Even; len(w.Prefixes) == 0 && w.WayBack {
@@ -316,7 +327,9 @@ func (s *Solver) fret(t *trial) {
 			// What several agents saw is left to a vigil.
 		case t.Finding.placed():
 			t.Incident, t.Extent = cmp.Or(t.Incident, old.Incident), max(t.Extent, old.Reach.Share)
-			s.absorb(old)
+			if !t.Finding.Quiet || t.Symptom == delay || !t.Live || t.foundSickAgent() {
+				s.absorb(old)
+			}
 		case t.end == atLimit && !t.Swing.Shown:
 			old.Reason, old.Curbed = mayBeLimit, s.Now
 			return false
@@ -325,8 +338,21 @@ func (s *Solver) fret(t *trial) {
 		}
 		return true
 	})
-	if t.worry != nil {
-		s.Worries, t.worry = append(s.Worries, t.worry), nil
+	if w := t.worry; w != nil {
+		if w.Incident == 0 && t.relapsed() {
+			s.revive(w)
+		}
+		s.Worries, t.worry = append(s.Worries, w), nil
+	}
+}
+
+// revive gives a worry the cleared verdict whose place its flows cross. It would otherwise pass for that fault's late echo.
+func (s *Solver) revive(w *worry) {
+	in := first(s.Incidents, func(in *incident) bool {
+		return in.Symptom == loss && !in.open() && in.InNetwork && s.mostlyAcross(w.Sufferers, in.Holds[0])
+	})
+	if in != nil {
+		w.Incident, w.Echo, w.Began.At, in.InNetwork = in.ID, false, max(w.Began.At, in.Verdict.Ended), false
 	}
 }
 
@@ -368,7 +394,9 @@ func (s *Solver) calm() {
 			}
 		}
 		if 2*explained > len(w.Sufferers) {
-			s.absorb(w)
+			if !s.hushed(&w.Harm, w.Sufferers) {
+				s.absorb(w)
+			}
 			return true
 		}
 		ringing := false
