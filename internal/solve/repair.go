@@ -79,6 +79,12 @@ func (v *view) lesser(rate float64, since clock.Time) float64 {
 	if some := slices.Max(sum[len(rates):]); uneven && some >= v.Bracket {
 		return some
 	}
+	// A vigil's few flows may have been picked where a fault spared some, and what is left of it may spare others.
+	if v.Finding.Kind == 0 && !v.Finding.Even {
+		if some := slices.Max(sum[len(rates)+cellOf(heavy) : 2*len(rates)]); some >= v.Bracket {
+			return some
+		}
+	}
 	// The least fault is one that doubles what the flows had, and is more than many paths lose anyway.
 	least := 1
 	for rates[least] < odds.base && least+1 < len(rates) {

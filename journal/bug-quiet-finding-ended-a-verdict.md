@@ -1,0 +1,25 @@
+# A finding that gets no verdict took one away
+
+**Found by** random days in virtual time. It was behind all four verdicts that ended early in 132 days (`-first-day 5001`).
+
+**How it showed.** A verdict on 2 or 3% loss near the targets went while the loss lasted. Another followed some seconds later, or never.
+
+**Cause.** A later trial put the loss down to a target or an area. Its flows' past held the fault, so it took them for always lossy, or it had yet to rule out a limit.
+Such a finding is quiet, but it absorbed the worry, and took the flows of the verdict's vigils.
+
+**Fix.** A harm remembers that its flows were seen well before it. A quiet finding then neither absorbs it nor hides its flows from the vigils, which end it on a repair.
+Harm with no such past still gives way, so a target that was always lossy holds no verdict open.
+
+**Wrong guess.** Barring the absorption alone is not enough, as an [earlier attempt](bug-pause-taken-for-a-repair.md) found: the vigil is left with no flows, and ends the verdict one cut later.
+
+**Test.** `TestLightLossOutlastsItsTrials`.
+
+**Cost.** A vigil may probe a target that a quiet finding probes too.
+
+## Verdicts that stay open
+
+Every stuck verdict of loss that was traced (days 1074, 5060 and 5107) was about a policer that Hopscope's own probes kept full, and not about the day's fault.
+A vigil behind a limit now keeps to its lowest rate, and day 5060 ends well, perhaps by luck. On the others trials fill the policer, and no test shows its loss to follow the load.
+
+**Tried and failed.** Ending the vigil at a limit that three tests had guessed, if its flows were never seen well. They had been, under less load, so nothing changed.
+Without that condition a real heavy fault could go the same way. Day 1074 stays in `TestDaysThatEndWrongly`.
