@@ -12,6 +12,10 @@ Harm with no such past still gives way, so a target that was always lossy holds 
 
 **Wrong guess.** Barring the absorption alone is not enough, as an [earlier attempt](bug-pause-taken-for-a-repair.md) found: the vigil is left with no flows, and ends the verdict one cut later.
 
+At first a trial kept that memory wherever it moved. One that ended up at a target which was always lossy then held its verdict open (day 7056), so it is dropped at an end.
+
+**Left.** Days 3063 and 7002 still lose a verdict on light loss, and day 7026 is cleared as 5% on an eighth of the flows remains. They were not traced to the end.
+
 **Test.** `TestLightLossOutlastsItsTrials`.
 
 **Cost.** A vigil may probe a target that a quiet finding probes too.
@@ -19,7 +23,9 @@ Harm with no such past still gives way, so a target that was always lossy holds 
 ## Verdicts that stay open
 
 Every stuck verdict of loss that was traced (days 1074, 5060 and 5107) was about a policer that Hopscope's own probes kept full, and not about the day's fault.
-A vigil behind a limit now keeps to its lowest rate, and day 5060 ends well, perhaps by luck. On the others trials fill the policer, and no test shows its loss to follow the load.
+Trials and vigils fill it, and no test shows its loss to follow the load. This is not mended.
 
-**Tried and failed.** Ending the vigil at a limit that three tests had guessed, if its flows were never seen well. They had been, under less load, so nothing changed.
+**Tried and failed.** Keeping a vigil behind a limit to its lowest rate mended day 5060 only, and missed bursts behind a limit that was guessed wrongly: two false all-clears.
+
+Also in vain was ending the vigil at a limit that three tests had guessed, if its flows were never seen well. They had been, under less load, so nothing changed.
 Without that condition a real heavy fault could go the same way. Day 1074 stays in `TestDaysThatEndWrongly`.

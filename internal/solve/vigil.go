@@ -281,9 +281,6 @@ func (g *vigil) prescribe(v *view) {
 	if g.Doubt != "" || v.now.Sub(g.Hurt) < v.Patience && !(g.Harm.Bursts && g.Harm.Rate < heavy && v.Symptom == loss) {
 		dose = holdDose / 2
 	}
-	if v.Symptom == loss && v.mostlyLimited(v.panel) {
-		dose = holdDose / 2 // More would fill the limit.
-	}
 	fresh := keep(v.panel, func(w *witness) bool { return !slices.Contains(heard, w) })
 	slices.Reverse(fresh)
 	want := prescription{}

@@ -317,7 +317,8 @@ func (s *Solver) fret(t *trial) {
 		case w != nil && (w.Began.meets(old.Began) || w.Symptom == delay || old.Trial == t.ID && !w.Outward):
 			// A few flows' past may be calm by chance, so a trial keeps its first date for harm that has no place.
 			w.Began, w.Rerouted, w.Incident = old.Began, w.Rerouted || old.Rerouted, cmp.Or(old.Incident, w.Incident)
-			w.Harm.News = w.Harm.News || old.Harm.News && old.Trial == t.ID
+			// Fewer flows show less of their past. But the target that a trial ends up at may always have been lossy.
+			w.Harm.News = w.Harm.News || old.Harm.News && old.Trial == t.ID && !t.Suspect.isEnd()
 			w.Echo = old.Echo && !w.Sure && old.Trial == t.ID
 			// A trial that moves on starts its tests afresh, but what they have shown of the harm holds.
 			if w.WayBack = w.WayBack || old.WayBack && !w.Outward && !w.Even; len(w.Prefixes) == 0 && w.WayBack {

@@ -27,10 +27,10 @@ func TestRegularBurstsClearInThePromisedTime(t *testing.T) {
 }
 
 // TestLightLossOutlastsItsTrials replays days on which a late trial took the loss for a target that was always lossy, and one of slight bursts,
-// and one on which it eased on some of a vigil's flows and left the others.
+// and one on which it eased on some of a vigil's flows and left the others. On the last, a target really was always lossy.
 func TestLightLossOutlastsItsTrials(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{3043, 5088, 5102, 20, 5068} {
+	for _, seed := range []uint64{3043, 5088, 5102, 20, 5068, 7056} {
 		runDay(t, seed, mustEndWell)
 	}
 }
