@@ -29,3 +29,14 @@ Trials and vigils fill it, and no test shows its loss to follow the load. This i
 
 Also in vain was ending the vigil at a limit that three tests had guessed, if its flows were never seen well. They had been, under less load, so nothing changed.
 Without that condition a real heavy fault could go the same way. Day 1074 stays in `TestDaysThatEndWrongly`.
+
+## Measured
+
+With 6 agents, and the other fixes to the endings of loss. The runs after were made a few small changes before the last.
+
+| days | before | after |
+| --- | --- | --- |
+| 132 that were used to find the causes (`-first-day 5001`) | 4 false all-clears, 1 stuck | 1 (day 5068, mended since), 2 stuck |
+| 77 fresh (`-first-day 7001`) | 1 false all-clear, 2 stuck | 2, and 1 stuck (day 7056, mended since) |
+
+The fresh days show no gain, and are too few to show a small one.
