@@ -429,7 +429,7 @@ func (v *view) narrow(all []*rival) {
 // mayNotNarrow reports whether anything stands against cutting the finding down to a claim, whose first router's replies give the evidence near.
 func (v *view) mayNotNarrow(c *claim, near float64) bool {
 	f := &v.Finding
-	return near >= v.Bracket && c.along.from > f.From || c.along.to < f.To && v.runsOn(c) ||
+	return c.along.from > f.From && (near >= v.Bracket || v.mayLieBefore(c.along, near)) || c.along.to < f.To && v.runsOn(c) ||
 		c.unfilled || v.forgets(c) || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 

@@ -21,7 +21,8 @@ func (v *view) objection(c *claim, all []*rival, best *rival) string {
 		v.spell(c, all, best)
 	}
 	// Replies that suffer before the claim outweigh all but a thorough clearing of the link before it.
-	for v.near, v.far = v.bracket(c.ends); v.near >= v.Bracket && c.along.from > 1 && !v.clearedAt(all, c.along.witness, c.along.from); {
+	for v.near, v.far = v.bracket(c.ends); v.mayLieBefore(c.along, v.near) ||
+		v.near >= v.Bracket && c.along.from > 1 && !v.clearedAt(all, c.along.witness, c.along.from); {
 		c.along.from = c.along.legs[c.along.from].within.from
 		v.spell(c, all, best)
 		v.near, v.far = v.bracket(c.ends)

@@ -15,7 +15,8 @@ import (
 func (v *view) addParallels(c *claim) {
 	// Half of the flows at twice the rate look the same at first.
 	surelyEven := v.sum.evenness() >= v.Witness
-	for _, l := range slices.Clone(c.Links) {
+	own := slices.Clone(c.Links)
+	for _, l := range own {
 		answers := v.router(l.Far).Answers
 		if surelyEven && !v.answersTwoWays(l.Far) {
 			continue
@@ -38,7 +39,66 @@ func (v *view) addParallels(c *claim) {
 		byLinkOut := answers == seam.ByLinkOut || answers == seam.Unknown && !isEven(v.cell) && len(parallels) == 0
 		c.unfilled = c.unfilled || len(c.Links) == had && !surelyEven && byLinkOut && len(v.kinOf(l.Far)) > 1
 	}
-	c.unfilled = c.unfilled || len(c.awaited) > 0 || len(c.akin) > 0 && v.routers(c.along)+len(c.akin) > v.MaxRouters
+	more := len(c.akin) + v.addUnaddressed(c, own)
+	c.unfilled = c.unfilled || len(c.awaited) > 0 || more > 0 && v.routers(c.along)+more > v.MaxRouters
+}
+
+// addUnaddressed adds the links that may run beside a claim's own without an address, and counts the routers that they seem to lead to.
+func (v *view) addUnaddressed(c *claim, own []verdict.Link) (routers int) {
+	if isEven(v.cell) {
+		return 0
+	}
+	for _, l := range own {
+		for _, p := range v.unaddressed(l) {
+			c.list(v.atlas, p)
+			routers += int(oneIf(v.router(p.Far).Kin != v.router(l.Far).Kin))
+		}
+	}
+	return routers
+}
+
+// unaddressed returns the links of l's near router that traces show only the other way, from what may be its far router.
+// If that one's replies never leave by such a link, the probes that take it pass for those of l.
+func (v *view) unaddressed(l verdict.Link) (links []verdict.Link) {
+	if l.HiddenHops > 0 || v.router(l.Far).Answers == seam.ByOneAddress {
+		return nil
+	}
+	for _, near := range v.kinOf(l.Near) {
+		if v.router(near).Answers == seam.ByOneAddress || v.leadsOut(near) {
+			continue
+		}
+		ins := slices.DeleteFunc(slices.Clone(v.gauges.into[near]), func(in *lane) bool { return in.Step.Gap > 0 || in.Step.Near == l.Far })
+		if i := slices.IndexFunc(ins, func(in *lane) bool { return v.mayBeFar(l, in.Step.Near) }); i >= 0 {
+			links = append(links, verdict.Link{Near: near, Far: ins[i].Step.Near})
+		}
+	}
+	return links
+}
+
+// follows reports whether a trace shows an address right after the likely router of another.
+func (c *court) follows(addr, before netip.Addr) bool {
+	return slices.ContainsFunc(c.gauges.into[addr], func(in *lane) bool {
+		return in.Step.Gap == 0 && c.router(in.Step.Near).Kin == c.router(before).Kin
+	})
+}
+
+// leadsOut reports whether traces leave a router by the link that one of its addresses is on.
+func (c *court) leadsOut(addr netip.Addr) bool {
+	return slices.ContainsFunc(verdict.Mates(addr), func(mate netip.Addr) bool {
+		// An address that pairs with this one in a /30 may pair with another of the router's in a /31.
+		closest := verdict.Mates(mate)[0]
+		return c.follows(mate, addr) && (closest == addr || c.router(closest).Kin != c.router(addr).Kin)
+	})
+}
+
+// mayBeFar reports whether an address may be that of a link's far router. One that a path shows beside that router is not,
+// and nor is one that the near router is seen to lead to.
+func (v *view) mayBeFar(l verdict.Link, addr netip.Addr) bool {
+	far, other := v.router(l.Far).Kin, v.router(addr)
+	follows := func(a netip.Addr) bool { return v.follows(a, l.Near) }
+	both := func(w *witness) bool { return w.meet(far) >= 0 && w.meet(other.Kin) >= 0 }
+	return other.Kin == far || other.Answers != seam.ByOneAddress && !slices.ContainsFunc(v.kinOf(addr), follows) &&
+		!slices.ContainsFunc(v.panel, both) && !slices.ContainsFunc(v.others, both)
 }
 
 // harmAcross is the evidence that a link's flows suffer. Even if all flows at one address do, only some may at the next.
@@ -96,4 +156,30 @@ func (v *view) answersTwoWays(addr netip.Addr) bool {
 		}
 	}
 	return slices.ContainsFunc(with, func(site string) bool { return slices.Contains(without, site) })
+}
+
+// mayLieBefore reports whether the fault may be on one of several links into a claim's first router, whose replies give the evidence near.
+// One hash may pick both that link and the next. The flows that part there then clear only its twins, and nothing but those replies tells.
+func (v *view) mayLieBefore(b bounds, near float64) bool {
+	first := &b.path[b.from]
+	if b.from < 2 || near <= -v.Outward || first.oneLink() {
+		return false
+	}
+	// Traces the other way show such links, as two addresses that lead to one next hop. They need not have been joined.
+	ledFrom := map[netip.Addr]netip.Addr{}
+	for _, out := range v.gauges.from[first.addr] {
+		far := v.router(out.Step.Far)
+		if out.Step.Gap > 0 || far.Answers == seam.ByLinkOut || b.meet(far.Kin) > b.from {
+			continue
+		}
+		for _, next := range v.gauges.from[out.Step.Far] {
+			if to := next.Step.Far; next.Step.Gap == 0 && to.IsValid() && v.router(to).Answers != seam.ByOneAddress {
+				if ledFrom[to].IsValid() {
+					return true
+				}
+				ledFrom[to] = out.Step.Far
+			}
+		}
+	}
+	return false
 }

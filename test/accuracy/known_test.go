@@ -46,6 +46,7 @@ func TestMendedClaims(t *testing.T) {
 		"narrowed while the rest is open":      swept("chain", 9163, "router:r32"),
 		"one address stands for several links": benched("loop", "plain", "internet", 5010),
 		"a link out that passes for a link in": benched("loop", "plain", "internet", 5075),
+		"a parallel link with no address":      swept("mesh", 9167, "link:l133:r50"),
 		"a link that no trace shows":           benched("loop", "plain", "chain", 5013),
 		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
 	} {
@@ -65,7 +66,6 @@ func TestKnownClaims(t *testing.T) {
 		"a router with unjoined addresses": swept("chain", 9038, "router:r24"),
 		"a way out named as a way back":    swept("mesh", 9031, "link:l109:r38"),
 		"a way back that fools siblings":   swept("chain", 9206, "link:l34:r20"),
-		"a parallel link with no address":  swept("mesh", 9167, "link:l133:r50"),
 		"a full policer":                   swept("internet", 9134, "link:l348:r131"),
 		"a hole hides a limited router":    played("reroutes-2"),
 		"a link that other probes clear":   benched("loop", "plain", "internet", 5005),
