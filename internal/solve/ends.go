@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"time"
 
 	"hopscope/internal/model/verdict"
 )
@@ -31,7 +32,7 @@ func (v *view) blameEnd(all, open []*rival) {
 	case (end.Kind == stub || v.Symptom == delay) && unevenBy(end.on) >= v.Margin:
 		v.why = onWayBack // Hosts do not pick among their flows, and nothing before them is left.
 		return
-	case end.Kind == target && v.mayBeChance(end):
+	case end.Kind == target && (v.mayBeChance(end) || news && v.mayBeSwamped(end)):
 		return
 	}
 	f := finding{Kind: atEnd, Holds: []place{end.drawable()}, At: cmp.Or(v.Finding.At, v.now), Evidence: v.Finding.Evidence}
@@ -157,4 +158,12 @@ func (v *view) mayBeChance(end *rival) bool {
 		wider = max(wider, min(beside[cell], v.Sure)+own[cell])
 	}
 	return own.even()-wider < v.Bracket
+}
+
+// mayBeSwamped reports whether a target began to lose heavily while its flows were new, and they still are.
+// Agents trace those, which no count shows. That can take all the replies of a host that limits them, whatever a trial sends.
+func (v *view) mayBeSwamped(end *rival) bool {
+	const tracedFor = 30 * time.Second
+	old := max(v.now.Add(-tracedFor), v.Onset.Add(-tracedFor/2))
+	return v.Live && v.p > heavy && !slices.ContainsFunc(end.on, func(c crossing) bool { return c.Flow.Moved || c.Flow.Since <= old })
 }

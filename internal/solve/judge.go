@@ -389,10 +389,11 @@ func (v *view) steadilyLate() float64 {
 
 // name makes the claim the trial's finding, unless it has a narrower one.
 func (v *view) name(c *claim, twoWay bool, all, open []*rival) {
-	if twoWay {
+	f := &v.Finding
+	// Every look is another chance for a weak witness to drop the way back by luck. The name stands while more probes are sent.
+	if twoWay = twoWay || f.TwoWay && v.Live && v.bearing.second() < v.Outward-v.Bracket; twoWay {
 		c.mirror()
 	}
-	f := &v.Finding
 	if f.placed() && v.stands(open) && !v.narrower(c) {
 		f.Final = c.Scope != verdict.ScopeSegment && !v.mayBeRouter(open)
 		return

@@ -69,6 +69,8 @@ type view struct {
 	// least is p less its error, and less what faults on ways back may add. Too high a rate would clear the true place.
 	least float64
 	heard []hearing
+	// controls holds the flows that avoid the suspect in a pair, once they are needed.
+	controls map[*witness]bool
 
 	// These are what the look has come to. Why is what stands in the way of a name.
 	weighed   []*rival

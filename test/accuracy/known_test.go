@@ -47,6 +47,7 @@ func TestMendedClaims(t *testing.T) {
 		"one address stands for several links": benched("loop", "plain", "internet", 5010),
 		"a link out that passes for a link in": benched("loop", "plain", "internet", 5075),
 		"a parallel link with no address":      swept("mesh", 9167, "link:l133:r50"),
+		"a link that other probes clear":       benched("loop", "plain", "internet", 5005),
 		"a link that no trace shows":           benched("loop", "plain", "chain", 5013),
 		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
 	} {
@@ -68,7 +69,6 @@ func TestKnownClaims(t *testing.T) {
 		"a way back that fools siblings":   swept("chain", 9206, "link:l34:r20"),
 		"a full policer":                   swept("internet", 9134, "link:l348:r131"),
 		"a hole hides a limited router":    played("reroutes-2"),
-		"a link that other probes clear":   benched("loop", "plain", "internet", 5005),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
