@@ -68,6 +68,7 @@ func TestKnownClaims(t *testing.T) {
 		"a way out named as a way back":    swept("mesh", 9031, "link:l109:r38"),
 		"a way back that fools siblings":   swept("chain", 9206, "link:l34:r20"),
 		"a full policer":                   swept("internet", 9134, "link:l348:r131"),
+		"replies leave by the next link":   benched("loop", "plain", "mesh", 7006),
 		"a hole hides a limited router":    played("reroutes-2"),
 	} {
 		t.Run(cause, func(t *testing.T) {
