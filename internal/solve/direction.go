@@ -80,6 +80,14 @@ func (v *view) pairs(among map[*witness]bool) []match {
 	return matches
 }
 
+// mute reports whether a pair shows nothing of the fault.
+func (v *view) mute(m match) bool {
+	return m.treated.N == 0 || m.control.N == 0 || v.otherwiseHurt(m.treated) || v.otherwiseHurt(m.control)
+}
+
+// otherwiseHurt reports whether a flow loses far more than the fault can do. It has another cause, such as a limit.
+func (v *view) otherwiseHurt(w *witness) bool { return w.K >= 4 && w.rate() >= 4*v.over(v.p) }
+
 // maxSpares is how many more flows one pair may get.
 const maxSpares = 3
 
@@ -200,8 +208,11 @@ func (v *view) direction(claim *claim, all, open []*rival) bearing {
 		if claim.Scope == verdict.ScopeRouter && v.surelyOn(open[0], m.control) || claim.holdsAll(m.control) {
 			continue
 		}
+		if b.controls += m.control.gain[v.cell]; v.mute(m) {
+			continue
+		}
 		u := unit{m, v.compare(m, spares[m.treated])}
-		b.siblings, b.controls = b.siblings+u.evidence, b.controls+m.control.gain[v.cell]
+		b.siblings += u.evidence
 		if i, j, ok := m.meeting(); ok {
 			// Replies from two addresses may take two ways back, and then one agent's pairs are one draw.
 			asker := [2]netip.Addr{m.treated.path[0].addr, m.treated.path[i].addr}
@@ -276,10 +287,21 @@ func (w *witness) ends() [2]place {
 // mayBeOnWayOut reports whether a place on the way out still explains the harm. That some of its flows are spared does not clear it,
 // and siblings that suffer alike do not if they may cross it too, or if the replies of its own routers point to it.
 func (v *view) mayBeOnWayOut(open []*rival) bool {
-	unrefuted := v.bearing.controls < v.Witness && v.far > -v.Bracket
+	pairs := v.pairs(nil)
 	return slices.ContainsFunc(open, func(r *rival) bool {
+		unrefuted := v.harmAround(r, pairs) < v.Witness && min(v.far, r.hops) > -v.Bracket
 		return !r.isEnd() && (unrefuted || isEven(r.cell) && max(r.beside, r.hops) >= v.Witness)
 	})
+}
+
+// harmAround is the evidence that the siblings suffer which surely go round a rival.
+func (v *view) harmAround(r *rival, pairs []match) (harm float64) {
+	for _, m := range pairs {
+		if may, _ := v.crosses(r, m.control); !may {
+			harm += m.control.gain[v.cell]
+		}
+	}
+	return harm
 }
 
 // inside returns flows that suffer though their own agent and target are well, so that the fault lies between.

@@ -51,6 +51,8 @@ type swing struct {
 type dose struct {
 	count
 	load float64
+	// at is its slot, if it is of just one.
+	at int64
 }
 
 func pooled(doses []dose) (sum dose) {
@@ -77,8 +79,7 @@ func (v *view) dosed() bool {
 
 func (v *view) testDose() {
 	v.tested = keep(v.panel, func(w *witness) bool {
-		// A flow that suffers far more than the rest has another cause, such as its target's limit.
-		return (isEven(v.cell) || w.suffers[v.cell] > 0.7) && (w.K < 4 || w.rate() < 4*v.over(v.p))
+		return (isEven(v.cell) || w.suffers[v.cell] > 0.7) && !v.otherwiseHurt(w)
 	})
 	rested := v.doubt()
 	lanes := v.gauges.across(v.selector(v.Suspect))
@@ -123,7 +124,8 @@ func (v *view) testDose() {
 	// Heavy loss that wavers is no fault's. It shows a limit only if it was there at the highest load.
 	wavers := min(-steadiness, 3*mostContrast) * oneIf(all.rate() > heavy)
 	fault, limit = fault+max(0, steadiness), max(limit, wavers*oneIf(2*top.rate() > all.rate()))
-	if fresh && !mapping && !v.Suspect.isEnd() {
+	// An onset speaks for a fault only while no unseen load shows itself.
+	if fresh && !mapping && !v.Suspect.isEnd() && wavers < v.Margin {
 		fault += v.sinceOnset(v.beganUnloaded(lanes, all.rate(), passed), spells, len(settled))
 	}
 	// A limit lets through what it has carried before, so an outage is none, however it comes and goes.
@@ -142,6 +144,7 @@ func (v *view) testDose() {
 	// A host that answers only a trickle does so at any dose that a swing can set.
 	trickle := v.Suspect.Kind == target && all.rate() > 0.7 && all.N-all.K >= 3 && passed < unseenAtHost
 	v.Dosed, v.Unloaded = fault-max(limit, wavers, followsLoad(settled)) >= needed && !trickle, limit < fault+v.Bracket
+	v.Dosed = v.Dosed && !v.shedSurge(spells, outage)
 	v.faultOdds, v.limitOdds = fault, limit
 	if v.isLimit(all, fresh, mapping) || trickle && len(v.Swing.Turns) > 1 {
 		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
@@ -391,14 +394,18 @@ func (v *view) spells(lanes []*lane, steady, part float64) [][]dose {
 	turns := append([]clock.Time{v.Opened, v.Opened.Add(v.starting())}, v.Swing.Turns...)
 	spells := make([][]dose, 1)
 	for i, d := range doses {
-		at := first + int64(i)
-		d.load += part * (steady + max(0, extra(lanes, at)-d.load))
-		for len(turns) > 0 && at >= slotOf(turns[0].Add(orderLag+slotLength/2)) {
+		d.at = first + int64(i)
+		d.load += part * (steady + max(0, extra(lanes, d.at)-d.load))
+		for len(turns) > 0 && d.at >= slotOf(turns[0].Add(orderLag+slotLength/2)) {
 			turns, spells = turns[1:], append(spells, nil)
 		}
 		if d.N > 0 {
 			spells[len(spells)-1] = append(spells[len(spells)-1], d)
 		}
+	}
+	// Spells whose probes are forgotten must not pass for time that the loss has lasted.
+	for len(spells) > 3 && len(spells[0])+len(spells[1])+len(spells[2]) == 0 {
+		spells = spells[1:]
 	}
 	return spells
 }

@@ -30,6 +30,9 @@ func (s step) before() netip.Addr {
 	return s.path[s.legs[s.legs[s.ttl].within.from].within.from].Kin
 }
 
+// byLinkOut reports whether the step's two addresses are those of one link.
+func (s step) byLinkOut() bool { return slices.Contains(verdict.Mates(s.far().addr), s.near().addr) }
+
 // rungs returns one for each distance from the suspect at which no other rival stands for all the flows that suffer.
 func (v *view) rungs(rivals []*rival, harm func(*witness) float64) (rungs []*rival) {
 	for offset := -rungReach; offset <= rungReach; offset++ {
@@ -111,10 +114,15 @@ func pieces(steps []step) (n int) {
 		}
 		return e
 	}
+	// Where one address after a router is of a link out, so may any be that leads into silence.
+	linksOut := map[netip.Addr]bool{}
+	for _, s := range steps {
+		linksOut[s.before()] = linksOut[s.before()] || s.byLinkOut()
+	}
 	seen := map[end]bool{}
 	for _, s := range steps {
 		near, far := end{s.near().Kin, 0}, end{s.far().addr, 1}
-		if slices.Contains(verdict.Mates(far.addr), s.near().addr) {
+		if s.byLinkOut() || s.path[s.ttl].hole() && linksOut[s.before()] {
 			near = end{s.before(), 2} // Its address is that of the link out, and so says nothing of which router it is.
 		}
 		for _, e := range [...]end{near, far} {

@@ -25,9 +25,7 @@ func (v *view) wayBack(best *rival) verdict.Rival {
 			addTo(&d.OneWay, c.count)
 		}
 	}
-	// A flow that loses far more than the fault can do has another cause, and its pair shows nothing.
-	mute := func(w *witness) bool { return w.N == 0 || w.K >= 4 && w.rate() >= 4*v.over(v.p) }
-	pairs := slices.DeleteFunc(v.pairs(among), func(m match) bool { return mute(m.treated) || mute(m.control) })
+	pairs := slices.DeleteFunc(v.pairs(among), v.mute)
 	for _, m := range pairs {
 		addTo(&d.Crossing, m.treated.count)
 		addTo(&d.Beside, m.control.count)

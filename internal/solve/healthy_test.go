@@ -1,0 +1,81 @@
+package solve
+
+import (
+	"net/netip"
+	"testing"
+
+	"hopscope/internal/model/seam"
+)
+
+// pairOf makes a view of one flow across the link from a to b, and its sibling. Both suffer.
+func pairOf(control string) (*view, match) {
+	v, flows := viewOf(map[string]float64{"sabz": 10, control: 10})
+	m := match{flows["sabz"], flows[control]}
+	m.treated.Flow.ID, m.control.Flow.ID = 1, 2
+	m.treated.crosses, m.treated.at, m.treated.anchor = true, stretch{2, 3}, 3
+	v.panel, v.others, v.byID = []*witness{m.treated}, []*witness{m.control}, map[seam.FlowID]*witness{1: m.treated, 2: m.control}
+	v.Couples, v.odds, v.p = []pair{{1, 2}}, newOdds(0.001), 0.03
+	v.renewChart()
+	v.draw()
+	return v, m
+}
+
+func TestSiblingsThatMayCrossAPlaceDoNotClearIt(t *testing.T) {
+	// A router before b has the addresses a and x, and b is short of replies.
+	for control, want := range map[string]bool{"sx*z": true, "sxyz": false} {
+		v, m := pairOf(control)
+		v.bearing.controls = 10
+		into := &rival{place: place{Kind: arrival, Far: hopAddr('b')}, nears: []netip.Addr{hopAddr('a'), hopAddr('x')}}
+		into.join(m.treated, 3, true)
+		if got := v.mayBeOnWayOut([]*rival{into}); got != want {
+			t.Errorf("beside %s the link is still open: %v, want %v", control, got, want)
+		}
+	}
+}
+
+func TestAFlowThatLosesFarMoreThanTheFaultShowsNoDirection(t *testing.T) {
+	for lost, want := range map[float64]bool{6: true, 100: false} {
+		v, m := pairOf("sxyz")
+		m.treated.count, m.control.count = count{200, lost}, count{200, 0}
+		along := bounds{m.treated, m.treated.at}
+		if b := v.direction(&claim{along: along, ends: []bounds{along}}, nil, nil); b.siblings > 0 != want {
+			t.Errorf("%v lost of 200 gives %.2f nats", lost, b.siblings)
+		}
+	}
+}
+
+func TestTheLossOfAPastSurgeIsForgotten(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost []float64
+		kept int
+	}{
+		"steady":  {[]float64{9, 12, 7, 10, 6, 9, 8, 7}, 8},
+		"growing": {[]float64{9, 9, 9, 9, 60, 60, 60, 60}, 8},
+		"a surge": {[]float64{9, 60, 50, 9, 9, 9, 9, 9}, 5},
+	} {
+		v, _ := pairOf("sxyz")
+		v.Suspect = place{Kind: arrival, Far: hopAddr('b')}
+		var doses []dose
+		probes := &arm{}
+		for i, lost := range c.lost {
+			d := dose{count: count{300, lost}, at: int64(100 + i)}
+			doses, probes.Slots = append(doses, d), append(probes.Slots, slot{At: d.at, Both: d.count})
+		}
+		v.Members = []*member{{Arms: []*arm{probes}}}
+		if shed := v.shedSurge([][]dose{doses}, 0); len(probes.Slots) != c.kept || shed != (c.kept < len(c.lost)) {
+			t.Errorf("%s: shed %v and kept %d slots, want %d", name, shed, len(probes.Slots), c.kept)
+		}
+	}
+}
+
+func TestAnAddressBeforeSilenceMayBeOfALinkOutToo(t *testing.T) {
+	// The addresses b and c are the two ends of one link, and b and k are not.
+	for other, want := range map[string]int{"sbcz": 1, "sbkz": 2} {
+		v, flows := viewOf(map[string]float64{"sp*z": 10, other: 10})
+		v.renewChart()
+		v.draw()
+		if got := pieces([]step{{flows["sp*z"], 3}, {flows[other], 3}}); got != want {
+			t.Errorf("beside %s there are %d pieces, want %d", other, got, want)
+		}
+	}
+}

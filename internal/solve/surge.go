@@ -1,0 +1,31 @@
+package solve
+
+import "slices"
+
+// A limit that fills for a moment can sit among flows that lose a little all the time, as on their way back.
+// The moment then shows a place, and the steady loss passes the dose test. A name must rest on one harm.
+
+// shedSurge forgets the probes of a past time that lost far more than is lost now, and reports whether there was one.
+// Outages and light bursts come and go by nature.
+func (v *view) shedSurge(spells [][]dose, outage float64) bool {
+	doses := slices.Concat(spells...)
+	all := pooled(doses)
+	if !v.testing() || v.Suspect.isEnd() || outage >= v.Hurt || v.recurs && all.rate() <= heavy {
+		return false
+	}
+	var before count
+	end, most := int64(0), v.Margin
+	for _, d := range doses {
+		after := count{all.N - before.N, all.K - before.K}
+		if before.N > 0 && before.rate() > 2*after.rate() {
+			if fall := before.versus(min(before.rate(), 0.99), all.rate()) + after.versus(max(after.rate(), v.base), all.rate()); fall > most {
+				end, most = d.at, fall
+			}
+		}
+		before.add(d.count, 1)
+	}
+	if end != 0 {
+		v.forget(slotTime(end))
+	}
+	return end != 0
+}
