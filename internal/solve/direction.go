@@ -289,7 +289,8 @@ func (w *witness) ends() [2]place {
 func (v *view) mayBeOnWayOut(open []*rival) bool {
 	pairs := v.pairs(nil)
 	return slices.ContainsFunc(open, func(r *rival) bool {
-		unrefuted := v.harmAround(r, pairs) < v.Witness && min(v.far, r.hops) > -v.Bracket
+		// The claim's last router speaks only for the claim, and yields to the rival's own routers.
+		unrefuted := v.harmAround(r, pairs) < v.Witness && (min(v.far, r.hops) > -v.Bracket || r.hops >= v.Witness)
 		return !r.isEnd() && (unrefuted || isEven(r.cell) && max(r.beside, r.hops) >= v.Witness)
 	})
 }
