@@ -44,18 +44,23 @@ func (v *view) eliminate() (all, open []*rival) {
 			}
 		}
 	}
+	var likeliest *rival
 	best, hops := math.Inf(-1), 0.0
 	for _, r := range all {
 		if r.weighed && r.cleared < v.Sure+openBy && r.score() > best {
-			best, hops = r.score(), r.hops
+			likeliest, best, hops = r, r.score(), r.hops
 		}
 	}
+	inlet := v.inletBefore(likeliest, all)
 	sum := 0.0
 	for _, r := range all {
 		r.against = best - r.score()
 		if r.cleared >= v.Sure+openBy || !r.weighed {
 			// One router's run of luck must not clear a place that the replies of the others speak for.
 			r.against = max(r.against, r.cleared-max(0, r.hops-hops), r.outdone)
+		}
+		if r == inlet {
+			r.against = min(r.against, v.Bracket)
 		}
 		r.chance = math.Exp(-r.against)
 		if sum += r.chance; r.against < v.Sure+openBy {
