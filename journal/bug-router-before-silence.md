@@ -11,7 +11,7 @@ One next hop was silent, so the router counted as two pieces, and was too unlike
 
 **Tests.** `TestAnAddressBeforeSilenceMayBeOfALinkOutToo`, and a replay in `TestHealthyPlacesBesideAFault`.
 
-**Cost.** That fault is `undetermined`.
+**Cost.** That fault is `undetermined`. With the other fixes of this search, 261 of the same 597 lossy routers were named, against 264, and 21 other claims were too wide, against 19.
 
 **What did not work.** Going by how the map says that an address answers changed nothing here.
 

@@ -14,4 +14,4 @@ Written networks with parallel links, silent and limited routers showed it once 
 
 **Cost.** Four of the five wrong names went. Of 23 true ways back that had been named, 19 still are. The rest are `undetermined`.
 
-**Left.** `--family internet --seed 42006 --only router:r102` is still named `return_path`. That router carries replies too, and every router that answers on the way out is clean.
+**Left.** `--family internet --seed 42006 --only router:r102` is still named `return_path`. That router carries replies too, and every router that answers on the way out is clean. So is `router:r108` there, which was not before: any change deals a run again.
