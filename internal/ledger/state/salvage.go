@@ -156,15 +156,16 @@ func (s *State) StrayList(stray *State, name api.Setting) (_ *Command, objection
 	subject := ListSubject(name)
 	own, theirs, author := s.lineage(subject), stray.lineage(subject), stray.Overwrites[subject].Author
 	newest := theirs[len(theirs)-1]
+	ownIsEarlier, theirsIsEarlier := s.Overwrites[subject].Number == 0, stray.Overwrites[subject].Number == 0
 	switch {
-	case slices.Contains(own, newest):
+	case slices.Contains(own, newest), theirsIsEarlier && s.hadEarlierLists(stray):
 		return nil, nil
 	case s.Revoked[author]:
 		objection = errors.New("its author is revoked")
-	case stray.Overwrites[subject].Number == 0 && slices.ContainsFunc(s.Revocations(), func(id string) bool { return !stray.Revoked[id] }):
+	case theirsIsEarlier && slices.ContainsFunc(s.Revocations(), func(id string) bool { return !stray.Revoked[id] }):
 		objection = errors.New("an earlier version saved it without its author, who may be revoked")
-	case own != nil && !slices.Contains(theirs, own[len(own)-1]):
-		objection = errors.New("the cluster has a list that this log never had, so either may be the later")
+	case own != nil && !slices.Contains(theirs, own[len(own)-1]) && (!ownIsEarlier || !stray.hadEarlierLists(s)):
+		objection = errors.New("nothing shows that it was set on top of the cluster's list, so either may be the later")
 	default:
 		// Even the same text is set again, or a list from between the two would pass for later.
 		return &Command{Author: author, Subject: subject, After: s.Commands, Origin: newest}, nil

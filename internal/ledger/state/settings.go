@@ -71,21 +71,44 @@ type upload struct {
 	Packed []byte
 }
 
+// uploads keeps those of earlier releases apart, since nothing else tells how their lists descend.
+func (s *State) uploads() *[]*upload {
+	if s.earlier() {
+		return &s.Uploads
+	}
+	for _, u := range s.Uploads {
+		u.Packed = nil // It can no longer be finished.
+	}
+	return &s.LaterUploads
+}
+
+// hadEarlierLists reports that this history has had every list that earlier releases saved in the other.
+func (s *State) hadEarlierLists(other *State) bool {
+	theirs := other.Uploads
+	if len(theirs) == 0 {
+		return false
+	}
+	shared := 1 + slices.IndexFunc(s.Uploads, func(u *upload) bool { return u.ID == theirs[len(theirs)-1].ID })
+	return shared > 0 && shared <= len(theirs) &&
+		slices.EqualFunc(s.Uploads[:shared], theirs[len(theirs)-shared:], func(a, b *upload) bool { return a.ID == b.ID && a.Next >= b.Next })
+}
+
 func (s *State) applySettingPart(body []byte) Outcome {
 	in := readEntry(body)
 	name, id, part, parts := api.Setting(in.text()), in.Varint(), in.Varint(), in.Varint()
 	if in.Err() != nil {
 		return Outcome{Err: in.Err()}
 	}
-	i := slices.IndexFunc(s.Uploads, func(u *upload) bool { return u.ID == id })
+	uploads := s.uploads()
+	i := slices.IndexFunc(*uploads, func(u *upload) bool { return u.ID == id })
 	if i < 0 && part == 0 {
-		s.Uploads = appendBounded(s.Uploads, &upload{ID: id}, recentUploads)
-		i = len(s.Uploads) - 1
+		*uploads = appendBounded(*uploads, &upload{ID: id}, recentUploads)
+		i = len(*uploads) - 1
 	}
-	if i < 0 || part > s.Uploads[i].Next {
+	if i < 0 || part > (*uploads)[i].Next {
 		return Outcome{Err: api.Errorf(api.Throttled, "too many settings are being changed at once; try again")}
 	}
-	u := s.Uploads[i]
+	u := (*uploads)[i]
 	if part < u.Next {
 		return Outcome{}
 	}

@@ -44,9 +44,10 @@ type data struct {
 	Past []verdict.Verdict
 
 	Settings map[api.Setting]Setting
-	Uploads  []*upload
-	Revoked  map[string]bool
-	Revokers map[string]revoker
+	// Uploads are those of earlier releases.
+	Uploads, LaterUploads []*upload
+	Revoked               map[string]bool
+	Revokers              map[string]revoker
 	// Commands counts those that have taken effect, and Overwrites holds the last on each subject.
 	Commands   uint64
 	Overwrites map[string]overwrite
