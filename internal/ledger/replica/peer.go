@@ -173,12 +173,14 @@ func (c *Core) meet(env Envelope) *peer {
 }
 
 // reconsiderCluster lets an empty node take a voter's word for its cluster over any other node's.
-// The workers of a cluster that is gone for good go on greeting its voters' addresses.
+// The workers of a cluster that is gone for good go on greeting its voters' addresses. So may a minority
+// of its voters, and they give way to a leader that has added this node.
 func (c *Core) reconsiderCluster(p *peer, h *Hello) {
 	if h == nil || h.Members.Cluster == c.known.Cluster || c.known.Version == 0 || c.members.Version > 0 || c.last.Index > 0 || c.rejoin.admitted {
 		return
 	}
-	if t := c.count(0); h.Members.Version > 0 && !h.Blank && h.Members.IsVoter(p.addr) && c.members.IsVoter(p.addr) && t.answered == t.Blank && !t.leader {
+	t, added := c.count(0), h.Leader == p.id && h.Members.Has(c.addr)
+	if h.Members.Version > 0 && !h.Blank && h.Members.IsVoter(p.addr) && c.members.IsVoter(p.addr) && (t.answered == t.Blank || added) && !t.leader {
 		c.known, c.rejoin = h.Members, rejoin{}
 		for _, other := range c.peers {
 			other.hello, other.had = nil, 0
