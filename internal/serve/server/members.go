@@ -72,7 +72,7 @@ func (n *Node) addNode(w http.ResponseWriter, r *http.Request, caller auth.Princ
 	if n.guard == nil && !isLoopback(hostOf(join.Addr)) {
 		return api.Errorf(api.Invalid, "%q is not a loopback address, and this cluster has no credentials", join.Addr)
 	}
-	return n.changeMembers(w, r, caller, func(ctx context.Context) error {
+	return n.changeRoles(w, r, caller, func(ctx context.Context) error {
 		switch {
 		case join.Replaces != "":
 			return n.ledger.Replace(ctx, caller.ID, join.Replaces, join.Addr)
@@ -84,7 +84,12 @@ func (n *Node) addNode(w http.ResponseWriter, r *http.Request, caller auth.Princ
 }
 
 func (n *Node) removeNode(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	return n.changeMembers(w, r, caller, func(ctx context.Context) error { return n.ledger.Remove(ctx, caller.ID, r.PathValue("addr")) })
+	return n.changeRoles(w, r, caller, func(ctx context.Context) error { return n.ledger.Remove(ctx, caller.ID, r.PathValue("addr")) })
+}
+
+// changeRoles leaves the change to another node if this one is removed meanwhile.
+func (n *Node) changeRoles(w http.ResponseWriter, r *http.Request, caller auth.Principal, change func(context.Context) error) error {
+	return n.changeMembers(w, r, caller, func(ctx context.Context) error { return n.ledger.WhileMember(ctx, change) })
 }
 
 // changeMembers waits for as long as the caller does: a new voter must first copy the state.
