@@ -10,6 +10,7 @@ import (
 )
 
 // Results for a ref that is not defined yet wait this long, and this many at most, with so many replies in all.
+// The rest wait as sums.
 const (
 	orphanWait       = time.Minute
 	maxOrphans       = 1 << 15
@@ -24,6 +25,8 @@ type Orphan struct {
 	Incarnation uint64
 	Arrived     clock.Time
 	Probes      evidence.Probes
+	// Replies stands for Probes.RTTs in a sum.
+	Replies uint32
 }
 
 // start is one incarnation of an agent.
@@ -110,6 +113,8 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration) {
 			o := Orphan{Agent: agent, Incarnation: b.ID.Incarnation, Probes: *p}
 			o.Probes.Time, o.Probes.RTTs = p.Time.Add(offset), slices.Clone(p.RTTs)
 			s.Waiting = append(s.Waiting, o)
+		} else {
+			s.sum(agent, b.ID.Incarnation, p, p.Time.Add(offset))
 		}
 	}
 	for _, ref := range b.Retired {
@@ -153,16 +158,23 @@ func (s *Shard) addTraces(b *evidence.Batch, refs *topo.Refs, offset time.Durati
 
 // settleOrphans queues the results whose flows have been defined since, and returns whom to ask about the rest.
 func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
-	for i := len(s.Waiting) - 1; i >= 0 && s.Waiting[i].Arrived == 0; i-- {
-		s.Waiting[i].Arrived = now
+	overdue = s.settle(&s.Waiting, now, func(id topo.FlowID, o *Orphan) { s.tally.AddProbes(o.Agent, id, &o.Probes, o.Probes.Time) })
+	s.summed = nil
+	return append(overdue, s.settle(&s.Sums, now, func(id topo.FlowID, o *Orphan) { s.tally.AddSum(o.Agent, id, &o.Probes, o.Replies) })...)
+}
+
+func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID, *Orphan)) (overdue []start) {
+	waiting := *orphans
+	for i := len(waiting) - 1; i >= 0 && waiting[i].Arrived == 0; i-- {
+		waiting[i].Arrived = now
 	}
 	// A crash must not leave any both queued and waiting.
-	waiting, kept := s.Waiting, s.Waiting[:0]
-	s.Waiting = nil
+	kept := waiting[:0]
+	*orphans = nil
 	for i := range waiting {
 		o := &waiting[i]
 		if id := s.topo.Refs(o.Agent, o.Incarnation).Get(o.Probes.Flow); id != 0 {
-			s.tally.AddProbes(o.Agent, id, &o.Probes, o.Probes.Time)
+			queue(id, o)
 			continue
 		}
 		waited, who := now.Sub(o.Arrived), start{s.topo.Agents[o.Agent].Name, o.Incarnation}
@@ -174,6 +186,6 @@ func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
 		}
 	}
 	clear(waiting[len(kept):])
-	s.Waiting = kept
+	*orphans = kept
 	return overdue
 }

@@ -57,6 +57,8 @@ type Shard struct {
 	crash string
 	// mirrored is built from Mirrors when it is needed.
 	mirrored map[mirrorKey]mirrorRun
+	// summed is built from Sums likewise.
+	summed map[sumKey]int
 	// These are scratch space.
 	batch evidence.Batch
 	ids   []topo.FlowID
@@ -66,6 +68,7 @@ type Shard struct {
 type own struct {
 	Results uint64
 	Waiting []Orphan
+	Sums    []Orphan
 	Shelf   Shelf
 	Routers map[netip.Addr]seam.Router
 	// Mirrors wait for the next report.

@@ -77,6 +77,11 @@ func (s *Shard) silent(agent topo.AgentID) bool {
 	return s.tally.Now.Sub(s.topo.Agents[agent].Newest) > lateAfter
 }
 
+// behind reports that the agent may have a backlog.
+func (s *Shard) behind(agent topo.AgentID) bool {
+	return s.Shelf.Behind[s.topo.Agents[agent].Name] != 0
+}
+
 func (s *Shard) setBehind(agent string) {
 	if s.Shelf.Behind == nil {
 		s.Shelf.Behind = map[string]clock.Time{}

@@ -61,7 +61,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	c.Topo.Flows, snapshot.parts = nil, append(snapshot.parts, s.topo.FreezeFlows().Write)
 	c.Topo, c.Tally, c.Planner, c.Chart, c.Desk = c.Topo.Clone(), c.Tally.Clone(), c.Planner.Clone(), c.Chart.Clone(), c.Desk.Clone()
 	c.Own.Waiting, c.Own.Routers, c.Own.Mirrors = slices.Clone(s.Waiting), cloneRouters(s.Routers), slices.Clone(s.Mirrors)
-	c.Own.Shelf = s.Shelf.clone()
+	c.Own.Shelf, c.Own.Sums = s.Shelf.clone(), slices.Clone(s.Sums)
 	snapshot.parts = append(snapshot.parts, c.agents().Take(1))
 	runtime.KeepAlive(s) // Its tables go with it.
 	return snapshot
@@ -100,6 +100,6 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 	shard.planner.Restore(s.Planner, lists.Forbidden)
 	prefix := func(dest netip.Addr) netip.Prefix { return shard.lists.Prefix(dest) }
 	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix}, s.Desk)
-	shard.planner.Steady, shard.tally.Leaving = shard.desk.Steady, shard.shelve
+	shard.planner.Steady, shard.tally.Leaving, shard.tally.Awaited = shard.desk.Steady, shard.shelve, shard.behind
 	return shard
 }

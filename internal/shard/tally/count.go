@@ -63,7 +63,7 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 	if r.OneWay {
 		c.Back, f.Peer, f.Echo = r.Arrived-r.Replies, true, f.Echo || r.Agent == 0
 	}
-	if t.owe(r, when, c); at < f.From {
+	if t.owe(r, when, c); at < f.From || r.Sum {
 		return
 	}
 	detour := milliseconds(cmp.Or(t.Detour, seam.SlightDetour))

@@ -19,6 +19,8 @@ type Result struct {
 	Sent, Replies, Arrived uint16
 	TTL                    uint8
 	OneWay                 bool
+	// Sum marks one that counts only in the links' totals. It has no round trips.
+	Sum bool
 	// Whole numbers its entry in Queue.Wholes from 1, if its counts were scaled down.
 	Whole uint32
 }
@@ -28,7 +30,7 @@ type Whole struct{ Sent, Replies, Arrived uint32 }
 
 // timed is how many round trips the result has.
 func (r *Result) timed() int {
-	if r.Agent == 0 {
+	if r.Agent == 0 || r.Sum {
 		return 0
 	}
 	return int(r.Replies)
@@ -88,10 +90,19 @@ func (t *Tally) AddTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 
 // AddProbes queues a result of the agent's flow.
 func (t *Tally) AddProbes(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, at clock.Time) {
+	t.queueResult(agent, id, p, uint32(len(p.RTTs)), at, false)
+}
+
+// AddSum queues results that were added up, and so no longer tell when each was lost or how slow it was. Their time is the cluster's.
+func (t *Tally) AddSum(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32) {
+	t.queueResult(agent, id, p, replies, p.Time, true)
+}
+
+func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, at clock.Time, sum bool) {
 	if p.Sent == 0 {
 		return
 	}
-	sent, replies, arrived := p.Sent, min(uint32(len(p.RTTs)), p.Sent), min(p.Arrived, p.Sent)
+	sent, replies, arrived := p.Sent, min(replies, p.Sent), min(p.Arrived, p.Sent)
 	// A huge record is scaled down, which keeps its rates. Links' totals take it whole.
 	q, whole := &t.Queue, uint32(0)
 	if scale := sent/(math.MaxUint16/4) + 1; scale > 1 {
@@ -103,13 +114,13 @@ func (t *Tally) AddProbes(agent topo.AgentID, id topo.FlowID, p *evidence.Probes
 	// Filled in place, since copying a struct just after writing its fields stalls the processor.
 	q.Results = append(q.Results, Result{})
 	r := &q.Results[len(q.Results)-1]
-	r.At, r.Flow, r.Agent, r.TTL, r.OneWay, r.Whole = at, id, agent, p.TTL, p.OneWay, whole
+	r.At, r.Flow, r.Agent, r.TTL, r.OneWay, r.Sum, r.Whole = at, id, agent, p.TTL, p.OneWay, sum, whole
 	r.Sent, r.Replies, r.Arrived = uint16(sent), uint16(replies), uint16(max(arrived, replies))
-	for _, rtt := range p.RTTs[:replies] {
+	for _, rtt := range p.RTTs[:r.timed()] {
 		q.RTTs = append(q.RTTs, milliseconds(rtt))
 	}
 	// The replies of a one-way result count as probes of the mirror flow.
 	if p.OneWay && p.TTL == 0 && r.Arrived > 0 && t.m.Flows[id].Mirror != 0 {
-		q.Results = append(q.Results, Result{At: at, Flow: t.m.Flows[id].Mirror, Sent: r.Arrived, Replies: r.Replies, Arrived: r.Replies, OneWay: true, Whole: whole + min(whole, 1)})
+		q.Results = append(q.Results, Result{At: at, Flow: t.m.Flows[id].Mirror, Sent: r.Arrived, Replies: r.Replies, Arrived: r.Replies, OneWay: true, Sum: sum, Whole: whole + min(whole, 1)})
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A backlog comes after newer evidence, and a cut applies its traces before its results.
-// So a flow's earlier paths are kept for as long as results for them come in.
+// So a flow's earlier paths are kept for as long as results for them come in, or may yet.
 
 // mostStints bounds the paths that are kept of one flow.
 const mostStints = 64
@@ -98,17 +98,20 @@ func (t *Tally) owedAfter(id topo.FlowID, at Second) (sent, lost uint32) {
 	return sent, lost
 }
 
-// tidyPast drops a flow's past once it is out of use, or before its links may be pruned.
+// tidyPast drops a flow's past once it is out of use. Until then it keeps its links on the map.
 func (t *Tally) tidyPast(id topo.FlowID, gone bool) {
 	if t.Flows[id].PastUntil == 0 {
 		return
 	}
 	p := t.Pasts[id]
-	stale := slices.ContainsFunc(p.Stints, func(s Stint) bool {
-		return slices.ContainsFunc(s.Links, func(l topo.LinkID) bool { return t.m.Links[l].Idle > topo.KeepIdle/2 })
-	})
-	if gone || stale || SecondOf(t.Now)-p.Used > Horizon {
+	if gone || SecondOf(t.Now)-p.Used > Horizon && (t.Awaited == nil || !t.Awaited(t.m.Flows[id].Agent)) {
 		delete(t.Pasts, id)
 		t.Flows[id].PastUntil = 0
+		return
+	}
+	for _, stint := range p.Stints {
+		for _, link := range stint.Links {
+			t.m.Links[link].Idle = 0
+		}
 	}
 }

@@ -52,6 +52,8 @@ type Tally struct {
 	KeepRecorded bool
 	// Leaving, if set, is shown each flow before it is forgotten.
 	Leaving func(topo.FlowID)
+	// Awaited, if set, reports whether an agent may still send a backlog.
+	Awaited func(topo.AgentID) bool
 	// begun counts the queued traces and results that the cut under way has started on.
 	begun struct{ traces, results int }
 	m     *topo.Map

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
+
+// send adds the agent's batch of that number.
+func (a *absence) send(seq uint64, b evidence.Batch) {
+	b.ID, b.ID.Seq = a.first.ID, seq
+	a.Add(&b, 0, 1)
+}
+
+// totals compares the counts of the link after the first hop with what they should be.
+func (a *absence) totals(to netip.Addr, sent, lost uint64) error {
+	link := a.topo.FindLink(a.topo.FindAddr(a.first.Traces[0].Hops[0].Addr), a.topo.FindAddr(to), 0)
+	if got := a.tally.CountLinks()[link]; got.Sent != sent || got.Lost != lost {
+		return fmt.Errorf("the link to %v has lost %d of %d, not %d of %d", to, got.Lost, got.Sent, lost, sent)
+	}
+	return nil
+}
+
+// backlogAfterReroute holds back a batch from before a reroute, while later ones come and then none does.
+func backlogAfterReroute(t *testing.T, held, silent time.Duration) (*absence, error) {
+	a, reply := newAbsence(t), []time.Duration{time.Millisecond}
+	a.send(1, evidence.Batch{Probes: []evidence.Probes{{Time: a.now, Sent: 1, RTTs: reply}}})
+	late := evidence.Batch{Probes: []evidence.Probes{{Time: a.now.Add(time.Second), Sent: 10, RTTs: slices.Repeat(reply, 7)}}}
+	a.wait(10*time.Second, time.Second, func() {})
+	old, seq := a.first.Traces[0].Hops, uint64(2)
+	hops := slices.Clone(old)
+	hops[1].Addr = netip.MustParseAddr("100.64.2.1")
+	fresh := func() {
+		seq++
+		a.send(seq, evidence.Batch{Traces: []evidence.Trace{{Time: a.now, Hops: hops, Reached: true}}, Probes: []evidence.Probes{{Time: a.now, Sent: 1, RTTs: reply}}})
+	}
+	a.wait(held, 10*time.Second, fresh)
+	a.wait(silent, 10*time.Second, func() {})
+	a.restore()
+	a.send(2, late)
+	a.wait(time.Second, time.Second, func() {})
+	wrong := a.totals(old[1].Addr, 11, 3)
+	if wrong == nil {
+		wrong = a.totals(hops[1].Addr, seq-2, 0)
+	}
+	a.wait(caughtUpAfter+3*time.Minute, 10*time.Second, fresh)
+	return a, wrong
+}
+
+func TestABacklogFromBeforeARerouteCountsOnTheOldPath(t *testing.T) {
+	for _, held := range []time.Duration{20 * time.Second, 3 * time.Minute, 70 * time.Minute} {
+		if a, wrong := backlogAfterReroute(t, held, 5*time.Minute); wrong != nil || len(a.tally.Pasts) > 0 {
+			t.Errorf("held for %v: %v; %d old paths are still kept", held, wrong, len(a.tally.Pasts))
+		}
+	}
+}
+
+func TestABacklogFromBeforeARerouteCountsOnTheOldPathAfterItsFlowWasShelved(t *testing.T) {
+	_, wrong := backlogAfterReroute(t, time.Minute, 20*time.Minute)
+	knownbug.Shows(t, wrong)
+}
+
+// overtake sends results of a flow before its definition, and after those of so many flows that are never defined.
+func overtake(t *testing.T, others int) (*absence, error) {
+	a, reply := newAbsence(t), []time.Duration{time.Millisecond}
+	var crowd evidence.Batch
+	for i := range others {
+		crowd.Probes = append(crowd.Probes, evidence.Probes{Flow: evidence.Ref(2 + i%1000), Time: a.now - sumSpan*clock.Time(i/1000), Sent: 1})
+	}
+	a.send(2, crowd)
+	seq, traced := uint64(2), a.now
+	a.wait(4*time.Second, time.Second, func() {
+		seq++
+		a.restore()
+		a.send(seq, evidence.Batch{Probes: slices.Repeat([]evidence.Probes{{Flow: 1, Time: a.now, Sent: 3, RTTs: slices.Repeat(reply, 2)}}, maxOrphans/2)})
+	})
+	def, hops := a.first.Flows[0], a.first.Traces[0].Hops
+	def.Ref, def.Flow.SrcPort = 1, 61001
+	a.send(1, evidence.Batch{Flows: []evidence.FlowDef{def}, Traces: []evidence.Trace{{Flow: 1, Time: traced, Hops: hops, Reached: true}}})
+	a.wait(time.Second, time.Second, func() {})
+	return a, a.totals(hops[1].Addr, 3*2*maxOrphans, 2*maxOrphans)
+}
+
+func TestResultsThatOvertakeTheirDefinitionAllCount(t *testing.T) {
+	if a, wrong := overtake(t, 0); wrong != nil || len(a.Waiting)+len(a.Sums) > 0 {
+		t.Errorf("%v; %d results and %d sums still wait", wrong, len(a.Waiting), len(a.Sums))
+	}
+}
+
+func TestResultsCountThoughTooManyFlowsAwaitTheirDefinitions(t *testing.T) {
+	a, wrong := overtake(t, maxOrphans+maxSums+1)
+	if len(a.Sums) != maxSums {
+		t.Errorf("%d sums wait", len(a.Sums))
+	}
+	if a.wait(2*orphanWait, orphanWait, func() {}); len(a.Sums) > 0 {
+		t.Errorf("%d sums wait for ever", len(a.Sums))
+	}
+	knownbug.Shows(t, wrong)
+}
