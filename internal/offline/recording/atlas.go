@@ -55,11 +55,15 @@ type atlasPacket struct {
 // packetOf returns a packet without the nulls that a table's export has for absent fields.
 func (p *parser) packetOf(a atlasPacket) *atlasPacket {
 	for _, field := range []*json.RawMessage{&a.Lost, &a.Late, &a.Duplicate, &a.Unreachable, &a.TCPFlags, &a.Rewritten, &a.TooBig} {
-		if string(*field) == "null" && p.reading == current {
+		if !p.given(*field) {
 			*field = nil
 		}
 	}
 	return &a
+}
+
+func (p *parser) given(field json.RawMessage) bool {
+	return field != nil && (string(field) != "null" || p.reading != current)
 }
 
 type icmpExtension struct {
@@ -67,8 +71,8 @@ type icmpExtension struct {
 	ScamperLabels json.RawMessage `json:"mpls_labels"`
 }
 
-func hasLabels(extensions []icmpExtension) bool {
-	return slices.ContainsFunc(extensions, func(e icmpExtension) bool { return e.AtlasLabels != nil || e.ScamperLabels != nil })
+func (p *parser) hasLabels(extensions []icmpExtension) bool {
+	return slices.ContainsFunc(extensions, func(e icmpExtension) bool { return p.given(e.AtlasLabels) || p.given(e.ScamperLabels) })
 }
 
 func (p *parser) atlas(value *fastjson.Value, text []byte) error {
@@ -78,11 +82,14 @@ func (p *parser) atlas(value *fastjson.Value, text []byte) error {
 		return nil
 	}
 	var result atlasResult
-	if err := decodeQuoted(text, &result); err != nil {
+	if err := decodeLoosely(text, &result); err != nil {
 		return err
 	}
 	if result.Timestamp == nil {
 		return errors.New("timestamp is missing")
+	}
+	if !has(value, "prb_id") {
+		return errors.New("prb_id is missing")
 	}
 	name, dst := fmt.Sprint("atlas-", result.Probe), addrOf(result.Dst)
 	if !dst.IsValid() {
@@ -164,6 +171,8 @@ func (p *parser) atlasTrace(def evidence.FlowDef, result *atlasResult) {
 	for _, entry := range result.Result {
 		if len(entry.Packets) == 0 {
 			p.skip("hop that the Atlas probe failed to send")
+		} else if entry.Hop == 0 {
+			p.skip("hop with no number")
 		}
 		for i := range entry.Packets {
 			packet := p.packetOf(entry.Packets[i])
@@ -182,7 +191,7 @@ func (p *parser) atlasTrace(def evidence.FlowDef, result *atlasResult) {
 				hop = p.refusedHop(entry.Hop)
 			} else if packet.RTT != nil {
 				hop.RTT, hop.ReplyTTL = fromMs(*packet.RTT), packet.TTL
-				hop.Flags = quoteFlags(packet.QuotedTTL, hasLabels(packet.Extensions.Objects))
+				hop.Flags = quoteFlags(packet.QuotedTTL, p.hasLabels(packet.Extensions.Objects))
 			}
 			if packet.Rewritten != nil {
 				hop.Flags |= evidence.Translated

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -47,11 +49,11 @@ func (p *parser) parse(text []byte) error {
 	switch {
 	case value.Type() != fastjson.TypeObject:
 		err = fmt.Errorf("a record is a JSON object, but this is a JSON %s", value.Type())
-	case value.Exists("agent"):
+	case has(value, "agent"):
 		err = p.native(value)
-	case value.Exists("prb_id"):
+	case has(value, "prb_id"), has(value, "msm_id"):
 		err = p.atlas(value, text)
-	case value.Exists("report"):
+	case has(value, "report"):
 		err = p.mtr(text)
 	case isScamper(value):
 		err = p.scamper(value, text)
@@ -108,15 +110,33 @@ func decode(text []byte, into any) error {
 	return err
 }
 
-var quotedNumber = regexp.MustCompile(`(:\s*)"(-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][-+]?\d+)?)"`)
+var numberField = regexp.MustCompile(`("\s*:\s*)("?)(-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][-+]?\d+)?)("?)`)
 
-// decodeQuoted is decode for tools of which some versions write numbers in quotes.
-func decodeQuoted(text []byte, into any) error {
-	err := decode(text, into)
-	if err != nil && quotedNumber.Match(text) {
-		return decode(quotedNumber.ReplaceAll(text, []byte("$1 $2 ")), into)
+// decodeLoosely is decode for files in which a number may be in quotes, as some versions of a tool
+// write it, or a whole one may be 5.0, as it is after passing through a table.
+func decodeLoosely(text []byte, into any) error {
+	if decode(text, into) == nil {
+		return nil
 	}
-	return err
+	return decode(numberField.ReplaceAllFunc(text, plainNumber), into)
+}
+
+func plainNumber(field []byte) []byte {
+	parts := numberField.FindSubmatch(field)
+	colon, number := parts[1], parts[3]
+	if len(parts[2]) != len(parts[4]) {
+		return field // It is only the start of a string.
+	}
+	if n, err := strconv.ParseFloat(string(number), 64); err == nil && n == math.Trunc(n) && math.Abs(n) < 1<<53 {
+		number = strconv.AppendInt(nil, int64(n), 10)
+	}
+	return fmt.Appendf(nil, "%s%*s", colon, len(field)-len(colon), number)
+}
+
+// has takes a null for an absent field, as a table's export writes one.
+func has(value *fastjson.Value, key string) bool {
+	field := value.Get(key)
+	return field != nil && field.Type() != fastjson.TypeNull
 }
 
 func (p *parser) addTrace(def evidence.FlowDef, trace evidence.Trace) {

@@ -16,7 +16,7 @@ type reading uint8
 
 const (
 	current reading = iota
-	// tooBigIsAHop took "packet too big" for an answer from the hop that was probed, and a null in an Atlas packet for a value.
+	// tooBigIsAHop took "packet too big" for an answer from the hop that was probed, and a null in a reply for a value.
 	tooBigIsAHop
 	// byAddress also told arrival by address alone, and knew no totals.
 	byAddress

@@ -95,7 +95,7 @@ func (p *parser) scamper(value *fastjson.Value, text []byte) error {
 		return nil
 	}
 	var result scamperResult
-	if err := decodeQuoted(text, &result); err != nil {
+	if err := decodeLoosely(text, &result); err != nil {
 		return err
 	}
 	dst := addrOf(result.Dst)
@@ -162,7 +162,7 @@ func (p *parser) scamperHop(dst netip.Addr, addr string, ttl uint8, heard *scamp
 		r.kind = arrived
 	}
 	r.RTT, r.ReplyTTL = fromMs(heard.RTT), heard.ReplyTTL
-	r.Flags = quoteFlags(heard.QuotedTTL, hasLabels(heard.Extensions))
+	r.Flags = quoteFlags(heard.QuotedTTL, p.hasLabels(heard.Extensions))
 	return r
 }
 

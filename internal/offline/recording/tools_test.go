@@ -2,6 +2,7 @@ package recording
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -140,6 +141,29 @@ func TestNumbersInQuotesAreRead(t *testing.T) {
 	expectRecords(t, strings.Replace(scamperPing, `"ping_sent":3`, `"ping_sent":"3"`, 1), "loose=true ttl=0 sent=3 [4ms]")
 	if _, _, err := read(atlasHead + `"type":"ping","sent":"3","rcvd":"two"}`); err == nil || !strings.Contains(err.Error(), "rcvd") {
 		t.Error(err)
+	}
+}
+
+func TestAFileThatWentThroughATableReadsTheSame(t *testing.T) {
+	whole := regexp.MustCompile(`(":\d+)([,}])`)
+	for _, text := range []string{atlasTrace, atlasPing, scamperTrace, scamperPing, scamperMultipath} {
+		plain, _, err := read(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectRecords(t, whole.ReplaceAllString(text, "$1.0$2"), describe(plain)...)
+		expectRecords(t, whole.ReplaceAllString(text, "${1}e0$2"), describe(plain)...)
+		expectRecords(t, `{"agent":null,"report":null,`+text[1:], describe(plain)...)
+	}
+	expectRecords(t, atlasHead+`"type":"traceroute","paris_id":"3.0","result":[{"hop":1,"result":[{"from":"10.0.0.1","rtt":1,"icmpext":{"obj":[{"mpls":null}]}}]}]}`,
+		"loose=false reached=false 1=10.0.0.1/0")
+	for text, cause := range map[string]string{
+		atlasHead + `"type":"ping","sent":3.5}`:                      "sent cannot be the number 3.5",
+		`{"prb_id":null,"msm_id":5,"type":"ping","timestamp":1.6e9}`: "prb_id is missing",
+	} {
+		if _, _, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: %v", text, err)
+		}
 	}
 }
 
