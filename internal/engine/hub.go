@@ -47,6 +47,7 @@ type Hub struct {
 	lists     *shard.Lists
 	centre    *planner.Centre
 	resolving *resolving
+	roll      roll
 	// These are told before each step, or never.
 	inherited []verdict.Verdict
 	retired   func(site string) bool
@@ -106,13 +107,12 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Inherited: h.inherited}
 	for _, r := range reports {
 		cut.Reports = append(cut.Reports, r.Report)
-		for _, site := range r.Sites {
-			if h.Now.Sub(site.Newest) > silentAfter && (h.retired == nil || !h.retired(site.Name)) {
-				cut.Silent = append(cut.Silent, site.Name)
-			}
+	}
+	for site := range h.roll.all() {
+		if h.Now.Sub(site.Newest) > silentAfter && (h.retired == nil || !h.retired(site.Name)) {
+			cut.Silent = append(cut.Silent, site.Name)
 		}
 	}
-	slices.Sort(cut.Silent)
 	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
 	answer.Verdicts = h.name(answer.Verdicts)
 	if !h.Health.trust(h.Now, failure, func() { h.solver, d.Retell = h.newSolver(), true }) {
@@ -137,16 +137,16 @@ func (h *Hub) direct(reports []*shard.Report) (answer *verdict.Answer, d *shard.
 			d.Policed[place] += flows
 		}
 		answer.ResultsCounted += r.Results
-		for _, site := range r.Sites {
-			if age := h.Now.Sub(site.Newest); age > behindAfter && age < goneAfter {
-				answer.SitesBehind = append(answer.SitesBehind, site.Name)
-			}
-		}
 		if r.Crash != "" {
 			crash = errors.Join(crash, errors.New(r.Crash))
 		}
 	}
-	slices.Sort(answer.SitesBehind)
+	h.roll.take(reports)
+	for site := range h.roll.all() {
+		if age := h.Now.Sub(site.Newest); age > behindAfter && age < goneAfter {
+			answer.SitesBehind = append(answer.SitesBehind, site.Name)
+		}
+	}
 	crash = errors.Join(crash, h.reviewRouters(reports, d), h.plan(returns, d))
 	if h.Now/limitsEvery != before/limitsEvery {
 		h.reviewLimits()

@@ -50,7 +50,7 @@ type resolving struct {
 	crash   error
 }
 
-func resolve(job *aliasJob, before map[netip.Addr]seam.Router, networks owner.List) *resolving {
+func resolve(job *aliasJob, before map[netip.Addr]seam.Router, lists *shard.Lists) *resolving {
 	r := &resolving{done: make(chan struct{})}
 	go func() {
 		defer close(r.done)
@@ -60,7 +60,10 @@ func resolve(job *aliasJob, before map[netip.Addr]seam.Router, networks owner.Li
 				views[i] = job.Seen[i].Unpack()
 			}
 			r.Result = alias.Resolve(views, job.Listed, before)
-			r.changed, r.owners = changes(before, r.Routers), owner.Infer(views, r.Routers, networks)
+			r.changed, r.owners = changes(before, r.Routers), owner.Map{}
+			if len(lists.Networks) > 0 {
+				r.owners = owner.Infer(views, r.Routers, lists.Network)
+			}
 		})
 	}()
 	return r
@@ -105,7 +108,7 @@ func (h *Hub) reviewRouters(reports []*shard.Report, d *shard.Directive) error {
 		return nil
 	}
 	if h.resolving == nil {
-		h.resolving = resolve(a.Job, h.Globals.Routers, h.lists.Network)
+		h.resolving = resolve(a.Job, h.Globals.Routers, h.lists)
 	}
 	if h.Now < a.Job.Ends {
 		return nil
