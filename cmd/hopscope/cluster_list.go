@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"hopscope/internal/ledger"
 	"hopscope/internal/model/api"
@@ -50,7 +51,15 @@ func (c *clusterListCommand) Run(ctx context.Context) error {
 	fmt.Fprintln(table, "NODE\tROLE\tLEADER\tTERM\tAPPLIED\tCHECKPOINT\tDISK\tWAITING FOR")
 	for _, s := range replicas {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d MiB\t%s\n",
-			s.Self, s.Role, s.Leader, s.Term, s.Applied, s.Disk.Checkpoint, s.Disk.Bytes>>20, s.Waiting)
+			s.Self, s.Role, s.Leader, s.Term, s.Applied, s.Disk.Checkpoint, s.Disk.Bytes>>20, waitingFor(&s))
 	}
 	return table.Flush()
+}
+
+// waitingFor adds a full disk, with which a node still serves reads.
+func waitingFor(s *ledger.Status) string {
+	if !s.Disk.Full {
+		return s.Waiting
+	}
+	return strings.TrimSuffix("room on its disk, which is full; "+s.Waiting, "; ")
 }

@@ -167,6 +167,9 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 	if led { // Its first commit may wait for a long checkpoint to be copied.
 		return nil
 	}
+	if err != nil && l.Status().Disk.Full {
+		return errors.New("this node's disk is full; make room on the voters' disks, and they go on by themselves")
+	}
 	return err
 }
 

@@ -248,3 +248,33 @@ func TestShortNodeGetsAMajorityToCheckpoint(t *testing.T) {
 		eventually(t, "trimming", func() bool { return short.Status().Disk.First > 1 })
 	}
 }
+
+func TestARecoveryThatFailsOnAFullDiskSaysSo(t *testing.T) {
+	t.Parallel()
+	fs, nodes := vfs.NewMem(), newCluster(t, 2)
+	nodes[0].cfg.FS = fs
+	for _, n := range nodes {
+		n.start()
+	}
+	nodes[0].commit("a")
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 20})
+	eventually(t, "a full disk", func() bool { return nodes[0].Status().Disk.Full })
+	nodes[1].stop()
+	eventually(t, "no leader", func() bool { return nodes[0].Status().Leader == "" })
+	if err := nodes[0].ForceRecover(briefly(t), ""); err == nil || !strings.Contains(err.Error(), "disk is full") || strings.Contains(err.Error(), "--force-alone") {
+		t.Error(err)
+	}
+}
+
+func TestARemovedWorkerSaysSoAndJoinsAgainWhenRestarted(t *testing.T) {
+	t.Parallel()
+	voter, worker := startCluster(t, 1)[0], newNode(t)
+	worker.cfg.Peers, worker.cfg.Worker = []string{voter.cfg.Listen}, true
+	worker.start()
+	worker.commit("a")
+	check(t, voter.Remove(t.Context(), "", worker.cfg.Listen))
+	eventually(t, "the cause", func() bool { return strings.Contains(worker.Status().Waiting, "was removed") })
+	worker.stop()
+	worker.start()
+	worker.commit("b")
+}

@@ -30,16 +30,16 @@ func NewAudit(from *Saved, shop *Shop, report *api.Audit) *Audit {
 // Apply takes the log's next entry.
 func (a *Audit) Apply(index uint64, entry []byte) {
 	before := a.replay.State.Acknowledged().Results
-	switch w := a.replay.Apply(index, entry).Work; {
-	case w.Bygone:
-		a.report.Inherited += a.replay.State.Acknowledged().Results - before
-	case w.Batch != nil:
-		if err := evidence.Decode(w.Batch, &a.batch); err != nil {
+	if w := a.replay.Apply(index, entry).Work; w.Batch != nil {
+		switch err := evidence.Decode(w.Batch, &a.batch); {
+		case err == nil:
+			a.report.Batches++
+			a.report.Recounted += a.batch.Results()
+		case w.Bygone: // The first release took batches that would now be refused.
+			a.report.Inherited += a.replay.State.Acknowledged().Results - before
+		default:
 			a.problem("entry %d: %v", index, err)
-			break
 		}
-		a.report.Batches++
-		a.report.Recounted += a.batch.Results()
 	}
 	a.report.At = index
 }

@@ -105,7 +105,7 @@ func TestDataFromEachReleaseOpensWhole(t *testing.T) {
 			c.startAlone("--retain=876000h")
 			checkKept(c, &before)
 			checkVerdicts(c, &before)
-			c.expect("audit", 0, "")
+			c.expect("audit", 0, "after 0 from a checkpoint")
 
 			c.nodes[0].Kill()
 			c.startAlone("--retain=876000h")

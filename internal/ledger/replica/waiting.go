@@ -35,6 +35,8 @@ func (c *Core) waiting() string {
 		return "a new cluster starts when every voter is up; waiting for " + missing
 	case c.leader != 0:
 		return ""
+	case !c.known.Has(c.addr) && c.rejoin.admitted:
+		return "this worker was removed from the cluster; stop it, or restart it to join again"
 	case len(forked) > 0:
 		return list(forked) + ": holding another history than this node; `hopscope cluster list` there says what to do"
 	case len(foreign) > 0:

@@ -61,7 +61,7 @@ func (s *State) applyVersion1Batch(body []byte) Outcome {
 		agent.Offset = inc.Offset.Applied
 	}
 	s.noteAgent(agent, &r, newest, dated && r.Results > 0)
-	return Outcome{Took: true}
+	return Outcome{Took: true, Work: Work{Batch: in.Rest()}}
 }
 
 // version1Data is what a checkpoint of version 1 holds that data does not.
