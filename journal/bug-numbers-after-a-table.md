@@ -9,3 +9,5 @@ Three nulls were misread in silence: `prb_id` became probe 0, `mpls` became a tu
 `3.5` packets and a null `timestamp` are still refused, with the line and field.
 
 **Test.** `TestAFileThatWentThroughATableReadsTheSame`. **Cost.** Such a record is decoded twice.
+
+Files saved in other ways (encodings, line ends, quoted numbers) were tried on all four formats. Each gave the same result or was refused with its line.

@@ -48,3 +48,8 @@ That mended the one in 66, and held no other page in the 48 runs that were repea
 
 **Left.** `TestARouterPagesOnce` is still expected to fail. Its router answers from 13 addresses, and the two first claims start at different ones. The router is named 17 s later,
 and a link from an address that is not joined to it keeps a verdict to the end. Nothing in the verdicts ties them together, and holding back every page that begins with another would delay faults that have nothing in common.
+
+## A second look at the smaller fault
+
+Nothing was changed. On three seeds of `TestHarmThatBeginsWithALargerNamedFaultPages`, the way back had a verdict in only one, with 16% of traffic beside the named link's 25%.
+In the other two it had none, so a lower bar for paging would not mend it. That link leaves the site's own gateway, which the site's replies cannot do. A rule from that would fit first links only, and was not built.
