@@ -2,6 +2,7 @@ package solve
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -78,7 +79,10 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 	v := &in.Verdict
 	// The longer way has become the usual one if the gauges no longer ring for it.
 	vigils := slices.DeleteFunc(s.vigilsOf(in), func(g *vigil) bool {
-		s.heed(g)
+		if s.heed(g); g.Taken && s.masked(in, g) {
+			g.Doubt = unproven
+			return false
+		}
 		return g.Taken || len(worries) == 0 && g.Ended == 0 && g.accepted(&s.params, in.Blinked)
 	})
 	if in.Lost = len(worries) == 0; len(vigils) == 0 {
@@ -95,6 +99,7 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 		}
 	}
 	v.Measured = max(v.Measured, hurt)
+	in.shrink(vigils)
 	suffers := s.Now.Sub(hurt) < s.params.Patience
 	switch {
 	case proved && s.dismiss(in, worries):
@@ -115,6 +120,28 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 		v.Reason = unproven // Its flows are back. The wait for another burst does not run while they count as out of sight.
 	}
 	return true
+}
+
+// shrink gives the verdict the loss that its vigils still see, once that is a small part of what it was. The rest may be another fault.
+func (in *incident) shrink(vigils []*vigil) {
+	v, left := &in.Verdict, 0.0
+	for _, g := range vigils {
+		if g.Ended == 0 && g.Left == 0 {
+			return
+		}
+		left = max(left, g.Left*oneIf(g.Ended == 0))
+	}
+	if left == 0 || within(loss, v.Loss, 0, left, 0) {
+		return
+	}
+	if v.Loss = math.Round(left*1e4) / 1e4; v.Evidence != nil {
+		e := *v.Evidence
+		e.Low = min(e.Low, v.Loss)
+		v.Evidence = &e
+	}
+	if v.State == verdict.Named {
+		in.refute()
+	}
 }
 
 // dismiss drops the worries whose harms the incident's vigils have tested, and reports whether those are all that matter.

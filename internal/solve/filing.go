@@ -24,6 +24,9 @@ type folder struct {
 // file finds the incident of each finding and worry.
 func (s *Solver) file() map[int]folder {
 	folders := map[int]folder{}
+	for _, w := range s.Worries {
+		s.part(w)
+	}
 	for _, t := range s.Trials {
 		if t.Finding.Quiet || t.Finding.vague() || s.engulfed(t) {
 			continue
@@ -44,6 +47,7 @@ func (s *Solver) file() map[int]folder {
 	for _, t := range s.Trials {
 		if f := &t.Finding; f.vague() && !f.Quiet || f.Undosed && (t.Incident != 0 || t.overdue(s.Now, t.Began)) {
 			w := s.asWorry(t)
+			s.part(w)
 			s.fileWorry(w, folders)
 			t.Incident = w.Incident
 		}
@@ -68,6 +72,10 @@ func (s *Solver) engulfed(t *trial) bool {
 
 func (s *Solver) fileFinding(t *trial) {
 	own := s.incident(t.Incident)
+	if own != nil && own.open() && t.hides(own) && !own.holds(&t.Finding) {
+		s.leave(t, own)
+		own = nil
+	}
 	settled := own != nil && own.placed() && t.Filed == t.Finding.At
 	in := first(s.Incidents, func(in *incident) bool {
 		// A router that is named later gathers the verdicts of its links.
@@ -285,7 +293,7 @@ func (s *Solver) echoes(w *worry) bool {
 func (s *Solver) incidentFor(w *worry) *incident {
 	in := first(s.Incidents, func(in *incident) bool {
 		switch {
-		case in.Symptom != w.Symptom:
+		case in.Symptom != w.Symptom, s.outgrows(w, in):
 			return false
 		case s.lost(in, w.Tried):
 			return true

@@ -15,23 +15,14 @@ func (s *Solver) hushed(h *harm, flows []*seam.Flow) bool {
 	if h.Symptom != loss || h.Recorded {
 		return false
 	}
-	quiet := func(t *trial) bool { return t.Finding.Undosed || t.Finding.Quiet && h.News && !t.foundSickAgent() }
-	n := 0
-	for _, f := range flows {
-		if s.found[loss].any(f, quiet) && !s.found[loss].any(f, func(t *trial) bool { return !quiet(t) }) {
-			n++
-		}
-	}
-	return 2*n > len(flows)
+	return s.onlyFound(flows, func(t *trial) bool {
+		return t.Finding.Undosed || t.Finding.Quiet && h.News && !t.foundSickAgent() || t.belies(h)
+	})
 }
 
 // heed has a vigil follow its flows in spite of such findings.
 func (s *Solver) heed(g *vigil) {
-	flows := make([]*seam.Flow, len(g.Trial.Members))
-	for i, m := range g.Trial.Members {
-		flows[i] = m.Flow
-	}
 	was := g.Hushed
-	g.Hushed = s.hushed(&g.Harm, flows)
+	g.Hushed, g.Dark = s.hushed(&g.Harm, g.flows()), s.darkAgents(&g.Harm)
 	g.Taken = g.Taken && (was || !g.Hushed)
 }

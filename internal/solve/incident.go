@@ -139,6 +139,7 @@ func (s *Solver) update(in *incident, f folder) bool {
 	case v.State == verdict.Named && v.Ended == 0 && slices.ContainsFunc(f.trials, func(t *trial) bool { return t.retrying(s.Now) }):
 	case in.placed() && in.open() && v.Ended == 0 && len(f.trials)+len(f.worries) > 0:
 		in.refute()
+		in.resize(f.worries)
 	case len(f.worries) > 0:
 		s.worried(in, f.worries)
 	case v.State == "", in.open() && v.Ended == 0 && in.Absorbed == s.Now:
@@ -158,6 +159,19 @@ func (s *Solver) update(in *incident, f folder) bool {
 	}
 	in.note(f.worries)
 	return len(f.trials) > 0 || !s.neglected(f.worries) || s.keepVigil(in, f.worries)
+}
+
+// resize gives a name that was taken back the figures of its worst worry, since they decide whether it pages.
+func (in *incident) resize(worries []*worry) {
+	if len(worries) == 0 {
+		return
+	}
+	w := slices.MaxFunc(worries, func(a, b *worry) int { return cmp.Compare(a.Rate*a.Reach.Share, b.Rate*b.Reach.Share) })
+	if v := &in.Verdict; in.Symptom == loss && v.Impact != nil && w.Seen > v.Measured {
+		reach := w.Reach
+		reach.Share = max(reach.Share, v.Impact.TrafficShare)
+		in.size(w.Rate, reach, w.Seen, w.Evidence)
+	}
 }
 
 // clear ends the incident. Its last figures were measured partly after the repair, so it takes earlier ones.

@@ -9,6 +9,21 @@ import (
 
 func (t *trial) foundSickAgent() bool { return t.Finding.Quiet && t.Suspect.Kind == agent }
 
+// belies reports whether the finding puts down to agents a loss that was placed inside the network. With one agent of a site dark, the rest look sick.
+func (t *trial) belies(h *harm) bool {
+	return h.Symptom == loss && h.Placed && !h.Place.isEnd() && t.Finding.Kind == atEnd && (t.Suspect.Kind == agent || t.Suspect.Kind == site)
+}
+
+// darkAgents returns the sick agents that lose too much to show how a harm is.
+func (s *Solver) darkAgents(h *harm) (addrs []netip.Addr) {
+	for _, t := range s.Trials {
+		if t.foundSickAgent() && t.belies(h) && !within(loss, t.Finding.Rate, 0, h.Rate, 0) {
+			addrs = append(addrs, t.Suspect.Near)
+		}
+	}
+	return addrs
+}
+
 // shared reports whether a verdict rests on the worry, and it is not known to be one agent's.
 func (w *worry) shared() bool {
 	return w.Incident != 0 && !w.OneAgent && w.Harm.Place.Kind != agent

@@ -201,10 +201,10 @@ func (s *Solver) conclude() {
 			s.Wary = min(mostWary, s.Wary+waryStep)
 		}
 		if in := s.incident(t.Incident); in != nil && t.end != notYet && in.open() {
-			if f := &t.Finding; t.end == hasHealed && f.Ended != 0 {
+			if f := &t.Finding; t.end == hasHealed && f.Ended != 0 && t.vouches(in) {
 				s.mend(in, f.Ended, f.Measured)
-			} else if len(in.Harms) > 0 && in.Harms[0].Placed {
-				s.bequeath(t, &in.Harms[0])
+			} else {
+				s.leave(t, in)
 			}
 		}
 		switch t.end {

@@ -3,6 +3,7 @@ package solve
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type vigil struct {
 	Bequest  string
 	// Hurt is when its flows last plainly suffered, and Ended is set once they are proved well.
 	Hurt, Ended clock.Time
+	// Left is its loss since that was seen to lessen.
+	Left float64
 	// Until is how long it must watch for another burst.
 	Until clock.Time
 	// Doubt is why nothing shows now how they are, if it does not.
@@ -55,6 +58,8 @@ type vigil struct {
 	Taken bool
 	// Hushed is set while only quiet findings explain them.
 	Hushed bool
+	// Dark are the agents whose flows show nothing meanwhile.
+	Dark []netip.Addr
 	// Kin is set once it has drawn other flows than the harm's own.
 	Kin bool
 }
@@ -134,7 +139,7 @@ func (g *vigil) look(c *court) {
 	}
 	if g.Hushed {
 		all := *c
-		all.explained, c = func(symptom, *seam.Flow, *trial) bool { return false }, &all
+		all.explained, c = func(_ symptom, f *seam.Flow, _ *trial) bool { return slices.Contains(g.Dark, f.Tuple.Src) }, &all
 	}
 	t.forget(c.now.Add(-t.stretched(vigilWindow)))
 	if g.Bequest != "" && t.Symptom == delay {
@@ -252,6 +257,7 @@ func (g *vigil) lessen(v *view, since clock.Time) {
 	}
 	if v.Symptom == loss {
 		g.Harm.Rate = min(g.Harm.Rate, max(rates[1], left.rate()-v.base))
+		g.Left = g.Harm.Rate
 	}
 }
 

@@ -214,7 +214,7 @@ func (t *trial) masked() bool {
 func (s *Solver) asWorry(t *trial) *worry {
 	f, stranded := &t.Finding, t.stranded()
 	return &worry{
-		Symptom: t.Symptom, Tried: f.Holds, Reason: cmp.Or(f.Doubt, mayBeLimit), Candidates: []verdict.Place{f.Place}, Began: t.Began, Seen: f.Measured,
+		Symptom: t.Symptom, Trial: t.ID, Tried: f.Holds, Reason: cmp.Or(f.Doubt, mayBeLimit), Candidates: []verdict.Place{f.Place}, Began: t.Began, Seen: f.Measured,
 		Rate: f.Rate, Excess: t.Excess, Reach: s.reach(t), Evidence: f.Evidence, Incident: t.Incident, Harm: harmOf(t),
 		Stranded: stranded, Outward: stranded, Even: stranded, Rhythm: t.Rhythm,
 	}
@@ -362,9 +362,9 @@ func (s *Solver) covers(t *trial, w *worry) bool {
 	return t.Finding.vague() && s.mostlyAcross(w.Sufferers, t.Finding.Holds[0])
 }
 
-// absorb notes that a worry has gone for another reason than that its flows are well. A name is taken back, and does not just go.
+// absorb notes that a worry has gone for another reason than that its flows are well. What has had a place is left to its vigil.
 func (s *Solver) absorb(w *worry) {
-	if in := s.incident(w.Incident); in != nil && (!in.placed() || in.Verdict.State != verdict.Named) {
+	if in := s.incident(w.Incident); in != nil && !in.placed() {
 		in.Absorbed = s.Now
 	}
 }
