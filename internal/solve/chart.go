@@ -100,7 +100,7 @@ func (w *witness) placesAt(places []place, ttl int, within stretch) []place {
 	}
 	switch {
 	case ttl == 1:
-		return append(places, place{Kind: agent, Near: a.addr}, place{Kind: site, Site: w.Flow.Site})
+		return append(places, agentOf(w.Flow), place{Kind: site, Site: w.Flow.Site})
 	case ttl == len(w.path)-1:
 		return append(places, place{Kind: target, Far: b.addr}, w.area())
 	case a.hole() && b.hole():

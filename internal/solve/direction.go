@@ -309,7 +309,7 @@ func (v *view) harmAround(r *rival, pairs []match) (harm float64) {
 func (v *view) inside() []*witness {
 	sufferers := spread(keep(v.panel, func(w *witness) bool { return w.gain[v.cell] > 2 }), len(v.panel))
 	for _, w := range sufferers[:min(3, len(sufferers))] {
-		v.Open = including(including(v.Open, place{Kind: agent, Near: w.Flow.Tuple.Src}), place{Kind: target, Far: w.Flow.Tuple.Dst})
+		v.Open = including(including(v.Open, agentOf(w.Flow)), place{Kind: target, Far: w.Flow.Tuple.Dst})
 	}
 	gainOf := map[netip.Addr]float64{}
 	for _, w := range slices.Concat(v.panel, v.others) {

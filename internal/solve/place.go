@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
@@ -13,7 +14,8 @@ import (
 type place struct {
 	Kind      kind
 	Near, Far netip.Addr
-	Site      string
+	// Site is the name of a site, or of an agent: behind NAT several have one address.
+	Site string
 	// Offset is how many hops past Near's router a void ends, or past a trial's suspect a rung does.
 	Offset int
 }
@@ -38,6 +40,15 @@ const (
 	agent                   // the host Near
 	site                    // all agents of Site
 )
+
+// agentOf returns a flow's sender.
+func agentOf(f *seam.Flow) place {
+	p := place{Kind: agent, Near: cmp.Or(f.Tuple.Src, netip.IPv6Unspecified())}
+	if f.Live {
+		p.Site = f.Agent
+	}
+	return p
+}
 
 // isEnd reports whether the place lies outside the network.
 func (p place) isEnd() bool { return p.Kind >= stub }
@@ -85,6 +96,8 @@ func (at *atlas) selector(p place) seam.Draw {
 		return seam.Draw{Dest: p.Far}
 	case site:
 		return seam.Draw{Site: p.Site}
+	case agent:
+		return seam.Draw{Agent: p.Site, Through: []seam.Match{{Near: at.aliasesOf(p.Near)}}}
 	case arrival:
 		m.Far = []netip.Addr{p.Far}
 	case span:
@@ -113,7 +126,7 @@ func locate(d *seam.Draw, f *seam.Flow) (stretch, bool) {
 	for from, step := range f.Steps() {
 		switch {
 		case d.Dest.IsValid() && (step.Far.IsValid() || f.Tuple.Dst != d.Dest):
-		case d.Site != "" && f.Site != d.Site:
+		case d.Site != "" && f.Site != d.Site, d.Agent != "" && f.Agent != d.Agent:
 		case len(d.Through) > 0 && !d.Through[0].Fits(step):
 		case !step.Far.IsValid() && !f.Reached:
 			return stretch{from, len(f.Hops) + 2}, true
@@ -134,6 +147,7 @@ type index[T any] struct {
 
 type indexed[T any] struct {
 	match *seam.Match
+	agent string
 	value T
 }
 
@@ -143,7 +157,7 @@ func newIndex[T any]() *index[T] {
 }
 
 func (x *index[T]) add(d seam.Draw, value T) {
-	it := indexed[T]{value: value}
+	it := indexed[T]{agent: d.Agent, value: value}
 	switch {
 	case d.Dest.IsValid():
 		x.byDest[d.Dest] = append(x.byDest[d.Dest], it)
@@ -176,7 +190,7 @@ func (x *index[T]) mayHave(addr netip.Addr) bool {
 func (x *index[T]) any(f *seam.Flow, wanted func(T) bool) bool {
 	among := func(list []indexed[T], step seam.Step) bool {
 		for _, it := range list {
-			if (it.match == nil || it.match.Fits(step)) && wanted(it.value) {
+			if (it.match == nil || it.match.Fits(step)) && (it.agent == "" || it.agent == f.Agent) && wanted(it.value) {
 				return true
 			}
 		}

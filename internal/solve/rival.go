@@ -316,7 +316,7 @@ func (r *rival) drawable() place {
 	case r.Kind == stub && r.sparesHosts():
 		return place{Kind: target, Far: c.Flow.Tuple.Dst}
 	case r.Kind == site && r.sparesHosts():
-		return place{Kind: agent, Near: c.Flow.Tuple.Src}
+		return agentOf(c.Flow)
 	case r.Kind > router && (r.Kind != stub || r.Near.IsValid()):
 		return r.place
 	case c.within.to == len(c.path)-1:

@@ -15,13 +15,13 @@ func (t *trial) belies(h *harm) bool {
 }
 
 // darkAgents returns the sick agents that lose too much to show how a harm is.
-func (s *Solver) darkAgents(h *harm) (addrs []netip.Addr) {
+func (s *Solver) darkAgents(h *harm) (agents []place) {
 	for _, t := range s.Trials {
 		if t.foundSickAgent() && t.belies(h) && !within(loss, t.Finding.Rate, 0, h.Rate, 0) {
-			addrs = append(addrs, t.Suspect.Near)
+			agents = append(agents, t.Suspect)
 		}
 	}
-	return addrs
+	return agents
 }
 
 // shared reports whether a verdict rests on the worry, and it is not known to be one agent's.

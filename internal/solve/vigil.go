@@ -3,7 +3,6 @@ package solve
 import (
 	"cmp"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -59,7 +58,7 @@ type vigil struct {
 	// Hushed is set while only quiet findings explain them.
 	Hushed bool
 	// Dark are the agents whose flows show nothing meanwhile.
-	Dark []netip.Addr
+	Dark []place
 	// Kin is set once it has drawn other flows than the harm's own.
 	Kin bool
 }
@@ -139,7 +138,7 @@ func (g *vigil) look(c *court) {
 	}
 	if g.Hushed {
 		all := *c
-		all.explained, c = func(_ symptom, f *seam.Flow, _ *trial) bool { return slices.Contains(g.Dark, f.Tuple.Src) }, &all
+		all.explained, c = func(_ symptom, f *seam.Flow, _ *trial) bool { return slices.Contains(g.Dark, agentOf(f)) }, &all
 	}
 	t.forget(c.now.Add(-t.stretched(vigilWindow)))
 	if g.Bequest != "" && t.Symptom == delay {
