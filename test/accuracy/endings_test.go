@@ -165,9 +165,6 @@ func TestKnownEndings(t *testing.T) {
 		"a dead link is drained and put back": {
 			links: plain, events: []object{lossy(40, 0, "m1-n1", 1, 0), costed(80, 140, "m1-n1", 9, 9)}, from: 200, to: 210, want: someNamed,
 		},
-		"loss narrows to a tenth of the flows": {
-			links: plain, events: []object{lossy(40, 90, "m1-n1", 0.5, 0), lossy(90, 0, "m1-n1", 0.5, 0.1)}, from: 60, to: 200, want: someOpen,
-		},
 		"a rehash of unequal ways back is slow to become usual": {
 			links: plain, unusual: map[string]object{"m1-n1": {"delay_ms": 30}}, events: []object{rehashed(60, "z")}, from: 230, to: 240, want: noneOpen,
 		},

@@ -6,8 +6,8 @@ import "testing"
 
 func TestLossThatNarrowsKeepsItsVerdict(t *testing.T) {
 	t.Parallel()
-	events := []object{lossy(40, 90, "m1-n1", 0.5, 0), lossy(90, 170, "m1-n1", 0.5, 0.1)}
-	check(t, ending{links: plain, events: events, from: 60, to: 170, want: someOpen, repaired: true}.run(t))
+	events := []object{lossy(40, 90, "m1-n1", 0.5, 0), lossy(90, 200, "m1-n1", 0.5, 0.1)}
+	check(t, ending{links: plain, events: events, from: 60, to: 200, want: someOpen, repaired: true}.run(t))
 }
 
 // The first spell is long enough to clear in its pause. The next must bring the verdict back, for good.
