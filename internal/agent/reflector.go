@@ -66,6 +66,19 @@ func (c *Core) mayAnswer(addr netip.Addr) bool {
 	return slices.Contains(c.orders.assignment.Fleet, addr) && c.mayProbe(addr)
 }
 
+// tellShunned has the cluster stop the callers that the agent's own list, which only it knows, forbids it to answer.
+func (c *Core) tellShunned() {
+	var shuns []netip.Addr
+	for _, addr := range c.orders.assignment.Fleet {
+		if !c.mayProbe(addr) && slices.ContainsFunc(c.cfg.Forbidden, func(p netip.Prefix) bool { return p.Contains(addr) }) {
+			shuns = append(shuns, addr)
+		}
+	}
+	if r := &c.report; !slices.Equal(shuns, r.shuns) {
+		r.shuns, r.helloAt = shuns, 0
+	}
+}
+
 func (c *Core) isPeer(p *packet.Packet) bool {
 	return c.targets.byKey[targetKey{addr: netip.AddrPortFrom(p.Flow.Src, p.Flow.SrcPort)}] != nil
 }

@@ -28,6 +28,8 @@ type report struct {
 	asked   []*graph.Host
 	seq     uint64
 	helloAt clock.Time
+	// shuns is that of the hello.
+	shuns []netip.Addr
 	// unstated flows have yet to be reported again.
 	unstated []*flow
 	// pressing says that the cluster waits for a trace in next.
@@ -75,6 +77,7 @@ func (c *Core) Flush(now clock.Time) *evidence.Batch {
 		r.helloAt = now.Add(helloEvery)
 		b.Hello = &evidence.Hello{
 			Site: c.cfg.Site, Addrs: c.cfg.Addrs, Rate: c.cfg.Rate, ReflectPort: c.cfg.ReflectPort, Weights: shares(c.targets.own),
+			Shuns: c.report.shuns,
 		}
 	}
 	c.collect(b)

@@ -174,6 +174,7 @@ func (c *Core) chooseTargets() {
 		c.coldUntil, c.coldLimit = c.now.Add(leastCold), c.now.Add(mostCold)
 	}
 	c.dropStrangers()
+	c.tellShunned()
 	c.reviewTargets()
 	c.prober.stale = true
 }

@@ -30,6 +30,7 @@ func everyField() *Batch {
 		Hello: &Hello{
 			Site: "ams", Addrs: []netip.Addr{v4.Src, v6.Src}, Rate: 667, ReflectPort: 862,
 			Weights: []Weight{{netip.PrefixFrom(v4.Dst, 32), 0.75}, {netip.PrefixFrom(v6.Dst, 48), 0.25}},
+			Shuns:   []netip.Addr{v4.Dst, v6.Dst},
 		},
 		Flows: []FlowDef{{Ref: 7, Agent: "ams-1", Site: "ams", Flow: v4}, {Ref: 1<<32 - 1, Flow: v6, Loose: true}},
 		Traces: []Trace{{Flow: 7, Time: noon, Reached: true, Hops: []Hop{

@@ -91,7 +91,10 @@ func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
 // head reads up to the end of the flows, and returns the batch's flags.
 func (d *decoder) head(b *Batch) byte {
-	d.Version(formatVersion)
+	version := d.Byte()
+	if version != firstVersion && version != formatVersion {
+		d.Fail(fmt.Errorf("its format is version %d, but this program reads versions %d and %d", version, firstVersion, formatVersion))
+	}
 	flags := d.Byte()
 	if flags&^(batchRecorded|batchHello|batchWeights|batchAliasTests) != 0 || flags&(batchHello|batchWeights) == batchWeights {
 		d.Fail(fmt.Errorf("unknown flags %#x", flags))
@@ -102,6 +105,9 @@ func (d *decoder) head(b *Batch) byte {
 	if flags&batchHello != 0 {
 		if b.Hello = d.hello(); flags&batchWeights != 0 {
 			b.Hello.Weights = d.weights()
+		}
+		if version == formatVersion {
+			b.Hello.Shuns = d.addrs()
 		}
 	}
 	d.flows(b)
@@ -125,11 +131,15 @@ func (d *decoder) batch(b *Batch) {
 	}
 }
 
-func (d *decoder) hello() *Hello {
-	h := &Hello{Site: d.name("")}
+func (d *decoder) addrs() (addrs []netip.Addr) {
 	for range d.count() {
-		h.Addrs = append(h.Addrs, d.Addr())
+		addrs = append(addrs, d.Addr())
 	}
+	return addrs
+}
+
+func (d *decoder) hello() *Hello {
+	h := &Hello{Site: d.name(""), Addrs: d.addrs()}
 	h.Rate = d.Float()
 	h.ReflectPort = d.Uint16()
 	return h

@@ -15,7 +15,9 @@ import (
 // flows, traces, probes, asks and retired refs, each list after its length.
 // Records keep their order. Refs and times are differences from the record
 // before, so the usual record, one probe and its reply, takes five bytes.
-const formatVersion = 1
+//
+// Version 2 is version 1 with a hello that ends in shunned addresses. Only such batches are written in it.
+const firstVersion, formatVersion = 1, 2
 
 // TimeStep is the resolution of encoded times.
 const TimeStep = time.Millisecond
@@ -59,8 +61,12 @@ const (
 // RTTs to a microsecond or 0.05%, whichever is more.
 func Append(dst []byte, b *Batch) []byte {
 	e := encoder{buf: dst}
-	weighted := b.Hello != nil && len(b.Hello.Weights) > 0
-	e.bytes(formatVersion, flag(b.Recorded, batchRecorded)|flag(b.Hello != nil, batchHello)|flag(weighted, batchWeights)|
+	weighted, shuns := b.Hello != nil && len(b.Hello.Weights) > 0, b.Hello != nil && len(b.Hello.Shuns) > 0
+	version := byte(firstVersion)
+	if shuns {
+		version = formatVersion
+	}
+	e.bytes(version, flag(b.Recorded, batchRecorded)|flag(b.Hello != nil, batchHello)|flag(weighted, batchWeights)|
 		flag(len(b.AliasTests) > 0, batchAliasTests))
 	e.string(b.ID.Agent)
 	e.buf = binary.LittleEndian.AppendUint64(e.buf, b.ID.Incarnation)
@@ -70,6 +76,9 @@ func Append(dst []byte, b *Batch) []byte {
 	}
 	if weighted {
 		e.weights(b.Hello.Weights)
+	}
+	if shuns {
+		e.addrs(b.Hello.Shuns)
 	}
 	e.flows(b.Flows)
 	e.traces(b.Traces)
@@ -137,12 +146,16 @@ func (e *encoder) rtt(d time.Duration) {
 	e.uint16(uint16(uint64(shift)<<mantissaBits + us>>shift))
 }
 
-func (e *encoder) hello(h *Hello) {
-	e.string(h.Site)
-	e.count(len(h.Addrs))
-	for _, addr := range h.Addrs {
+func (e *encoder) addrs(addrs []netip.Addr) {
+	e.count(len(addrs))
+	for _, addr := range addrs {
 		e.addr(addr)
 	}
+}
+
+func (e *encoder) hello(h *Hello) {
+	e.string(h.Site)
+	e.addrs(h.Addrs)
 	e.buf = binary.LittleEndian.AppendUint64(e.buf, math.Float64bits(h.Rate))
 	e.uint16(h.ReflectPort)
 }

@@ -125,6 +125,8 @@ type Hello struct {
 	ReflectPort uint16
 	// Weights are those of the targets in the agent's own file, unless all are equal.
 	Weights []Weight
+	// Shuns are the addresses of other agents that it has been told to answer, and that its own list forbids.
+	Shuns []netip.Addr
 }
 
 // Weight gives the addresses in a prefix a share, from 0 to 1, of an agent's traffic.

@@ -136,7 +136,7 @@ func measuredAt(b *evidence.Batch) (clock.Time, bool) {
 func cloneHello(h *evidence.Hello) evidence.Hello {
 	clone := *h
 	clone.Addrs, clone.Rate = slices.Clone(h.Addrs[:min(len(h.Addrs), maxAddrs)]), plausible(h.Rate)
-	clone.Weights = slices.Clone(h.Weights)
+	clone.Weights, clone.Shuns = slices.Clone(h.Weights), slices.Clone(h.Shuns[:min(len(h.Shuns), maxShuns)])
 	return clone
 }
 
@@ -145,7 +145,7 @@ func plausible(rate float64) float64 { return min(max(rate, 0.1), 1e7) }
 
 func sameHello(a, b *evidence.Hello) bool {
 	return a.Site == b.Site && a.Rate == b.Rate && a.ReflectPort == b.ReflectPort &&
-		slices.Equal(a.Addrs, b.Addrs) && slices.Equal(a.Weights, b.Weights)
+		slices.Equal(a.Addrs, b.Addrs) && slices.Equal(a.Weights, b.Weights) && slices.Equal(a.Shuns, b.Shuns)
 }
 
 // expire drops the agents that have fallen silent.

@@ -9,6 +9,9 @@ import (
 // peersPerAgent is the number of other sites that an agent keeps one-way flows to.
 const peersPerAgent = 8
 
+// maxShuns bounds what one hello can make the cluster keep.
+const maxShuns = 4096
+
 // choosePeers picks sites, and an agent in each, by the highest hash. So a
 // change in the fleet moves few flows, and no agent becomes a hub.
 func (c *Centre) choosePeers(a *member) {
@@ -53,13 +56,20 @@ func (a *member) peerIn(s *site) *member {
 	return best
 }
 
-// reflector returns where a can reach b's reflector, if anywhere.
+// reflector returns where a can reach b's reflector, if anywhere. The silence of one that may not answer a would pass for loss.
 func (a *member) reflector(b *member) netip.AddrPort {
-	i := slices.IndexFunc(b.Hello.Addrs, a.reaches)
+	i := slices.IndexFunc(b.Hello.Addrs, func(addr netip.Addr) bool { return a.reaches(addr) && !b.shuns(a, addr) })
 	if i < 0 || b.Hello.ReflectPort == 0 {
 		return netip.AddrPort{}
 	}
 	return netip.AddrPortFrom(b.Hello.Addrs[i], b.Hello.ReflectPort)
+}
+
+// shuns reports whether the agent may not answer an address from which the caller could probe dst.
+func (a *member) shuns(caller *member, dst netip.Addr) bool {
+	return slices.ContainsFunc(caller.Hello.Addrs, func(src netip.Addr) bool {
+		return src.Is4() == dst.Is4() && slices.Contains(a.Hello.Shuns, src)
+	})
 }
 
 // announcePeers hands over the peers that were chosen two turns ago. A caller
