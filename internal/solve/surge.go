@@ -6,11 +6,12 @@ import "slices"
 // The moment then shows a place, and the steady loss passes the dose test. A name must rest on one harm.
 
 // shedSurge forgets the probes of a past time that lost far more than is lost now, and reports whether there was one.
-// Outages and light bursts come and go by nature.
+// Outages, however short, and bursts come and go by nature.
 func (v *view) shedSurge(spells [][]dose, outage float64) bool {
 	doses := slices.Concat(spells...)
 	all := pooled(doses)
-	if !v.testing() || v.Suspect.isEnd() || outage >= v.Hurt || v.recurs && all.rate() <= heavy {
+	dead := slices.ContainsFunc(doses, func(d dose) bool { return d.N >= 10 && d.K == d.N })
+	if !v.testing() || v.Suspect.isEnd() || outage >= v.Hurt || dead || v.recurs {
 		return false
 	}
 	var before count
