@@ -6,10 +6,8 @@
 | --- | --- | --- |
 | `clos` 7072 | [A parallel link with no address](bug-parallel-link-with-no-address.md). | Fixed. |
 | `chain` 7063, twice | [Other faults' flows hid the well siblings](bug-siblings-cross-the-claim.md). | Fixed. |
-| `chain` 7048 | A right segment was cut down to the link before the fault. Only a rung stood for the faulty link, and about half of the 7 nats against it were its prior. | Open. |
+| `chain` 7048 | [A wrongly joined address hid a router's limit](bug-joined-address-hid-a-limit.md). | Fixed. |
 | `chain` 7083 | Hop replies put 7 nats against the faulty link, and its prior the rest. It looks like chance. | Open. |
-
-For 7048, cutting a name down might be denied the easing that a first name gets. That was not tried.
 
 ## The first 24 runs to end, before and after
 
@@ -22,5 +20,5 @@ This is with the two fixes above, and those for [a dropped way back](bug-way-bac
 
 **So the rate of false claims is not shown to have fallen.** Any change alters later probes, and two runs that were right went wrong:
 
-- `mesh` 7006 names the link into a router whose replies leave by the faulty link. The rival stood for links from several routers, and the claim listed one. `TestKnownClaims` replays it.
-- `internet` 7005 makes three claims on a policed link, the first before any fault. It was not traced.
+- `mesh` 7006 names the link into a router whose replies leave by the faulty link. The rival stood for links from several routers, and the claim listed one. It is [fixed](bug-link-into-a-hub.md).
+- `internet` 7005 makes three claims on a policed link, the first before any fault. See [its cause](bug-policer-behind-peeled-flows.md).

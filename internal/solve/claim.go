@@ -28,6 +28,8 @@ type claim struct {
 	awaited []place
 	// unfilled is set if its links cannot be listed yet: one of its hops is a guess, or a parallel link is in doubt.
 	unfilled bool
+	// partial is set if its rival also stands for links from other routers, which it does not list.
+	partial bool
 }
 
 // bounds says where a claim starts and ends on a flow that suffers.
@@ -249,6 +251,7 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 	for _, x := range best.sufferers() {
 		// Such a rival's other flows may cross the claim the other way, or not at all.
 		if best.Kind >= fan && c.Scope != verdict.ScopeRouter && (x.path[x.ttl-1].Kin != w.path[at-1].Kin || x.path[x.ttl].Kin != w.path[at].Kin) {
+			c.partial = c.partial || x.path[x.ttl-1].Kin != w.path[at-1].Kin
 			continue
 		}
 		// A silent last router is seldom the one that other flows go on from, so its own flows must bear the claim out.

@@ -206,6 +206,8 @@ func (v *view) isLimit(all dose, fresh, mapping bool) bool {
 // sinceOnset adds to the evidence of an onset. A sure one shows that no unseen traces were filling the place.
 func (v *view) sinceOnset(onset float64, spells [][]dose, settled int) float64 {
 	switch {
+	case v.aside.rate() > heavy:
+		return 0 // That loss may be a full limit's, and the rest were picked for losing less.
 	case onset < mostContrast:
 	case v.p > 0.5:
 		return onset + float64(settled) // Too few probes may get through for a swing to show.

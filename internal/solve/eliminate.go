@@ -132,6 +132,7 @@ func (v *view) peel(all []*rival) bool {
 	}
 	for _, c := range hottest.on {
 		delete(v.byID, c.Flow.ID)
+		v.aside.add(c.count, oneIf(!hottest.isEnd()))
 	}
 	v.panel = keep(v.panel, func(w *witness) bool { return v.byID[w.Flow.ID] != nil })
 	v.peeled, v.heard = true, nil

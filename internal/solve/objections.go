@@ -56,10 +56,27 @@ func (v *view) objection(c *claim, all []*rival, best *rival) string {
 	return ""
 }
 
-// runsOn reports whether the fault may lie just past a claim: the replies of its routers go on to the end of a tunnel,
+// runsOn reports whether the fault may lie just past a claim.
+func (v *view) runsOn(c *claim) bool {
+	return c.along.to < len(c.along.Flow.Hops) && (v.intoTunnel(c) || c.partial && v.ownEnd(c) < v.Witness)
+}
+
+// ownEnd is the evidence that the fault is not on the link after a claim: its last router's replies to the claim's own flows suffer,
+// or flows across the next link come back. That flows from all sides suffer shows nothing: a link out carries the replies of some.
+func (v *view) ownEnd(c *claim) float64 {
+	here, next := &c.along.path[c.along.to], &c.along.path[c.along.legs[c.along.to+1].within.to]
+	_, evidence := v.bracket(c.ends)
+	across := keep(slices.Concat(v.panel, v.others), func(w *witness) bool {
+		ttl := w.meet(here.Kin)
+		return ttl >= 0 && ttl < len(w.path)-1 && w.path[w.legs[ttl+1].within.to].addr == next.addr
+	})
+	return evidence + max(0, -total(across)[v.cell])
+}
+
+// intoTunnel reports whether the replies of a claim's routers go on to the end of a tunnel,
 // so that their loss says nothing of where, and no flows remove the next link.
 // Replies that only follow one-way routes do not count: there the flows that part and still suffer place the fault.
-func (v *view) runsOn(c *claim) bool {
+func (v *view) intoTunnel(c *claim) bool {
 	v.listen()
 	var replies count
 	for _, b := range c.ends {
@@ -69,7 +86,7 @@ func (v *view) runsOn(c *claim) bool {
 			}
 		}
 	}
-	if replies.rate() <= 0.75 || c.along.to >= len(c.along.Flow.Hops) {
+	if replies.rate() <= 0.75 {
 		return false
 	}
 	// Only flows that take the very same step count. A tunnel's branches look like one router to whatever joins addresses.

@@ -30,6 +30,8 @@ type hearing struct {
 	ways             []way
 	all, eased, late count
 	arms             []*arm
+	// byAddr counts them by the address that answers.
+	byAddr map[netip.Addr]count
 	// last is set if targets lie right behind it.
 	last bool
 	// through counts the replies of routers further on that come back by way of it.
@@ -97,7 +99,7 @@ func (v *view) listen() {
 		for i := range w.hops {
 			at, known := index[w.hops[i].router]
 			if !known {
-				at, index[w.hops[i].router], v.heard = len(v.heard), len(v.heard), append(v.heard, hearing{router: w.hops[i].router})
+				at, index[w.hops[i].router], v.heard = len(v.heard), len(v.heard), append(v.heard, hearing{router: w.hops[i].router, byAddr: map[netip.Addr]count{}})
 			}
 			w.hops[i].hearing = at
 			v.heard[at].file(w, &w.hops[i], v.Symptom)
@@ -124,6 +126,9 @@ func (h *hearing) file(w *witness, hop *hopCount, s symptom) {
 	y := &h.ways[hop.way]
 	y.all.add(hop.count, 1)
 	h.all.add(hop.count, 1)
+	at := h.byAddr[w.path[hop.ttl].addr]
+	at.add(hop.count, 1)
+	h.byAddr[w.path[hop.ttl].addr] = at
 	h.eased.add(hop.eased, 1)
 	h.late.add(hop.late, 1)
 	h.arms, h.last = append(h.arms, hop.arm), h.last || hop.ttl == len(w.Flow.Hops)
@@ -253,7 +258,10 @@ func (v *view) hear(r *rival) (pro, contra float64) {
 		}
 		return c.suffers[p.cell], h.ttl < c.ttl
 	}
-	v.testify(r.on, share, func(_ int, evidence float64) {
+	v.testify(r.on, share, func(router int, evidence float64) {
+		if h := &v.heard[router]; evidence > -h.otherCause && len(h.byAddr) > 1 {
+			evidence = min(evidence, v.unjoined(router, r.on, share))
+		}
 		// Among many routers some will look well by chance, and must not add up to a clearing.
 		if evidence < -v.Sure {
 			contra -= evidence
@@ -262,6 +270,33 @@ func (v *view) hear(r *rival) (pro, contra float64) {
 		}
 	})
 	return pro, contra
+}
+
+// unjoined is the most that a router's lost replies prove if its addresses are wrongly joined.
+// Replies that come back from another address would then not show that this one has no trouble of its own.
+func (v *view) unjoined(router int, on []crossing, share exposure) float64 {
+	h := &v.heard[router]
+	var addrs []netip.Addr
+	var rest count
+	for _, c := range on {
+		for i := range c.hops {
+			hop := &c.hops[i]
+			if hop.hearing != router {
+				continue
+			}
+			if exposure, short := share(c, hop); exposure > 0.1 && (!short || hop.reach >= c.ttl) {
+				addrs = including(addrs, c.path[hop.ttl].addr)
+				rest.add(hop.count, -1)
+			}
+		}
+	}
+	if len(addrs) == len(h.byAddr) {
+		return math.Inf(1)
+	}
+	for _, addr := range addrs {
+		rest.add(h.byAddr[addr], 1)
+	}
+	return max(0, rest.versus(v.base, v.over(h.p))) - h.otherCause
 }
 
 // repliesOf is the evidence that the wanted hop replies suffer as their flows do.

@@ -62,8 +62,9 @@ type view struct {
 
 	// cell is the fault that fits the panel best, gain its evidence, and p the rate that it adds to the flows that it hurts.
 	cell int
-	// peeled is set if part of the panel was set aside for a second fault.
+	// peeled is set if part of the panel was set aside for a second fault, and aside counts its probes unless that is at an end.
 	peeled  bool
+	aside   count
 	gain, p float64
 	sum     gains
 	// least is p less its error, and less what faults on ways back may add. Too high a rate would clear the true place.

@@ -50,6 +50,7 @@ func TestMendedClaims(t *testing.T) {
 		"a link that other probes clear":       benched("loop", "plain", "internet", 5005),
 		"a link that no trace shows":           benched("loop", "plain", "chain", 5013),
 		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
+		"replies leave by the next link":       benched("loop", "plain", "mesh", 7006),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -66,7 +67,6 @@ func TestKnownClaims(t *testing.T) {
 	for cause, run := range map[string]replay{
 		"a way out named as a way back":  swept("mesh", 9031, "link:l109:r38"),
 		"a way back that fools siblings": swept("chain", 9206, "link:l34:r20"),
-		"replies leave by the next link": benched("loop", "plain", "mesh", 7006),
 		"a hole hides a limited router":  played("reroutes-2"),
 	} {
 		t.Run(cause, func(t *testing.T) {

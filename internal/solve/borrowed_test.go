@@ -1,0 +1,82 @@
+package solve
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"hopscope/internal/model/seam"
+)
+
+// lossView has no flows yet, and knows the given routers.
+func lossView(routers map[netip.Addr]seam.Router) *view {
+	v, _ := viewOf(nil)
+	v.atlas = newAtlas(&seam.Globals{Routers: routers})
+	v.odds, v.scratch, v.Symptom, v.byID = newOdds(0.001), newScratch(0), loss, map[seam.FlowID]*witness{}
+	return v
+}
+
+// addFlow adds one whose third hop is the suspect's far end, if it crosses that.
+func (v *view) addFlow(hops string, probes count, crosses bool) *witness {
+	f := &seam.Flow{ID: seam.FlowID(len(v.byID) + 1), Reached: true}
+	for i, letter := range hops {
+		f.Hops = append(f.Hops, seam.Hop{Addr: hopAddr(letter), Back: uint8(i + 1)})
+	}
+	f.Tuple.Src, f.Tuple.Dst = hopAddr(rune('A'+f.ID%5)), hopAddr(rune('G'+f.ID%7))
+	w := &witness{member: &member{Flow: f, path: v.path(f)}, count: probes, crosses: crosses, at: stretch{2, 3}, anchor: 3}
+	w.flowOdds, v.byID[f.ID] = v.flow(probes, false), w
+	if crosses {
+		v.panel = append(v.panel, w)
+	} else {
+		v.others = append(v.others, w)
+	}
+	return w
+}
+
+func drawn(r *rand.Rand, n int, p float64) count {
+	c := count{N: float64(n)}
+	for range n {
+		c.K += oneIf(r.Float64() < p)
+	}
+	return c
+}
+
+func TestRepliesFromAJoinedAddressDoNotShowThatARouterHasNoLimit(t *testing.T) {
+	// The router at m is short of replies. The map takes n for another of its addresses, and n answers well.
+	for seed := range uint64(50) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		v := lossView(map[netip.Addr]seam.Router{hopAddr('n'): {ID: hopAddr('m'), Kin: hopAddr('m')}})
+		v.Limits = map[netip.Addr]float32{hopAddr('m'): 20}
+		for i := range 40 {
+			hurt := oneIf(i%2 == 0)
+			w := v.addFlow([]string{"sanyz", "samyz"}[int(hurt)], drawn(r, 200, 0.03*hurt), hurt > 0)
+			w.hops = []hopCount{{count: drawn(r, 15, 0.04*hurt), arm: &arm{TTL: 3}, ttl: 3, router: hopAddr('m')}}
+		}
+		v.renewChart()
+		v.fit()
+		all, _ := v.eliminate()
+		into := first(all, func(r *rival) bool { return r.place == place{Kind: arrival, Far: hopAddr('m')} })
+		if into.hops > v.Witness {
+			t.Errorf("seed %d: its lost replies give %.1f nats for the link into it", seed, into.hops)
+		}
+	}
+}
+
+func TestAnOnsetShowsNoFaultBesideHeavyLossThatWasSetAside(t *testing.T) {
+	for beside, want := range map[float64]bool{0.03: true, 0.5: false} {
+		for seed := range uint64(50) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			v := lossView(nil)
+			for range 20 {
+				v.addFlow("samyz", drawn(r, 100, 0.03), true)
+				v.addFlow("samxw", drawn(r, 100, beside), true)
+			}
+			v.renewChart()
+			v.fit()
+			v.eliminate()
+			if got := v.sinceOnset(mostContrast, nil, 0) > 0; got != want {
+				t.Errorf("seed %d: beside a loss of %v the onset counts: %v, want %v", seed, beside, got, want)
+			}
+		}
+	}
+}
