@@ -13,7 +13,7 @@ Nothing on that link's own flows spoke against the next.
 **Test.** The script "flows from all sides suffer at a router with one address", and a replay in `TestMendedClaims`.
 With and without a limit on the router's replies, on 40 seeds each, 15 runs had a false or vague claim before and 2 after.
 
-**Cost.** None that showed in a sweep of ten tiny networks, which was stopped early: 131 of 355 faults were named before and 129 of 341 after, 43 as one link in both.
+**Cost.** None that showed: `lab sweep --networks 5 --sample 30 --where links,routers --seed 62000` names 43 of 141 faults before and after, 19 as one link. A whole table of closed-loop runs was not made.
 
 **What did not work.** At first the claim's own flows that turn off at the router and still suffer counted too. A second fault hurts those, and 10 of the 80 runs stayed wrong.
 
