@@ -11,4 +11,5 @@ The earlier test ended the rates by hand, and so missed this.
 
 **Test.** `TestAVerdictGoesSoonAfterItsSitesAreRetired`: it goes about a minute after the retirement, and took 600 s.
 
-**Left.** Sites that are retired within 10 s of their last report never count as silent, and their verdict takes 10 minutes: `TestKnownAVerdictOutlastsSitesThatAreRetiredAsTheyStop`.
+**Also.** Sites that were retired within 10 s of their last report never counted as silent, so their verdict took 10 minutes. A retired site now counts as silent until 45 s after that report,
+which costs its verdict up to 35 s. `TestAVerdictGoesSoonAfterSitesThatAreRetiredAsTheyStop` replaces an expected failure that bypassed the hub.

@@ -21,3 +21,6 @@ func (e *Engine) Lists() *shard.Lists { return e.hub.lists }
 
 // Solver returns the hub's.
 func (h *Hub) Solver() Solver { return h.solver }
+
+// RetireSites has no silent site awaited any more.
+func (e *Engine) RetireSites() { e.hub.Tell(nil, func(string) bool { return true }) }

@@ -26,6 +26,8 @@ const (
 	goneAfter   = 24 * time.Hour
 	// silentAfter is the age at which the solver is told that a site has stopped reporting.
 	silentAfter = 10 * time.Second
+	// A retired site counts as silent until retiredAfter. The solver learns of a retirement only as the end of a silence.
+	retiredAfter = 45 * time.Second
 	// limitsEvery is how often the solver and readers get the learnt limits.
 	limitsEvery = clock.Time(time.Second)
 )
@@ -109,7 +111,7 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 		cut.Reports = append(cut.Reports, r.Report)
 	}
 	for site := range h.roll.all() {
-		if h.Now.Sub(site.Newest) > silentAfter && (h.retired == nil || !h.retired(site.Name)) {
+		if age := h.Now.Sub(site.Newest); age > silentAfter && (age < retiredAfter || h.retired == nil || !h.retired(site.Name)) {
 			cut.Silent = append(cut.Silent, site.Name)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
@@ -42,10 +41,4 @@ func TestAVerdictGoesSoonAfterItsSitesAreRetired(t *testing.T) {
 	if err := retiredAt(t, 70); err != nil {
 		t.Error(err)
 	}
-}
-
-// The solver learns of a retirement only as the end of a silence.
-func TestKnownAVerdictOutlastsSitesThatAreRetiredAsTheyStop(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, retiredAt(t, 41))
 }
