@@ -23,8 +23,13 @@ const retiredFor = time.Minute
 const mostHarms = 4
 
 // note keeps the largest harm that the incident has had, and those of its present worries.
+// The largest may prove to be a target that was always lossy, so the largest that is news is kept too.
 func (in *incident) note(worries []*worry) {
-	in.Harms = in.Harms[:min(len(in.Harms), 1)]
+	if i := slices.IndexFunc(in.Harms, func(h harm) bool { return h.News }); i > 0 {
+		in.Harms = append(in.Harms[:1], in.Harms[i])
+	} else {
+		in.Harms = in.Harms[:min(len(in.Harms), 1)]
+	}
 	for _, w := range worries {
 		h := w.Harm
 		h.Shared = w.shared()

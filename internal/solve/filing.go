@@ -61,10 +61,14 @@ func (f *finding) vague() bool { return f.Kind == atEnd && f.Reason != "" && f.R
 // engulfed reports whether a target began to suffer with wider harm, and no more than that could make it.
 // A target has few flows, and by chance the replies of all of them may take one bad way.
 func (s *Solver) engulfed(t *trial) bool {
-	if own := s.incident(t.Incident); t.Finding.Kind != atEnd || own != nil && own.placed() {
+	own := s.incident(t.Incident)
+	if t.Finding.Kind != atEnd || own != nil && own.placed() {
 		return false
 	}
 	return slices.ContainsFunc(s.Incidents, func(in *incident) bool {
+		if in == own && in.Absorbed == s.Now && !s.hasWorries(in) {
+			return false // It has taken the place of that harm, so it must carry the verdict on.
+		}
 		return in.Symptom == t.Symptom && in.Wide && in.Began.meets(t.Began) && t.Finding.Rate < 0.9 &&
 			within(t.Symptom, t.Finding.Rate, t.Excess, in.Rate, in.Excess)
 	})

@@ -46,12 +46,11 @@ func TestDaysThatEndedWrongly(t *testing.T) {
 	}
 }
 
-// A verdict on light loss can go as another takes its place.
 // A verdict that the fault did not cause, about a policer or a balancer, can stay open.
 // Any change to the solver's probing moves which days show it.
 func TestDaysThatEndWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{3063, 1074, 1060} {
+	for _, seed := range []uint64{1074, 1060} {
 		runDay(t, seed, knownbug.MayShow)
 	}
 }

@@ -30,7 +30,7 @@ func TestRegularBurstsClearInThePromisedTime(t *testing.T) {
 // and one on which it eased on some of a vigil's flows and left the others. On the last, a target really was always lossy.
 func TestLightLossOutlastsItsTrials(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{3043, 5088, 5102, 20, 5068, 7056} {
+	for _, seed := range []uint64{3043, 3063, 5088, 5102, 20, 5068, 7056} {
 		runDay(t, seed, mustEndWell)
 	}
 }
