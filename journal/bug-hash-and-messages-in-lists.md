@@ -9,5 +9,7 @@ Found by an independent check of the clients.
 - A failed download, such as `No route to host`, shares a word with a header. It was saved as a list of no entries, which lifted every ban.
   A line with no entries under it is now a header only if it has separators, or every word names a column.
 
+A second check found that both rules missed files with tabs. They now hold there too.
+
 `TestAHashInAColumnOfTextKeepsTheValuesAfterIt` and `TestAMessageIsNoEmptyList` show them. The cost: a file that holds only a title, such as
 `Our targets`, is refused.

@@ -14,6 +14,7 @@ func TestAHashInAColumnOfTextKeepsTheValuesAfterIt(t *testing.T) {
 		{networks, "name\tprefix\tasn\nNet # 7\t10.0.0.0/8\t64500\n# Old\t11.0.0.0/8\t64501", "[{10.0.0.0/8 64500 Net # 7}]"},
 		{targets, "prefix;note;weight\n10.1.2.0/24;see #5;3\n#10.1.3.0/24;old;2", "[{10.1.2.0/24 invalid IP 3}]"},
 		{forbidden, "ticket,prefix\n#101,10.0.0.0/8", "f:2: this line may be an entry or a comment"},
+		{forbidden, "ticket\tprefix\n#101\t10.0.0.0/8", "f:2: this line may be an entry or a comment"},
 		{networks, "name,prefix,asn\nA,11.0.0.0/8,1\n#1 Hosting,10.0.0.0/8,2", "f:3: this line may be an entry or a comment"},
 		{forbidden, "prefix,ticket\n#10.0.0.0/8,101\n11.0.0.0/8,102", "[11.0.0.0/8]"},
 	} {
@@ -25,7 +26,7 @@ func TestAHashInAColumnOfTextKeepsTheValuesAfterIt(t *testing.T) {
 
 func TestAMessageIsNoEmptyList(t *testing.T) {
 	for _, read := range []func(string) string{targets, networks, aliases, forbidden} {
-		for _, text := range []string{"Error: network is unreachable", "No route to host", "Host not found", `{"message":"Invalid target"}`} {
+		for _, text := range []string{"Error: network is unreachable", "No route to host", "Host not found", "Error:\tno route to host", `{"message":"Invalid target"}`} {
 			if got := read(text); !strings.HasPrefix(got, "f:1: ") {
 				t.Errorf("%q: %s", text, got)
 			}

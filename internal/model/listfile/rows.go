@@ -169,8 +169,9 @@ func (f *reading) mayBeNumbered(text string) bool {
 		return false
 	}
 	header := f.headings[len(f.headings)-1]
-	cell, _, cut := strings.Cut(text, string(header.separator))
-	return cut && !addressLike.MatchString(cell) && namesAnAddress(header) && header.separator != ' ' &&
+	separator := sharedSeparator(header.text, text)
+	cell, _, _ := strings.Cut(text, string(separator))
+	return separator != ' ' && !addressLike.MatchString(cell) && namesAnAddress(header) &&
 		!namesAColumn(header.cells[0], prefixColumn, addressColumn, weightColumn, asnColumn)
 }
 
@@ -179,7 +180,7 @@ func isHeader(r row) bool {
 	word := func(cell string) bool {
 		return !namesAColumn(cell, prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn, asnColumn, nameColumn)
 	}
-	return namesAnAddress(r) && (r.separator != ' ' || strings.Contains(r.text, "\t") || !slices.ContainsFunc(r.cells, word))
+	return namesAnAddress(r) && (r.separator != ' ' || strings.Contains(r.text, "\t") && !word(r.cells[0]) || !slices.ContainsFunc(r.cells, word))
 }
 
 // takesHeading reports whether a line before the first entry is a title or a header. Only a header may follow what may be one.

@@ -100,3 +100,15 @@ func TestTheSeriesKeepsEveryProbeOfALongIncidentOnce(t *testing.T) {
 		t.Errorf("%d of %d lost in %d samples, with the onset at %v", lost, sent, len(series), series[20])
 	}
 }
+
+func TestARepairedOutageOfHostsDoesNotPageAgain(t *testing.T) {
+	for now, want := range map[int]Severity{110: Info, 150: Critical} {
+		hosts := slices.Repeat([]Verdict{{
+			State: Named, Place: Place{Scope: ScopeDestination}, Severity: Info, Impact: &Impact{0.025, 5, 1}, Since: at(0), Watermark: at(now),
+		}}, 20)
+		hosts[0].State, hosts[0].Severity, hosts[0].Ended = Cleared, Critical, at(100)
+		if GradeOutages(hosts); hosts[1].Severity != want {
+			t.Errorf("%d s after the paging host came back, the next is %s", now-100, hosts[1].Severity)
+		}
+	}
+}

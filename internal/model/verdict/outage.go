@@ -8,8 +8,16 @@ import (
 	"hopscope/internal/model/clock"
 )
 
-// Destinations whose harm began within this of each other failed together.
-const together = time.Minute
+const (
+	// Destinations whose harm began within this of each other failed together.
+	together = time.Minute
+	// Those that are repaired together clear within this of the first, whose alert stands for longer.
+	clearTogether = 45 * time.Second
+)
+
+func (v *Verdict) beganWith(o *Verdict) bool {
+	return o.Symptom == v.Symptom && o.Since.Sub(v.Since).Abs() <= together
+}
 
 func (v *Verdict) hurtsHosts() bool {
 	return v.State == Named && v.Scope == ScopeDestination && v.Impact != nil
@@ -18,7 +26,7 @@ func (v *Verdict) hurtsHosts() bool {
 // FailedWith returns the verdicts on destinations that failed together with v, which is among them.
 func (v *Verdict) FailedWith(all []Verdict) (group []*Verdict, hurt Impact) {
 	for i := range all {
-		if o := &all[i]; v.hurtsHosts() && o.hurtsHosts() && o.Symptom == v.Symptom && o.Since.Sub(v.Since).Abs() <= together {
+		if o := &all[i]; v.hurtsHosts() && o.hurtsHosts() && v.beganWith(o) {
 			group = append(group, o)
 			hurt.Prefixes += o.Impact.Prefixes
 			hurt.TrafficShare = min(1, hurt.TrafficShare+o.Impact.TrafficShare)
@@ -28,6 +36,18 @@ func (v *Verdict) FailedWith(all []Verdict) (group []*Verdict, hurt Impact) {
 }
 
 func (i Impact) isOutage() bool { return i.Prefixes >= manyHosts && i.TrafficShare >= manyHostsShare }
+
+// pagedFor reports whether a verdict that began with v pages for their outage, even one that has lost its name or just cleared.
+func (v *Verdict) pagedFor(all []Verdict) bool {
+	for i := range all {
+		o := &all[i]
+		if o.Severity == Critical && (o.Scope == ScopeDestination || o.Scope == "") && v.beganWith(o) &&
+			(o.State != Cleared || v.Watermark.Sub(o.Ended) < clearTogether) {
+			return true
+		}
+	}
+	return false
+}
 
 // GradeOutages makes one verdict critical for each outage that is spread over several verdicts on destinations.
 func GradeOutages(all []Verdict) {
@@ -48,8 +68,7 @@ func GradeOutages(all []Verdict) {
 			continue
 		}
 		tried[onset{v.Symptom, v.Since}] = true
-		group, hurt := v.FailedWith(all)
-		if hurt.isOutage() && !slices.ContainsFunc(group, func(o *Verdict) bool { return o.Severity == Critical }) {
+		if _, hurt := v.FailedWith(all); hurt.isOutage() && !v.pagedFor(all) {
 			v.Severity = Critical
 		}
 	}
