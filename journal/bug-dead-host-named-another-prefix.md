@@ -8,6 +8,9 @@
 
 **Fix.** A `destination` verdict names the narrowest of those prefixes that holds the host, with the weight of those that do (`Lists.Home`). If none does, it names the heaviest as before.
 
+At first only a named verdict was put right. A second check stopped the agents: the verdict became `undetermined`, went back to the heavy prefix, and turned critical.
+Candidates are now put right too, and so is the impact if all of them are hosts.
+
 **Test.** `TestADeadHostNamesNoPrefixThatIsOnlyProbedAtIt`.
 
-**Left.** Candidates of an `undetermined` verdict still show the heaviest. An upgrade takes such a verdict for one that must be found again, since the solver knows it by the other prefix.
+**Left.** While a link is suspected too, the impact is that of all the prefixes. An upgrade takes a host's verdict for one that must be found again, since the solver knows it by the other prefix.

@@ -6,10 +6,10 @@
 
 **Cause.** Only traces counted as a sign that routes had changed.
 
-**Fix.** No fault makes a flow quicker. One that gains what another between the same ends has just lost counts as moved (`tally/swaps.go`), and the others between those ends may learn a new round trip even under trial.
+**Not fixed.** `TestKnownEndings` shows it.
 
-**Test.** `TestARehashOfUnequalWaysBackIsNoFault`. Checked in virtual time only.
+**Tried and failed.** No fault makes a flow quicker, so one that gained what another between the same ends had just lost counted as moved,
+and the others between those ends could learn a new round trip even under trial. The rehash was then `undetermined` for about 200 s, and went.
 
-**Cost.** Each sudden fall of a round trip looks through the flows to that target.
-
-**Left.** It is `undetermined` for 160 s to over 200 s, where 100 s are promised: a flow with no such neighbour learns only between trials. `TestKnownEndings` keeps that row.
+But a delay that moves to another way back, or meets a rehash, swaps round trips in just that way. An independent check (model-run) saw it `cleared` while it lasted.
+A false all-clear is worse than a name on a way back that is in fact slower, so this was undone. `TestADelayThatMovesToAnotherWayBackLasts` guards it.

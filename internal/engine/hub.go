@@ -197,9 +197,7 @@ func (h *Hub) name(verdicts []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		h.Globals.Owners.Name(&verdicts[i], h.lists.Network)
 		// A host's own trouble hurts none of the prefixes that it stands for.
-		if v := &verdicts[i]; v.Scope == verdict.ScopeDestination {
-			bringHome(v, h.lists)
-		} else if v.Impact != nil && v.Evidence != nil {
+		if v := &verdicts[i]; !bringHome(v, h.lists) && v.Impact != nil && v.Evidence != nil {
 			if n := h.lists.Count(v.Evidence.Prefixes); n > max(v.Impact.Prefixes, len(v.Evidence.Prefixes)) {
 				impact, evidence := *v.Impact, *v.Evidence
 				impact.Prefixes, evidence.PrefixCount = n, n

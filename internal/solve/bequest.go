@@ -15,7 +15,7 @@ import (
 const mostBequeathed = 8
 
 // inherit keeps vigils for the inherited verdicts. It returns those whose flows are all proved well, as cleared,
-// and now and then those whose harm goes on, as measured anew.
+// and now and then those whose loss goes on, as measured anew.
 func (s *Solver) inherit(open []verdict.Verdict) (news []verdict.Verdict) {
 	s.Vigils = slices.DeleteFunc(s.Vigils, func(g *vigil) bool {
 		return g.Bequest != "" && !slices.ContainsFunc(open, func(v verdict.Verdict) bool { return v.ID == g.Bequest })
@@ -33,34 +33,16 @@ func (s *Solver) inherit(open []verdict.Verdict) (news []verdict.Verdict) {
 	return news
 }
 
-// remeasure dates the verdict's harm anew, if a vigil has seen it well after the last date.
+// remeasure dates the verdict's loss anew, if a vigil has seen it well after the last date.
+// A delay is left alone, since a long link looks the same: see reckonUsual.
 func (s *Solver) remeasure(v *verdict.Verdict, vigils []*vigil) bool {
 	for _, g := range vigils {
-		if g.Ended == 0 && g.Hurt.Sub(max(v.Measured, g.Trial.Opened)) > time.Minute && (g.Harm.Symptom == loss || g.holdsDelay(s.atlas)) {
+		if g.Ended == 0 && g.Hurt.Sub(max(v.Measured, g.Trial.Opened)) > time.Minute && g.Harm.Symptom == loss {
 			v.Measured = g.Hurt
 			return true
 		}
 	}
 	return false
-}
-
-// holdsDelay reports whether most traces show the link adding about the delay or more. That its flows count as slow shows nothing: see reckonUsual.
-func (g *vigil) holdsDelay(a *atlas) bool {
-	across, votes := a.selector(g.Harm.Place), 0
-	for _, m := range g.Trial.Members {
-		at, crosses := locate(&across, m.Flow)
-		if !crosses || !g.Harm.Placed || at.from == 0 || at.to > len(m.Flow.Hops) {
-			continue
-		}
-		switch near, far := m.Flow.Hops[at.from-1].RTT, m.Flow.Hops[at.to-1].RTT; {
-		case near == 0 || far == 0:
-		case far-near >= g.Harm.Excess*3/4:
-			votes++
-		default:
-			votes--
-		}
-	}
-	return votes > 0
 }
 
 // settleBequest clears the verdict if its vigils allow. A link that is listed both ways may be traced in only one.

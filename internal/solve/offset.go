@@ -10,7 +10,8 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-// A shorter way back can make up for a delay, and shows in no trace. The routers at the two ends of a named place still tell.
+// A shorter way back can more than make up for a delay, and shows in no trace. The routers at the two ends of a named place still tell.
+// They never overrule a timely reply: a router's own replies may be late for other reasons.
 
 // An addition is how much later the last few replies from past a finding were than the last from before it.
 type addition struct {
@@ -19,14 +20,14 @@ type addition struct {
 	outlasts bool
 }
 
-// offset judges an arm's last reply, if that is not late, by what the finding adds now. It reports whether that tells more than the reply does.
+// offset judges an arm's last reply, if that is too early, by what the finding adds now. It reports whether that tells more than the reply does.
 func (t *trial) offset(f *seam.Flow, a *arm) (n count, ok bool) {
-	if t.Finding.Kind != inNetwork || !t.Finding.Even || t.Excess < leastWayBack || a.Late > t.Excess/3 {
+	if t.Finding.Kind != inNetwork || !t.Finding.Even || t.Excess < leastWayBack || a.Late >= -t.Excess/2 {
 		return n, false
 	}
 	first, last := t.entered(f)
-	past, early := a.TTL == 0 || a.TTL >= last, a.Late < -t.Excess/2
-	if last == 0 || !past && (a.TTL >= first || !early) {
+	past := a.TTL == 0 || a.TTL >= last
+	if last == 0 || !past && a.TTL >= first {
 		return n, false
 	}
 	switch adds, known := t.addition(a.Timed); {
@@ -34,7 +35,7 @@ func (t *trial) offset(f *seam.Flow, a *arm) (n count, ok bool) {
 	case adds.least >= t.Excess*3/4 && adds.most <= t.Excess*5/4:
 		// Unless it outlasts, those replies may be from before a repair.
 		return count{oneIf(adds.outlasts), oneIf(adds.outlasts && past)}, true
-	case early && adds.least >= -t.Excess/3 && adds.most <= t.Excess/3:
+	case adds.least >= -t.Excess/3 && adds.most <= t.Excess/3:
 		return count{1, 0}, true
 	}
 	return n, false

@@ -165,7 +165,7 @@ func TestKnownEndings(t *testing.T) {
 		"a dead link is drained and put back": {
 			links: plain, events: []object{lossy(40, 0, "m1-n1", 1, 0), costed(80, 140, "m1-n1", 9, 9)}, from: 200, to: 210, want: someNamed,
 		},
-		"a rehash of unequal ways back is slow to become usual": {
+		"a rehash of unequal ways back": {
 			links: plain, unusual: map[string]object{"m1-n1": {"delay_ms": 30}}, events: []object{rehashed(60, "z")}, from: 230, to: 240, want: noneOpen,
 		},
 	} {

@@ -96,7 +96,7 @@ func (l listing) run(t *testing.T) (wrong error) {
 func TestADeadHostNamesNoPrefixThatIsOnlyProbedAtIt(t *testing.T) {
 	t.Parallel()
 	dead := object{"kind": "target_loss", "prefix": "10.1.3.0/24", "loss": 1, "at_s": 60}
-	sc := ending{links: plain, events: []object{dead}, to: 110}.scenario(t)
+	sc := ending{links: plain, events: []object{dead}, to: 150}.scenario(t)
 	healthy := netip.MustParsePrefix("10.9.1.0/24")
 	text := fmt.Sprintf("%s %s 5\n", healthy, sc.Prefixes[3].Target)
 	for i, p := range sc.Prefixes {
@@ -104,28 +104,34 @@ func TestADeadHostNamesNoPrefixThatIsOnlyProbedAtIt(t *testing.T) {
 	}
 	targets, err := listfile.Targets("targets", strings.NewReader(text))
 	check(t, err)
-	run := lab.Virtual{Scenario: sc, Cores: 1, Inspect: func(_ clock.Time, e *engine.Engine) {
+	// Once the agents have stopped, the host is only a candidate.
+	run := lab.Virtual{Scenario: sc, Cores: 1, Paused: func(s float64) bool { return s > 110 }, Inspect: func(_ clock.Time, e *engine.Engine) {
 		if targets != nil {
 			e.SetTargets(targets)
 			targets = nil
 		}
 	}}
 	var wrong error
-	named := false
+	named, suspected := false, false
 	run.Answered = func(a verdict.Answer) {
 		for _, v := range a.Verdicts {
-			if v.Scope != verdict.ScopeDestination {
+			place := v.Place
+			if len(v.Candidates) == 1 {
+				place = v.Candidates[0]
+			}
+			if place.Scope != verdict.ScopeDestination {
 				continue
 			}
 			named = named || slices.Contains(v.Prefixes, sc.Prefixes[3].Prefix)
+			suspected = suspected || named && v.State == verdict.Undetermined
 			// Its own prefix has 1 part in 45, and with the other 6.
-			if slices.Contains(slices.Concat(v.Prefixes, v.Evidence.Prefixes), healthy) || v.Impact.TrafficShare > 2.0/45 {
+			if slices.Contains(slices.Concat(place.Prefixes, v.Evidence.Prefixes), healthy) || v.Impact.TrafficShare > 2.0/45 {
 				wrong = fmt.Errorf("the trouble of a host in 10.1.3.0/24 is put on %s, with %.3f of the traffic", v.Evidence.Prefixes, v.Impact.TrafficShare)
 			}
 		}
 	}
 	_, err = run.Run(t.Context())
-	if check(t, errors.Join(err, wrong)); !named {
-		t.Error("the host's own prefix was never named")
+	if check(t, errors.Join(err, wrong)); !suspected {
+		t.Errorf("the host's own prefix was not named (%v) and then left undetermined", named)
 	}
 }

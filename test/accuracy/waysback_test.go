@@ -3,6 +3,9 @@
 package accuracy
 
 import (
+	"net/netip"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,17 +25,16 @@ func backBy(links, link, spare string, ms float64, fault object) ending {
 	}
 }
 
+func keepsName(e ending) ending {
+	e.want = someNamed
+	return e
+}
+
 func TestADelayOutlastsAnotherWayBack(t *testing.T) {
 	t.Parallel()
-	named := func(e ending) ending {
-		e.want = someNamed
-		return e
-	}
 	for name, e := range map[string]ending{
-		"no place, and a hop more":              backBy(viaZY+"z-x x-y", "z-y", "z-x", 2, delayed("y-e1", 30)),
-		"quicker by as much, past the link":     named(backBy(viaZY+"y-z", "z-y", "y-z", 32, delayed("m1-n1", 30))),
-		"quicker by far more, past the link":    named(backBy(viaZY+"y-z", "z-y", "y-z", 42, delayed("m1-n1", 15))),
-		"quicker by as much, short of the link": named(backBy(viaY, "y-a", "a-y", 32, delayed("m1-n1", 30))),
+		"no place, and a hop more":           backBy(viaZY+"z-x x-y", "z-y", "z-x", 2, delayed("y-e1", 30)),
+		"quicker by far more, past the link": keepsName(backBy(viaZY+"y-z", "z-y", "y-z", 42, delayed("m1-n1", 15))),
 		"no place, and hops fewer": {
 			links: plain + "a-x x-z", unusual: map[string]object{"a-x": {"cost_ab": 9, "cost_ba": 9}},
 			events: []object{delayed("z-e1", 60), costed(100, 0, "a-x", 9, 1)}, from: 70, to: 200, want: someOpen,
@@ -51,17 +53,51 @@ func TestADelayWithNoPlaceOutlastsAQuickerWayBack(t *testing.T) {
 	check(t, backBy(viaZY+"z-x x-y", "z-y", "z-x", 20, delayed("y-e1", 30)).run(t))
 }
 
-func TestKnownADelayWithNoPlaceThatAQuickerWayBackMakesUpFor(t *testing.T) {
+func TestKnownADelayThatAQuickerWayBackMakesUpFor(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, backBy(viaZY+"y-z", "z-y", "y-z", 32, delayed("y-e1", 30)).run(t))
+	for name, e := range map[string]ending{
+		"no place":          backBy(viaZY+"y-z", "z-y", "y-z", 32, delayed("y-e1", 30)),
+		"past the link":     keepsName(backBy(viaZY+"y-z", "z-y", "y-z", 32, delayed("m1-n1", 30))),
+		"short of the link": keepsName(backBy(viaY, "y-a", "a-y", 32, delayed("m1-n1", 30))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.MayShow(t, e.run(t))
+		})
+	}
 }
 
-func TestARehashOfUnequalWaysBackIsNoFault(t *testing.T) {
+// backDelayed slows the replies that cross a link, from one second until another.
+func backDelayed(at, until float64, link string) object {
+	return object{"at_s": at, "until_s": until, "kind": "link_delay", "link": link, "from": strings.Split(link, "-")[1], "added_ms": 30}
+}
+
+// Some flows gain what others lose, just as in a rehash of unequal ways back.
+func TestADelayThatMovesToAnotherWayBackLasts(t *testing.T) {
 	t.Parallel()
-	const over = 330
-	late := lab.VirtualStart.Add(over * time.Second)
-	check(t, ending{
-		links: plain, unusual: map[string]object{"m1-n1": {"delay_ms": 30}}, events: []object{rehashed(60, "z")}, to: over + 10,
-		want: func(vs []verdict.Verdict) bool { return !someNamed(vs) && (noneOpen(vs) || vs[0].Watermark < late) },
-	}.run(t))
+	check(t, ending{links: plain, events: []object{backDelayed(40, 100, "m1-n1"), backDelayed(100, 0, "m2-n2")}, from: 110, to: 340, want: someOpen}.run(t))
+}
+
+func TestARepairedLinkLosesItsNameThoughItsFarRouterAnswersLate(t *testing.T) {
+	t.Parallel()
+	// This is m1-n1.
+	near := netip.MustParseAddr("100.64.9.1")
+	blames := func(v verdict.Verdict) bool {
+		return v.State == verdict.Named && slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return l.Near == near })
+	}
+	for name, late := range map[string]object{
+		"it is busy":                  {"at_s": 90, "kind": "icmp_delay", "router": "n1", "added_ms": 30},
+		"the other direction is slow": backDelayed(100, 0, "m1-n1"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fault, was := delayed("m1-n1", 30), false
+			fault["until_s"] = 100
+			check(t, ending{links: plain, events: []object{fault, late}, from: 70, to: 160, want: func(vs []verdict.Verdict) bool {
+				is := slices.ContainsFunc(vs, blames)
+				was = was || is
+				return was && (!is || vs[0].Watermark < lab.VirtualStart.Add(130*time.Second))
+			}}.run(t))
+		})
+	}
 }

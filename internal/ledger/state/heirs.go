@@ -19,9 +19,7 @@ const (
 	showClearedFor = time.Minute
 	// A verdict goes once nothing has shown its harm for unprovenFor.
 	unprovenFor = time.Hour
-	// A new engine cannot tell an old delay from a long link, and takes it for one after slowFor.
-	slowFor  = 24 * time.Hour
-	deadLoss = 0.9
+	deadLoss    = 0.9
 	// inherited marks the ids that a solver is asked about, which may be the same as its own.
 	inherited = "was:"
 )
@@ -151,10 +149,9 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 
 // hear takes the solver's word that the fault is over, or that it goes on.
 func (b *bequest) hear(said *verdict.Verdict, now clock.Time) {
-	switch v := &b.Verdict; {
-	case said.State == verdict.Cleared:
+	if v := &b.Verdict; said.State == verdict.Cleared {
 		v.State, v.Reason, v.Ended, v.EndUnseen, b.Cleared = verdict.Cleared, "", said.Ended, said.EndUnseen, now
-	case v.Symptom != verdict.Delay || now.Sub(b.Left) < slowFor:
+	} else {
 		v.Measured, b.Waited, b.Idle = said.Measured, 0, 0
 	}
 }

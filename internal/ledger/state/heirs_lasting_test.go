@@ -16,14 +16,13 @@ func TestAnInheritedVerdictLastsWhileItsHarmIsSeen(t *testing.T) {
 		symptom       verdict.Symptom
 		seenFor, want time.Duration
 	}{
-		"loss":                    {verdict.Loss, 26 * time.Hour, 26*time.Hour + unprovenFor},
-		"delay":                   {verdict.Delay, 3 * time.Hour, 3*time.Hour + unprovenFor},
-		"what may be a long link": {verdict.Delay, 48 * time.Hour, slowFor + unprovenFor},
+		"loss":  {verdict.Loss, 26 * time.Hour, 26*time.Hour + unprovenFor},
+		"delay": {verdict.Delay, 0, unprovenFor},
 	} {
 		v := linkVerdict(verdict.Named, "100.64.0.2", 0)
 		v.Symptom = c.symptom
 		e, now := NewEstate(1, []verdict.Verdict{v}), 0.0
-		for ; now < 2*slowFor.Seconds(); now += 5 {
+		for ; now < 2*c.want.Seconds(); now += 5 {
 			var seen []verdict.Verdict
 			if now < c.seenFor.Seconds() {
 				seen = e.Open()

@@ -72,14 +72,10 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 	if f.Followed && (t.Detour != seam.AnyDetour || !f.Delay.Unsure) {
 		detour = 0
 	}
-	was := f.Delay
 	for _, rtt := range rtts {
 		if f.Delay.observe(rtt, at, detour) {
 			c.Slow++
 		}
-	}
-	if fall := was.Usual - f.Delay.Usual; fall > minSlowMs && was.Known() && f.Delay.Known() {
-		t.noteSwap(r.Flow, fall, at)
 	}
 	t.count(f, at, c)
 	recent := SecondOf(t.Now)-at <= recentWithin

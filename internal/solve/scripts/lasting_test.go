@@ -1,30 +1,52 @@
 package scripts
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/model/verdict"
 	solving "hopscope/internal/solve"
 )
 
-func TestAnInheritedDelayIsMeasuredOnlyWhileItsLinkIsSlow(t *testing.T) {
-	// This is a2-out.
+// remeasured reports whether a verdict on a2-out that an earlier engine left is measured anew.
+func remeasured(t *testing.T, left verdict.Verdict, events ...object) bool {
+	t.Helper()
 	link := verdict.Link{Near: netip.MustParseAddr("100.64.0.3"), Far: netip.MustParseAddr("100.64.0.11")}
-	left := verdict.Verdict{ID: "old", State: verdict.Named, Symptom: verdict.Delay, AddedDelayMs: 50, Place: verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{link}}}
-	for name, events := range map[string][]object{"slow": {between(0, 100, delay("a2-out", "a2", 50))}, "repaired before": nil} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			answers := day{
-				links: diamond, events: events, seconds: 90,
-				solver: func() engine.Solver { return heir{solving.New(solving.Defaults()), left} },
-			}.run(t)
-			measured := slices.ContainsFunc(slices.Concat(answers...), func(v verdict.Verdict) bool { return v.ID == "old" && v.State != verdict.Cleared && v.Measured != 0 })
-			if measured != (events != nil) {
-				t.Errorf("measured anew: %v", measured)
-			}
-		})
+	left.ID, left.State, left.Place = "old", verdict.Named, verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{link}}
+	answers := day{
+		links: diamond, events: events, seconds: 90,
+		solver: func() engine.Solver { return heir{solving.New(solving.Defaults()), left} },
+	}.run(t)
+	return slices.ContainsFunc(slices.Concat(answers...), func(v verdict.Verdict) bool { return v.ID == "old" && v.State != verdict.Cleared && v.Measured != 0 })
+}
+
+func TestAnInheritedLossIsMeasuredOnlyWhileItLasts(t *testing.T) {
+	t.Parallel()
+	left := verdict.Verdict{Symptom: verdict.Loss, Loss: 0.2}
+	if !remeasured(t, left, between(0, 100, loss("a2-out", "a2", 0.2))) {
+		t.Error("not measured while it lasts")
 	}
+	if remeasured(t, left) {
+		t.Error("measured after its repair")
+	}
+}
+
+func TestALongLinkIsNotTakenForAnInheritedDelay(t *testing.T) {
+	t.Parallel()
+	if remeasured(t, verdict.Verdict{Symptom: verdict.Delay, AddedDelayMs: 50}, between(0, 100, delay("a2-out", "a2", 30)), between(0, 100, delay("a2-out", "out", 30))) {
+		t.Error("a link of 30 ms each way is measured as 50 ms slow")
+	}
+}
+
+func TestKnownAnInheritedDelayIsNotMeasuredWhileItLasts(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if !remeasured(t, verdict.Verdict{Symptom: verdict.Delay, AddedDelayMs: 50}, between(0, 100, delay("a2-out", "a2", 50))) {
+		wrong = errors.New("it is not measured anew, so it goes after an hour")
+	}
+	knownbug.Shows(t, wrong)
 }
