@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
@@ -24,10 +25,11 @@ func remeasured(t *testing.T, left verdict.Verdict, events ...object) bool {
 	return slices.ContainsFunc(slices.Concat(answers...), func(v verdict.Verdict) bool { return v.ID == "old" && v.State != verdict.Cleared && v.Measured != 0 })
 }
 
+// A lighter loss is soon found anew, and then needs no new date.
 func TestAnInheritedLossIsMeasuredOnlyWhileItLasts(t *testing.T) {
 	t.Parallel()
-	left := verdict.Verdict{Symptom: verdict.Loss, Loss: 0.2}
-	if !remeasured(t, left, between(0, 100, loss("a2-out", "a2", 0.2))) {
+	left := verdict.Verdict{Symptom: verdict.Loss, Loss: 0.5}
+	if !remeasured(t, left, between(0, 100, loss("a2-out", "a2", 0.5))) {
 		t.Error("not measured while it lasts")
 	}
 	if remeasured(t, left) {
@@ -37,7 +39,13 @@ func TestAnInheritedLossIsMeasuredOnlyWhileItLasts(t *testing.T) {
 
 func TestALongLinkIsNotTakenForAnInheritedDelay(t *testing.T) {
 	t.Parallel()
-	if remeasured(t, verdict.Verdict{Symptom: verdict.Delay, AddedDelayMs: 50}, between(0, 100, delay("a2-out", "a2", 30)), between(0, 100, delay("a2-out", "out", 30))) {
+	var lengths []object
+	for link := range strings.FieldsSeq(diamond) {
+		if near, ok := strings.CutSuffix(link, "-out"); ok {
+			lengths = append(lengths, between(0, 1e4, delay(link, near, 30)), between(0, 1e4, delay(link, "out", 30)))
+		}
+	}
+	if remeasured(t, verdict.Verdict{Symptom: verdict.Delay, AddedDelayMs: 50}, lengths...) {
 		t.Error("a link of 30 ms each way is measured as 50 ms slow")
 	}
 }
