@@ -1,6 +1,6 @@
 # A flapping link's outages were forgotten as surges
 
-**Found by** `TestNoVerdictEndsBeforeItsFault` and `TestRegularBurstsClearInThePromisedTime`, which failed once the rule that forgets a past surge was merged.
+**Found by** `TestNoVerdictEndsBeforeItsFault` and `TestRegularBurstsClearWithin32Seconds`, which failed once the rule that forgets a past surge was merged.
 
 **How it showed.** A link that went down for seconds at a time had no verdict for about a minute, or cleared late.
 

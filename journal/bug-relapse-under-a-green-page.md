@@ -8,9 +8,9 @@
 | It was cleared again in each pause. | Only a trial that saw both ends of a pause learnt it. | A verdict notes when heavy loss stopped, and counts the time until another trial sees it. |
 | A link that was down for a few seconds at a time was cleared in its first pause. | One burst is no rhythm. | A spell under 5 s is a burst, and is followed by the wait of 25 s. |
 | Slight bursts were cleared while they lasted (day 20). | The vigil sent 15 probes a second and missed most. A burst across two slots was none, and a small one was lost in the calm's sum. | It keeps its full rate for slight bursts, joins two slots, and dates the calm from the last burst. |
-| A link that was down 2 s in every 8 cleared 38 s after its repair. | The wait was five times the longest pause. | After several pauses of about one length it is twice that, and at least 25 s. It now clears in 26 to 32 s. |
+| A link that was down 2 s in every 8 cleared 38 s after its repair. | The wait was five times the longest pause. | After several pauses of about one length it is four times that (twice at first, which was too short), and at least 25 s. It now clears in about 31 s. |
 
-**Tests.** `TestLossThatComesBackIsShownAndWaitedFor`, `TestLightLossOutlastsItsTrials`, `TestRegularBurstsClearInThePromisedTime`. The rule for one short spell has no test of its own.
+**Tests.** `TestLossThatComesBackIsShownAndWaitedFor`, `TestLightLossOutlastsItsTrials`, `TestRegularBurstsClearWithin32Seconds`. The rule for one short spell has no test of its own.
 
 **Wrong guess.** A spell was first timed from its trial's first burst. An outage's losses are reported late, so one of 10 s looked short and cleared late. It is timed from the onset.
 

@@ -28,6 +28,11 @@ func (s *Solver) file() map[int]folder {
 		s.part(w)
 	}
 	for _, t := range s.Trials {
+		if f := &t.Finding; f.placed() && !f.Quiet && !f.vague() {
+			s.settleLoan(t)
+		}
+	}
+	for _, t := range s.Trials {
 		if t.Finding.Quiet || t.Finding.vague() || s.engulfed(t) {
 			continue
 		}

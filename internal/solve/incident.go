@@ -30,6 +30,8 @@ type incident struct {
 	Firm bool
 	// Was holds the links of a firm name that has been refuted.
 	Was []verdict.Link
+	// Loan is set while it has been reopened for harm that may yet prove to be elsewhere.
+	Loan *loan
 	// BesideReroute is set on a delay that the routes which changed as it began do not explain.
 	BesideReroute bool
 	// Wide is set if it is more than one host's trouble.
@@ -177,7 +179,7 @@ func (in *incident) resize(worries []*worry) {
 // clear ends the incident. Its last figures were measured partly after the repair, so it takes earlier ones.
 func (in *incident) clear() {
 	v := &in.Verdict
-	v.State, v.Reason, in.Lost, in.Harms = verdict.Cleared, "", false, nil
+	v.State, v.Reason, in.Lost, in.Harms, in.Loan = verdict.Cleared, "", false, nil, nil
 	v.Measured = min(v.Measured, v.Ended)
 	for _, was := range in.Earlier {
 		if v.Evidence.To > v.Ended {
@@ -226,7 +228,9 @@ func (s *Solver) located(in *incident, placed []*trial) {
 		s.LastIncident++
 		in.Was, in.Earlier, v.ID = nil, nil, verdictID(s.LastIncident)
 	}
-	in.Firm = in.Firm || s.Now.Sub(f.At) > s.params.Window
+	if in.Firm = in.Firm || s.Now.Sub(f.At) > s.params.Window; in.Firm {
+		in.Loan = nil
+	}
 	v.State, v.Place, v.Reason, v.Candidates = verdict.Named, f.Place, "", nil
 	if len(in.Links) > len(f.Links) {
 		if v.Links = in.Links; v.Scope == verdict.ScopeLink {

@@ -121,6 +121,13 @@ func (v *view) date(sufferers []*witness) period {
 		return period{v.Onset.Add(-v.stretched(2 * v.Patience)), v.Onset, v.Onset.Add(v.Patience)}
 	}
 	past := pastOf(sufferers)
+	if v.relapsed() {
+		for i, b := range past {
+			if slices.ContainsFunc(sufferers, func(w *witness) bool { return v.wasFault(w.Flow, b.At) }) {
+				past[i].Count.K = 0 // The calm since may be too short to tell the two spells apart.
+			}
+		}
+	}
 	p := v.dateBy(past, v.now)
 	if p.At == v.now {
 		// The harm has paused, and the calm since outweighs it.

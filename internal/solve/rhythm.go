@@ -15,7 +15,12 @@ type rhythm struct {
 	First, Struck clock.Time
 	// Well is when heavy loss was last seen to stop. Another trial may see it come back.
 	Well clock.Time
+	// Surged is set once a surge has been forgotten. That may have been a burst, and the next would not be seen to recur.
+	Surged bool
 }
+
+// longestWait bounds the wait for another burst.
+const longestWait = 48 * time.Second
 
 func (r *rhythm) add(o rhythm) {
 	if gap := o.First.Sub(r.Well); r.Well != 0 && gap > swingStep && gap < quietFor(true) {
@@ -25,6 +30,7 @@ func (r *rhythm) add(o rhythm) {
 		r.paused(o.Pause)
 		r.paused(o.Least)
 	}
+	r.Surged = r.Surged || o.Surged
 	r.First, r.Struck, r.Well = cmp.Or(r.First, o.First), max(r.Struck, o.Struck), max(r.Well, o.Well)
 }
 
@@ -32,22 +38,22 @@ func (r *rhythm) paused(d time.Duration) {
 	r.Pause, r.Least = max(r.Pause, d), min(cmp.Or(r.Least, d), d)
 }
 
-// regular reports whether several pauses have all been about as long, as when a timer brings a link back. No far longer one is then to be feared.
+// regular reports whether several pauses have all been about as long, as when a timer brings a link back. The next may still be a few times longer, if the timer backs off.
 func (r *rhythm) regular() bool {
 	return r.Pause <= r.Least*5/4+slotLength && r.Struck.Sub(r.First) >= 5*r.Pause
 }
 
 // over returns when a calm has lasted long enough, given when the flows were last out of sight. One short spell may be the first of many.
 func (r *rhythm) over(blinked clock.Time) clock.Time {
-	const longest, short = 48 * time.Second, 5 * time.Second
+	const short = 5 * time.Second
 	if r.Pause == 0 && (r.Well == 0 || r.First == 0 || r.Struck.Sub(r.First) >= short) {
 		return 0
 	}
 	pauses := time.Duration(5)
 	if r.regular() {
-		pauses = 2
+		pauses = 4
 	}
-	return max(r.Struck, blinked).Add(min(max(pauses*r.Pause, quietFor(true)), longest))
+	return max(r.Struck, blinked).Add(min(max(pauses*r.Pause, quietFor(true)), longestWait))
 }
 
 // timeBursts brings the trial's rhythm up to date. A recording has too few probes to show one.
@@ -58,6 +64,10 @@ func (v *view) timeBursts() {
 	r := &v.Rhythm
 	var last moment
 	var between count
+	// The counts may not reach back over a long pause, to the burst before it.
+	if len(v.course) > 0 && r.Struck != 0 && r.Pause != 0 && slotOf(r.Struck) < v.course[0].at && slotTime(v.course[0].at).Sub(r.Struck) < longestWait {
+		last = moment{at: slotOf(r.Struck), all: count{N: 1, K: 1}}
+	}
 	// Steady loss has worse moments too, but those between them are not clean.
 	clean := func(rate float64) bool {
 		return last.at != 0 && between.rate() < rate/10 && between.versus(v.base, rate/2) >= v.Hurt

@@ -210,7 +210,9 @@ func (g *vigil) accepted(p *Params, blinked clock.Time) bool {
 		return h.Rerouted != 0 && g.Hurt.Sub(h.Rerouted) > verdict.UnprobedFor
 	}
 	// Gauges fall quiet while their flows are out of sight, so they get time to ring again.
-	return g.Doubt == drained || g.Hurt.Sub(g.Trial.Opened) > p.Patience && g.Hurt.Sub(blinked) > p.Window
+	// Flows that are neither plainly late nor well hold nothing open, since either answer would end the verdict.
+	return g.Doubt == drained || g.Doubt == unproven && g.Trial.Heard.Sub(blinked) > p.Window ||
+		g.Hurt.Sub(g.Trial.Opened) > p.Patience && g.Hurt.Sub(blinked) > p.Window
 }
 
 func (g *vigil) weigh(v *view) {

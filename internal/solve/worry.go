@@ -112,7 +112,7 @@ func (v *view) worryOf() *worry {
 	}
 	w.Harm = harm{
 		Symptom: v.Symptom, Place: v.Suspect, Flows: w.Sufferers, Rate: v.p, Calm: calmOf(before, v.base, v.p), Excess: v.Excess,
-		Onset: v.Onset, Even: w.Even, Bursts: v.recurs, News: v.wereWell(before), Recorded: !v.Live, Usual: v.Symptom == delay && v.p < rises[delay][0], Size: v.p * min(1, w.Reach.Share),
+		Onset: v.Onset, Even: w.Even, Bursts: v.recurs || v.Rhythm.Surged, News: v.wereWell(before), Recorded: !v.Live, Usual: v.Symptom == delay && v.p < rises[delay][0], Size: v.p * min(1, w.Reach.Share),
 	}
 	return w
 }
@@ -197,13 +197,6 @@ func (t *trial) overdue(now clock.Time, began period) bool {
 	}
 	// A target that died under another fault has no date of its own.
 	return now.Sub(t.Opened) >= wait && (began.From != 0 && began.At <= t.Opened && !t.Retry && !t.Chronic || t.masked())
-}
-
-// relapsed reports whether heavy loss is back on the flows of a name that has just cleared. That was shown to be no limit.
-func (t *trial) relapsed() bool {
-	return slices.ContainsFunc(t.Cured, func(c cure) bool {
-		return t.Rhythm.First > c.Until && !slices.ContainsFunc(t.Members, func(m *member) bool { return m.Seed && !c.covers(m.Flow, c.Until) })
-	})
 }
 
 func (t *trial) masked() bool {
@@ -344,16 +337,6 @@ func (s *Solver) fret(t *trial) {
 			s.revive(w)
 		}
 		s.Worries, t.worry = append(s.Worries, w), nil
-	}
-}
-
-// revive gives a worry the cleared verdict whose place its flows cross. It would otherwise pass for that fault's late echo.
-func (s *Solver) revive(w *worry) {
-	in := first(s.Incidents, func(in *incident) bool {
-		return in.Symptom == loss && !in.open() && in.InNetwork && s.mostlyAcross(w.Sufferers, in.Holds[0])
-	})
-	if in != nil {
-		w.Incident, w.Echo, w.Began.At, in.InNetwork = in.ID, false, max(w.Began.At, in.Verdict.Ended), false
 	}
 }
 

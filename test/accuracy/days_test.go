@@ -38,19 +38,19 @@ func TestDays(t *testing.T) {
 	}
 }
 
-// TestDaysThatEndedWrongly replays days of loss that eases under a vigil, of a vigil at a policer, and of a dead router.
+// TestDaysThatEndedWrongly replays days of loss that eases under a vigil, of a vigil at a policer, of a dead router, of bursts, and of a bad way back.
 func TestDaysThatEndedWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1146, 3016, 10, 31} {
+	for _, seed := range []uint64{1146, 3016, 10, 31, 1127} {
 		runDay(t, seed, mustEndWell)
 	}
 }
 
-// A verdict that the fault did not cause, about a policer or a balancer, can stay open.
+// A verdict that the fault did not cause, about a policer or a balancer, can stay open. One on a fault that eases can end early.
 // Any change to the solver's probing moves which days show it.
 func TestDaysThatEndWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1074, 1060} {
+	for _, seed := range []uint64{1074, 1060, 7026, 9134} {
 		runDay(t, seed, knownbug.MayShow)
 	}
 }

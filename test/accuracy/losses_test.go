@@ -2,7 +2,15 @@
 
 package accuracy
 
-import "testing"
+import (
+	"math"
+	"testing"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+)
 
 func TestLossThatNarrowsKeepsItsVerdict(t *testing.T) {
 	t.Parallel()
@@ -21,9 +29,14 @@ func TestLossThatComesBackIsShownAndWaitedFor(t *testing.T) {
 }
 
 // The last burst ends at 104 s. Dating a calm, tracing its flows and two looks add up to 7 s to any wait.
-func TestRegularBurstsClearInThePromisedTime(t *testing.T) {
+func TestRegularBurstsClearWithin32Seconds(t *testing.T) {
 	t.Parallel()
 	check(t, ending{links: plain, events: flaps(104), from: 104 + 25 + 7, to: 140, want: noneOpen}.run(t))
+}
+
+func TestKnownRegularBurstsClearLaterThanThePromised25Seconds(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, ending{links: plain, events: flaps(104), from: 104 + 25, to: 140, want: noneOpen}.run(t))
 }
 
 // TestLightLossOutlastsItsTrials replays days on which a late trial took the loss for a target that was always lossy, and one of slight bursts,
@@ -32,5 +45,28 @@ func TestLightLossOutlastsItsTrials(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{3043, 3063, 5088, 5102, 20, 5068, 7056} {
 		runDay(t, seed, mustEndWell)
+	}
+}
+
+func TestFlapsThatSlowDownKeepTheirVerdict(t *testing.T) {
+	t.Parallel()
+	var events []object
+	for _, at := range []float64{30, 40, 50, 60, 70, 80, 90, 100, 132, 162, 192} {
+		events = append(events, lossy(at, at+2, "m1-n1", 1, 0))
+	}
+	check(t, ending{links: plain, events: events, from: 70, to: 194, want: someOpen, repaired: true}.run(t))
+}
+
+// The second fault hurts the same flows as the first, so it passes for a relapse until it is placed.
+func TestAFaultElsewhereTakesNoClearedVerdict(t *testing.T) {
+	t.Parallel()
+	near := func(at clock.Time, s float64) bool { return math.Abs(at.Sub(lab.VirtualStart).Seconds()-s) <= 4 }
+	apart := func(vs []verdict.Verdict) bool {
+		return len(vs) == 2 && vs[0].State == verdict.Cleared && near(vs[0].Since, 40) && near(vs[0].Ended, 70) && len(vs[0].Links) > 0 &&
+			vs[1].State == verdict.Named && near(vs[1].Since, 82)
+	}
+	for _, link := range []string{"n1-z", "a-m1"} {
+		events := []object{lossy(40, 70, "m1-n1", 0.3, 0), lossy(82, 0, link, 0.3, 0)}
+		check(t, ending{links: plain, events: events, from: 110, to: 120, want: apart}.run(t))
 	}
 }
