@@ -48,13 +48,28 @@ func TestLightLossOutlastsItsTrials(t *testing.T) {
 	}
 }
 
-func TestFlapsThatSlowDownKeepTheirVerdict(t *testing.T) {
-	t.Parallel()
+// slowing takes a link down for 2 s in every 10 until a time, and then three times more, 30 s apart. A verdict must be open from one time to the last.
+func slowing(begins, slows, from float64) ending {
 	var events []object
-	for _, at := range []float64{30, 40, 50, 60, 70, 80, 90, 100, 132, 162, 192} {
+	for at := begins; at <= slows; at += 10 {
 		events = append(events, lossy(at, at+2, "m1-n1", 1, 0))
 	}
-	check(t, ending{links: plain, events: events, from: 70, to: 194, want: someOpen, repaired: true}.run(t))
+	for _, after := range []float64{32, 62, 92} {
+		events = append(events, lossy(slows+after, slows+after+2, "m1-n1", 1, 0))
+	}
+	return ending{links: plain, events: events, from: from, to: slows + 94, want: someOpen, repaired: true}
+}
+
+// On the first day the long pause must be learnt. On the second, the short ones are seen to be even.
+func TestFlapsThatSlowDownKeepTheirVerdict(t *testing.T) {
+	t.Parallel()
+	check(t, slowing(30, 100, 70).run(t))
+	check(t, slowing(35, 125, 95).run(t))
+}
+
+func TestKnownFlapsHaveNoVerdictAfterAMinute(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, slowing(34, 124, 94).run(t))
 }
 
 // The second fault hurts the same flows as the first, so it passes for a relapse until it is placed.
