@@ -2,7 +2,15 @@
 
 package accuracy
 
-import "testing"
+import (
+	"math"
+	"testing"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+)
 
 func TestLossThatNarrowsKeepsItsVerdict(t *testing.T) {
 	t.Parallel()
@@ -21,9 +29,14 @@ func TestLossThatComesBackIsShownAndWaitedFor(t *testing.T) {
 }
 
 // The last burst ends at 104 s. Dating a calm, tracing its flows and two looks add up to 7 s to any wait.
-func TestRegularBurstsClearInThePromisedTime(t *testing.T) {
+func TestRegularBurstsClearWithin32Seconds(t *testing.T) {
 	t.Parallel()
 	check(t, ending{links: plain, events: flaps(104), from: 104 + 25 + 7, to: 140, want: noneOpen}.run(t))
+}
+
+func TestKnownRegularBurstsClearLaterThanThePromised25Seconds(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, ending{links: plain, events: flaps(104), from: 104 + 25, to: 140, want: noneOpen}.run(t))
 }
 
 // TestLightLossOutlastsItsTrials replays days on which a late trial took the loss for a target that was always lossy, and one of slight bursts,
@@ -32,5 +45,43 @@ func TestLightLossOutlastsItsTrials(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{3043, 3063, 5088, 5102, 20, 5068, 7056} {
 		runDay(t, seed, mustEndWell)
+	}
+}
+
+// slowing takes a link down for 2 s in every 10 until a time, and then three times more, 30 s apart. A verdict must be open from one time to the last.
+func slowing(begins, slows, from float64) ending {
+	var events []object
+	for at := begins; at <= slows; at += 10 {
+		events = append(events, lossy(at, at+2, "m1-n1", 1, 0))
+	}
+	for _, after := range []float64{32, 62, 92} {
+		events = append(events, lossy(slows+after, slows+after+2, "m1-n1", 1, 0))
+	}
+	return ending{links: plain, events: events, from: from, to: slows + 94, want: someOpen, repaired: true}
+}
+
+// On the first day the long pause must be learnt. On the second, the short ones are seen to be even.
+func TestFlapsThatSlowDownKeepTheirVerdict(t *testing.T) {
+	t.Parallel()
+	check(t, slowing(30, 100, 70).run(t))
+	check(t, slowing(35, 125, 95).run(t))
+}
+
+func TestKnownFlapsHaveNoVerdictAfterAMinute(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, slowing(34, 124, 94).run(t))
+}
+
+// The second fault hurts the same flows as the first, so it passes for a relapse until it is placed.
+func TestAFaultElsewhereTakesNoClearedVerdict(t *testing.T) {
+	t.Parallel()
+	near := func(at clock.Time, s float64) bool { return math.Abs(at.Sub(lab.VirtualStart).Seconds()-s) <= 4 }
+	apart := func(vs []verdict.Verdict) bool {
+		return len(vs) == 2 && vs[0].State == verdict.Cleared && near(vs[0].Since, 40) && near(vs[0].Ended, 70) && len(vs[0].Links) > 0 &&
+			vs[1].State == verdict.Named && near(vs[1].Since, 82)
+	}
+	for _, link := range []string{"n1-z", "a-m1"} {
+		events := []object{lossy(40, 70, "m1-n1", 0.3, 0), lossy(82, 0, link, 0.3, 0)}
+		check(t, ending{links: plain, events: events, from: 110, to: 120, want: apart}.run(t))
 	}
 }
