@@ -15,3 +15,4 @@ That goes by the numbers, so it covers every way of losing a batch. A backlog th
 **Test.** `TestAnAgentRestatesItsPathsOnceIfItsBatchesAreLost`, and the check's script.
 
 **Cost.** An agent whose backlog is held back restates its flows too, at most every 30 s. For the first 4 s or so, probes still count on the old paths.
+After an outage it was [much longer](bug-cleared-beyond-a-gap.md).

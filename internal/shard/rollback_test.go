@@ -38,3 +38,37 @@ func TestAnAgentRestatesItsPathsOnceIfItsBatchesAreLost(t *testing.T) {
 		}
 	}
 }
+
+func TestResultsAreUnsureUntilTheGapIsFilledOrPathsAreRestated(t *testing.T) {
+	for _, restates := range []bool{true, false} {
+		a := newAbsence(t)
+		a.tally.Flows[1].Followed = true
+		send := func(seq uint64, b evidence.Batch) (unsure bool) {
+			a.wait(time.Second, time.Second, func() {
+				b.ID, b.Probes = a.first.ID, []evidence.Probes{{Time: a.now, Sent: 1}}
+				b.ID.Seq = seq
+				a.Add(&b, 0, 1)
+			})
+			return a.tally.News.Items[0].Unsure
+		}
+		if send(1, evidence.Batch{}) || !send(12, evidence.Batch{}) {
+			t.Error("the doubt does not start at the gap")
+		}
+		for seq := uint64(2); seq < 11; seq++ {
+			if !send(seq, evidence.Batch{}) {
+				t.Errorf("batch %d of the backlog ends the doubt", seq)
+			}
+		}
+		if a.planner.Agents[0].Restate == 0 {
+			t.Error("a trial waits for the backlog, and the agent is not asked for its paths")
+		}
+		last := uint64(11)
+		if restates {
+			send(13, *a.first)
+			last = 14
+		}
+		if send(last, evidence.Batch{}) {
+			t.Errorf("the doubt outlasts batch %d", last)
+		}
+	}
+}

@@ -107,6 +107,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	overdue := s.settleOrphans(now)
 	s.Traced = s.Traced || len(s.tally.Queue.Traces) > 0
 	s.tally.Cut(now)
+	overdue = append(overdue, s.markUnsure()...)
 	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)
 
 	r := &Report{Now: s.tally.Now, Results: s.Results, Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}

@@ -18,7 +18,6 @@ const (
 	caughtUpAfter = 15 * time.Minute
 	// So it is while batches of its are missing, unless none has come or gone missing for lostAfter.
 	lostAfter   = time.Hour
-	doubtFor    = 30 * time.Second
 	keepShelved = keepSite
 	maxShelved  = 1 << 18
 )
@@ -29,27 +28,6 @@ type Shelf struct {
 	Behind map[string]clock.Time
 	Flows  map[FlowName]Shelved
 	Runs   map[string]Run
-}
-
-// Run follows the numbers of the batches of an agent's present start.
-type Run struct {
-	Incarnation, Last, Missing uint64
-	// Changed is when Missing last did, and Doubted when a batch first came after that.
-	Changed, Doubted clock.Time
-}
-
-// take relies on the log to give no number twice.
-func (r Run) take(id evidence.BatchID, now clock.Time) Run {
-	switch {
-	case id.Incarnation != r.Incarnation || r.Last == 0:
-		return Run{Incarnation: id.Incarnation, Last: id.Seq}
-	case id.Seq > r.Last+1:
-		r.Missing, r.Changed = r.Missing+id.Seq-r.Last-1, now
-	case id.Seq < r.Last && r.Missing > 0:
-		r.Missing, r.Changed = r.Missing-1, now
-	}
-	r.Last = max(r.Last, id.Seq)
-	return r
 }
 
 // FlowName is how batches name a flow.
@@ -96,27 +74,9 @@ func (s *Shard) noteLateness(agent topo.AgentID, b *evidence.Batch, offset time.
 	if returns || late {
 		s.setBehind(b.ID.Agent)
 	}
-	if s.Shelf.Runs == nil {
-		s.Shelf.Runs = map[string]Run{}
+	if !late || s.Shelf.Runs[b.ID.Agent].Incarnation == b.ID.Incarnation {
+		s.noteNumber(agent, b)
 	}
-	if run := s.Shelf.Runs[b.ID.Agent]; !late || run.Incarnation == b.ID.Incarnation {
-		run = run.take(b.ID, s.tally.Now)
-		if run.mayLackPaths(s.tally.Now) {
-			s.tryPlanner(func() { s.planner.Restate(b.ID.Agent, b.ID.Incarnation) })
-		}
-		s.Shelf.Runs[b.ID.Agent] = run
-	}
-}
-
-// mayLackPaths reports that missing batches have stopped coming, as when the cluster has gone back to an older log.
-// An agent reports a change of path only once. This holds for doubtFor, in which the planner asks it once.
-func (r *Run) mayLackPaths(now clock.Time) bool {
-	// The wait starts at a later cut, since Changed may be that of one before an outage.
-	if r.Doubted <= r.Changed {
-		r.Doubted = now
-	}
-	waited := now.Sub(r.Doubted)
-	return r.Missing > 0 && waited > restateAfter && waited <= restateAfter+doubtFor
 }
 
 // shelve is given each flow that is about to leave the map.

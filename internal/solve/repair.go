@@ -34,7 +34,7 @@ const (
 // repair weighs whether a fault that added a rate to the panel is over, and returns since when it has eased.
 func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 	since, over := v.healed(max(rates[0], rate), bursts)
-	if !over {
+	if !over || v.unsureSince(since) {
 		return notEased, 0
 	}
 	if bursts && v.struckSince(since) {
@@ -57,6 +57,13 @@ func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 		return eased, since
 	}
 	return repaired, since
+}
+
+// unsureSince reports whether half the flows that were probed since a time may have left the suspect unseen.
+func (v *view) unsureSince(since clock.Time) bool {
+	heard := keep(v.panel, func(w *witness) bool { return w.since(since).N > 0 })
+	unsure := keep(heard, func(w *witness) bool { return w.Unsure })
+	return len(unsure) > 0 && 2*len(unsure) >= len(heard)
 }
 
 // lesser is the evidence that the flows have been worse since a time than before a fault of the given rate.

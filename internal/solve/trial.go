@@ -109,6 +109,8 @@ type member struct {
 	Seed, Fair, Paired bool
 	// Twinned is set once new flows between its hosts have been called for.
 	Twinned bool
+	// Unsure is that of its last count.
+	Unsure bool
 	// Calls lists the calls that it answered.
 	Calls []int
 	// Usual holds its round trips from before the trouble by TTL, with the destination's first.
@@ -300,6 +302,7 @@ func (t *trial) count(m *member, c *seam.Count) {
 			return
 		}
 	}
+	m.Unsure = c.Unsure
 	a, at := m.arm(c.TTL), slotOf(c.At)
 	i := len(a.Slots)
 	for i > 0 && a.Slots[i-1].At >= at {

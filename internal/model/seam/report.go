@@ -93,6 +93,8 @@ type Count struct {
 	// Past is set if it answers Draw.Past, which only a flow that is new to the trial does.
 	// It then sums 1 s or, further back, 8 s. At is the start of those, and RTT is 0.
 	Past bool
+	// Unsure is set if the flow may have left its path, since batches of its agent are missing.
+	Unsure bool
 	// RTT is the least round trip among them, or 0 if there is none.
 	RTT time.Duration
 }

@@ -205,7 +205,7 @@ func (d *Desk) noteCounts() {
 		for _, t := range d.followers[item.Flow] {
 			t.News.Counts = append(t.News.Counts, seam.Count{
 				Flow: d.name(item.Flow), TTL: item.TTL, At: item.At, OneWay: item.OneWay && item.TTL == 0,
-				Sent: uint32(item.Sent), Lost: uint32(item.Lost - item.Back), RTT: duration(item.RTT),
+				Sent: uint32(item.Sent), Lost: uint32(item.Lost - item.Back), RTT: duration(item.RTT), Unsure: item.Unsure,
 			})
 		}
 	}

@@ -18,6 +18,8 @@ type Item struct {
 	OneWay bool
 	// Recent is set if it is new enough to raise suspicion.
 	Recent bool
+	// Unsure is for the reader to set, as in seam.Count.
+	Unsure bool
 }
 
 // News is what the last cut brought, beyond sums.

@@ -1,0 +1,64 @@
+package engine_test
+
+import (
+	"testing"
+
+	"hopscope/internal/lab"
+	"hopscope/internal/lab/scenario"
+	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/verdict"
+)
+
+// clearedBeyondAGap has a link lose 30% until 45 s, when it is repaired or else costed out. Batches go missing then,
+// and no path is reported until a given second. It returns when the verdict cleared, or 0.
+func clearedBeyondAGap(t *testing.T, repaired bool, pathsAt, end float64) (cleared float64) {
+	const gapAt = 45
+	sc := faulty(t, end)
+	if sc.Events[0].Loss, sc.Events[0].UntilS = 0.3, gapAt; !repaired {
+		sc.Events[0].UntilS = 0
+		sc.Events = append(sc.Events, scenario.Event{Kind: scenario.LinkCost, Link: "in-w3", CostAB: 50, CostBA: 50, AtS: gapAt})
+	}
+	now, wasNamed := 0.0, false
+	_, err := lab.Virtual{
+		Scenario: sc, Cores: 1, Until: &end,
+		Tap: func(b *evidence.Batch) error {
+			if now >= gapAt {
+				if b.ID.Seq += 100; now < pathsAt {
+					b.Traces = nil
+				}
+			}
+			return nil
+		},
+		Answered: func(a verdict.Answer) {
+			now, wasNamed = a.Watermark.Sub(lab.VirtualStart).Seconds(), wasNamed || named(a)
+			if len(a.Verdicts) > 0 && a.Verdicts[0].State == verdict.Cleared {
+				cleared, end = now, now
+			}
+		},
+	}.Run(t.Context())
+	if err != nil || !wasNamed {
+		t.Fatalf("named %v, %v", wasNamed, err)
+	}
+	return cleared
+}
+
+func TestResultsFromBeyondAGapClearNothingOnTheOldPaths(t *testing.T) {
+	t.Parallel()
+	if at := clearedBeyondAGap(t, false, 100, 140); at != 0 {
+		t.Errorf("the lossy link was cleared at %v s", at)
+	}
+}
+
+func TestARepairBeyondAGapClearsOncePathsAreRestated(t *testing.T) {
+	t.Parallel()
+	if clearedBeyondAGap(t, true, 0, 60) == 0 {
+		t.Error("it has not cleared in 15 s")
+	}
+}
+
+func TestARepairBeyondAGapClearsThoughPathsAreNeverRestated(t *testing.T) {
+	t.Parallel()
+	if clearedBeyondAGap(t, true, 200, 200) == 0 {
+		t.Error("it never cleared")
+	}
+}
