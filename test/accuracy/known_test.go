@@ -65,9 +65,11 @@ func TestMendedClaims(t *testing.T) {
 func TestKnownClaims(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{
-		"a way out named as a way back":  swept("mesh", 9031, "link:l109:r38"),
-		"a way back that fools siblings": swept("chain", 9206, "link:l34:r20"),
-		"a hole hides a limited router":  played("reroutes-2"),
+		"a way out named as a way back":     swept("mesh", 9031, "link:l109:r38"),
+		"a way back that fools siblings":    swept("chain", 9206, "link:l34:r20"),
+		"a hole hides a limited router":     played("reroutes-2"),
+		"a way back named as a target":      sweptWithNoise("chain", 62003, "link:l20:r14"),
+		"a segment cut down past its fault": swept("internet", 42006, "router:r130"),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -76,10 +78,20 @@ func TestKnownClaims(t *testing.T) {
 	}
 }
 
+// TestKnownAllClear replays a verdict on a way back that ends while its fault lasts.
+func TestKnownAllClear(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, matching(falseAllClear, sweptWithNoise("clos", 62002, "link:l154:r53")(t)))
+}
+
+var falseAllClear = regexp.MustCompile(`FALSE ALL-CLEAR`)
+
 var wrongClaim = regexp.MustCompile(`FALSE BLAME|CONTRADICTED|CRASH|VAGUE.* s named return_path`)
 
-func wrongClaims(problems []string) error {
-	if problems = slices.DeleteFunc(problems, func(p string) bool { return !wrongClaim.MatchString(p) }); len(problems) == 0 {
+func wrongClaims(problems []string) error { return matching(wrongClaim, problems) }
+
+func matching(kind *regexp.Regexp, problems []string) error {
+	if problems = slices.DeleteFunc(problems, func(p string) bool { return !kind.MatchString(p) }); len(problems) == 0 {
 		return nil
 	}
 	return errors.New(strings.Join(problems, "\n"))
@@ -94,13 +106,22 @@ func check(t *testing.T, err error) {
 
 // swept is one case of lab sweep --noiseless.
 func swept(family string, seed uint64, only string) replay {
+	return sweptCase(family, seed, only, true)
+}
+
+// sweptWithNoise is one case of lab sweep.
+func sweptWithNoise(family string, seed uint64, only string) replay {
+	return sweptCase(family, seed, only, false)
+}
+
+func sweptCase(family string, seed uint64, only string, noiseless bool) replay {
 	return func(t *testing.T) (problems []string) {
 		net, err := gen.Realistic.New(family, "tiny", seed)
 		check(t, err)
 		cases := 0
 		check(t, sweep.Run(t.Context(), sweep.Config{
 			Network: func(int) (*scenario.Scenario, error) { return net.Scenario, nil }, Networks: 1,
-			Where: []string{"links", "routers"}, Kind: "loss", Only: only, WarmS: 30, AfterS: 20, Noiseless: true, Jobs: 1,
+			Where: []string{"links", "routers"}, Kind: "loss", Only: only, WarmS: 30, AfterS: 20, Noiseless: noiseless, Jobs: 1,
 			Solver: func() seam.Solver { return solve.New(solve.Defaults()) },
 		}, func(r *sweep.Result) { problems, cases = r.Problems(), cases+1 }))
 		if cases != 1 {
