@@ -144,58 +144,85 @@ It is [deleted](switching-solvers.md), and these decide nothing now.
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The README lists those that are [still open](../README.md#known-issues).
 
+- [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from old starts cut an agent off its plan](bug-old-starts.md)
 - [A changed solver could not replay the last release's log](bug-upgrade-handover.md)
 - [A checkpoint's shards were newer than its state](bug-checkpoint-ahead.md)
 - [A claim across a hole left out the faulty link](bug-ways-through-holes.md)
+- [A clock that was set back stopped trimming](bug-clock-set-back-delays-trimming.md)
+- [A command on a node that another command removed failed with a false cause](bug-command-on-removed-node.md)
 - [A configuration file changed names and split addresses](bug-config-values.md)
 - [A crash in both copies of one shard dropped every shard](bug-crash-drops-all.md)
 - [A crashed site shard lost its totals, and the first copy to speak was believed](bug-crash-and-dissent.md)
+- [A dead host named a prefix that is only probed at it](bug-dead-host-named-another-prefix.md)
 - [A delay's size never changed](bug-delay-size-frozen.md)
 - [A delay's verdict outlived its flows](bug-delay-outlived-its-flows.md)
 - [A destination was named for a fault in the network](bug-destination-without-neighbours.md)
+- [A distant year wrapped round](bug-distant-years-wrap.md)
+- [A fast clock still won some ties](bug-ties-of-clocks.md)
+- [A fault on another link took a cleared verdict's id](bug-cleared-id-taken-by-another-fault.md)
 - [A fault on the way out was named as a way back](bug-way-out-named-as-way-back.md)
 - [A fault repaired during an outage was given the outage's start as its end](bug-end-that-nobody-saw.md)
 - [A fault that eased was cleared](bug-eased-fault-cleared.md)
 - [A faulty link was clear under its router's other addresses](bug-all-clear-under-another-address.md)
 - [A file imported before an upgrade could count again](bug-reimport-after-upgrade.md)
+- [A finding that gets no verdict took one away](bug-quiet-finding-ended-a-verdict.md)
 - [A firewall or the host's own NAT made every hop silent](bug-rewritten-probes.md)
+- [A flapping link's outages were forgotten as surges](bug-flap-forgotten-as-a-surge.md)
 - [A founder with a lost disk started a second history](bug-second-history.md)
+- [A full policer was named once its worst flows were set aside](bug-policer-behind-peeled-flows.md)
 - [A harmless reroute ended an older delay](bug-reroute-ended-an-older-delay.md)
 - [A held-up command undid later ones](bug-held-up-commands.md)
 - [A host that moved joined two routers](bug-moved-host-joined-routers.md)
 - [A lasting or creeping delay became normal](bug-delay-became-normal.md)
+- [A late backlog from before a reroute counted on the new path](bug-late-backlog-after-reroute.md)
 - [A leftover `--force-alone` split a healthy cluster](bug-force-alone-left-in-the-command.md)
+- [A limited target was named in a calm network's first half minute](bug-new-target-swamped-by-traces.md)
 - [A link behind a dead one read as watched](bug-link-behind-a-dead-one.md)
+- [A link that flapped slowly was cleared once, and never shown again](bug-relapse-under-a-green-page.md)
 - [A link was named on hop counts alone](bug-named-on-hop-counts.md)
+- [A link was named though the well siblings crossed it too](bug-siblings-cross-the-claim.md)
+- [A list that an earlier release saved was not salvaged](bug-earlier-list-not-salvaged.md)
 - [A listed prefix was known only by the address that is probed](bug-prefix-probed-at-another-address.md)
 - [A long do-not-probe list was digested for each agent](bug-forbidden-list-digested-for-each-agent.md)
 - [A long gap was taken for a silent region](bug-long-gap-taken-for-silence.md)
+- [A longer way back stayed open on flows that proved nothing](bug-longer-way-held-open-by-doubt.md)
 - [A lossy router was named as one of its links](bug-router-named-as-a-link.md)
+- [A new way back cleared a delay that lasted](bug-new-way-back-cleared-a-delay.md)
 - [A node on a slow link was sent one checkpoint after another](bug-slow-link-never-catches-up.md)
+- [A node that was catching up spent its link on checkpoints](bug-slow-link-spent-on-checkpoints.md)
 - [A page resolved and fired every 30 s](bug-page-flaps-after-its-network-returns.md)
+- [A parallel link that no trace takes on the way out](bug-parallel-link-with-no-address.md)
 - [A paused leader posted `firing` after `resolved`](bug-paused-leader-fires-again.md)
+- [A peer on an agent's own list saw only loss](bug-peer-on-an-own-list.md)
+- [A plan could come from an abandoned history](bug-plan-from-another-history.md)
 - [A policer in a recording passed for a fault](bug-policer-in-a-recording.md)
+- [A policer was named on the strength of other loss](bug-policer-among-other-loss.md)
 - [A receiver that was away never heard of a fault, or of its end](bug-alerts-lost-in-an-outage.md)
 - [A recording named a repaired fault again](bug-repaired-fault-named-again.md)
 - [A recording named the wrong direction](bug-direction-in-a-recording.md)
+- [A rehash onto a slower way back stayed named](bug-rehash-named-as-a-way-back.md)
 - [A rejected batch on a full disk blocked the backlog](bug-rejected-batch-blocks-backlog.md)
 - [A relapse left the first page firing for 24 h](bug-relapse-leaves-a-page-firing.md)
 - [A report over 32 MiB never entered the log](bug-large-report.md)
 - [A reroute on an earlier hop blinded a named delay](bug-reroute-blinded-a-delay.md)
 - [A reroute onto a longer way left a delay's verdict open for good](bug-reroute-left-a-delay-open.md)
 - [A restored engine chose another peer](bug-peer-differs-after-a-restore.md)
+- [A retired site's verdict kept paging](bug-retired-site-kept-paging.md)
 - [A revoked admin forced a recovery](bug-revoked-admin-forces-recovery.md)
 - [A revoked admin's upload took effect](bug-revoked-admin-upload.md)
 - [A revoked admin's waiting `cluster replace` went through](bug-revoked-admin-changes-members.md)
 - [A revoked node went on receiving the log](bug-revoked-node-receives-the-log.md)
 - [A revoked sender's batch was counted](bug-revoked-senders-batch-counts.md)
+- [A right name lost its way back, and became false](bug-way-back-dropped-by-luck.md)
 - [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
 - [A second start on a full disk exited](bug-second-start-on-a-full-disk.md)
+- [A second survivor captured the empty nodes](bug-second-survivor-captures-empty-nodes.md)
 - [A shard was copied from an abandoned history](bug-shard-from-another-history.md)
 - [A sick agent's finding took away a verdict that several agents bore out](bug-sick-agent-took-a-verdict.md)
 - [A site that lost every probe looked well](bug-dark-site-looked-well.md)
 - [A slow clock backdates a revoked admin's revocation](bug-slow-clock-backdates-a-stray-revocation.md)
+- [A span over a limited router is scored as nonexistent](bug-span-over-a-limited-router.md)
 - [A start that found damage deleted the entries after it](bug-damage-deletes-later-segments.md)
 - [A stored list stopped inference, or changed its meaning](bug-stored-list-stopped-inference.md)
 - [A trial waited 30 s for flows that were gone](bug-trial-outlives-its-flows.md)
@@ -205,29 +232,46 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A voter that returned after an accepted loss was overwritten, or stopped the cluster](bug-late-voter-not-salvaged.md)
 - [A way back got a link named, though the siblings suffered too](bug-siblings-suffer-too.md)
 - [A wide fault had the impact of one of its parts](bug-impact-of-one-finding.md)
+- [A worker and `--listen :PORT`](bug-worker-and-a-node-with-no-address.md)
 - [A wrong map cleared the faulty link](bug-branches-joined-as-one-router.md)
+- [A wrongly joined address hid a router's limit](bug-joined-address-hid-a-limit.md)
+- [After a restore, the map kept old paths and cleared a dead link](bug-old-paths-after-a-rollback.md)
+- [After a rollback and an outage, a dead link was still cleared](bug-cleared-beyond-a-gap.md)
 - [Agents probed forbidden addresses](bug-forbidden-host-still-probed.md)
 - [Agents were acknowledged for ever with no plan](bug-acknowledged-with-no-plan.md)
+- [Agents with one private address were one agent to the solver](bug-agents-with-one-address.md)
 - [Alerts about blindness were ended wrongly, or never](bug-blindness-alerts-rest-on-memory.md)
 - [An accepted loss stayed armed](bug-recover-stays-armed.md)
+- [An accepted loss took one survivor's fast clock for good](bug-recovery-took-a-fast-clock.md)
 - [An agent did not follow its host to a new address](bug-host-renumbered.md)
 - [An import hid a dead fleet](bug-import-hid-a-dead-fleet.md)
 - [An import's flows had no bound](bug-import-flows.md)
 - [An imported probe made an unwatched link fresh](bug-import-made-a-link-fresh.md)
+- [An inherited verdict went after an hour while its fault lasted](bug-inherited-verdict-timed-out.md)
+- [An unrelated reroute took a delay for its own](bug-unrelated-reroute-took-a-delay.md)
 - [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
+- [An upgrade took a true name back after 10 s](bug-inherited-name-taken-back-early.md)
 - [Atlas and scamper files were refused or misread](bug-other-tools-files.md)
 - [Batches within every limit filled a node's memory](bug-batches-fill-memory.md)
 - [Cluster time ran ahead](bug-cluster-time-ahead.md)
 - [Commands went to a revoked node](bug-commands-to-a-revoked-node.md)
+- [Copying the state for a checkpoint held up Raft](bug-checkpoint-held-up-raft.md)
 - [Dead flows with no calm past got no verdict](bug-harm-with-no-calm-past.md)
+- [Each stalled reader held its own copy of a list](bug-each-reader-held-a-list.md)
+- [Files that had been through a table were refused](bug-numbers-after-a-table.md)
+- [Flaps that slowed down were cleared while they lasted](bug-flaps-that-slow-were-cleared.md)
 - [Flows were forgotten over a pause](bug-flows-forgotten-over-a-pause.md)
 - [Four faults in what pages](bug-pages-that-stay-wrong.md)
+- [Half of all prefixes died at once, and nothing paged](bug-hosts-that-fail-together.md)
 - [Less harm, or a pause in it, passed for a repair](bug-pause-taken-for-a-repair.md)
 - [Long lists, and lists in a row, stalled the cluster](bug-long-and-repeated-lists.md)
+- [Loss inside a router got its next link named](bug-loss-inside-a-router.md)
+- [Loss that narrowed to a tenth of a link's flows was cleared](bug-loss-narrowed-to-few-flows.md)
 - [Lost replies pulled a claim before the fault](bug-claim-ends-inside-a-tunnel.md)
 - [No leader when only a worker holds its own promotion](bug-only-a-worker-holds-its-promotion.md)
 - [Old workers kept new nodes from a lone survivor](bug-force-alone-with-workers.md)
 - [One Atlas file made an idle log grow 70 times as fast](bug-imported-sites.md)
+- [One fault hid or ended another](bug-one-fault-hides-another.md)
 - [One slow clock erased the raw evidence on every node](bug-slow-clock-erases-raw-evidence.md)
 - [One unlucky swing took heavy loss for a limit](bug-heavy-loss-taken-for-a-limit.md)
 - [One upload, or stalled watchers, shut out agents](bug-one-client-takes-all.md)
@@ -239,27 +283,41 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Probes left by the wrong uplink](bug-two-uplinks.md)
 - [Readers of links throttled each other, and every look-up](bug-link-reads-throttled.md)
 - [Reading the log could stop short](bug-log-read-stops-short.md)
+- [Removals that were asked together dropped the last copies](bug-removals-asked-together.md)
+- [Results that overtook their flows' definitions were left out of links' totals](bug-overtaken-definitions.md)
 - [Salvage dropped imported records](bug-salvage-drops-imported-records.md)
 - [Salvage from a history whose time was ahead throttled its agents](bug-salvage-throttles-agents.md)
 - [Searches missed incidents](bug-search-misses-incidents.md)
+- [Siblings that crossed the fault made it a way back](bug-siblings-that-cross-the-fault.md)
+- [Sites and agents' names had no limit](bug-names-without-a-limit.md)
 - [Swapping each disk in turn lost raw evidence](bug-swapping-disks-loses-raw-evidence.md)
 - [Targets and AS lists were misread, and ordinary ones refused](bug-lists-misread.md)
+- [The agent overwrote the operator's do-not-probe file](bug-agent-overwrites-own-list.md)
 - [The closed loop fell under its floor](bug-closed-loop-under-its-floor.md)
 - [The do-not-probe list was read as less than it said](bug-forbidden-list-read-as-less.md)
 - [The graph and the ticket marked a healthy link](bug-healthy-link-marked.md)
 - [The healthy one of two parallel links was named](bug-parallel-link-named.md)
 - [The ids of imported records had no bound](bug-imported-ids-unbounded.md)
+- [The link into a router was named for a fault on its link out](bug-link-into-a-hub.md)
+- [The links after a lossy router were named](bug-router-before-silence.md)
 - [The model of flows traced slow links as quick](bug-model-traces-without-delay.md)
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
 - [The wait for another burst cost a verdict its name, or its end](bug-wait-for-another-burst.md)
 - [The wrong network was called](bug-wrong-network-called.md)
+- [Three messages misled an operator](bug-messages-that-mislead.md)
 - [Three ways for a page or its end never to go out](bug-one-alert-blocks-the-rest.md)
 - [Tickets and pages left things out, or contradicted themselves](bug-tickets-and-lists-mislead.md)
+- [Two ways in which a verdict on light loss lost its harm](bug-verdict-lost-its-own-harm.md)
 - [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
+- [What the false claims on fresh seeds were](bug-false-claims-on-fresh-seeds.md)
+- [With one voter down, cluster time followed a drifting clock](bug-drifting-clock-took-cluster-time.md)
 - [Workers with full disks kept shards that they could not speak for](bug-full-workers.md)
 - [Wrong clocks and last copies in recovery](bug-clocks-in-recovery.md)
+- [`analyze` is slow on traces that are far apart](bug-sparse-traces-are-slow.md)
+- [`audit` failed on a sound node that was short of disk](bug-audit-on-a-short-disk.md)
 - [`audit` failed on a sound node](bug-audit-deadline.md)
+- [`cluster remove` waited in silence for a failed salvage](bug-remove-waits-for-a-failed-salvage.md)
 - [`cluster replace` took a voter's vote](bug-replace-demotes-a-voter.md)
 - [`drain` called an unsafe node safe](bug-drain-calls-unsafe-node-safe.md)
 - [`drain` let the last copy go](bug-drain-lets-the-last-copy-go.md)

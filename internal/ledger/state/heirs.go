@@ -121,6 +121,16 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 		}
 		return old
 	})
+	// That the new engine is still testing a fault is no reason to take its name back early.
+	all = slices.DeleteFunc(all, func(v verdict.Verdict) bool {
+		_, isHeir := e.Heirs[v.ID]
+		j := slices.IndexFunc(unclaimed, func(b bequest) bool { return b.Verdict.State == verdict.Named && sameFault(&b.Verdict, &v) })
+		if isHeir || j < 0 || v.State != verdict.Undetermined {
+			return false
+		}
+		unclaimed[j].Verdict.Measured = max(unclaimed[j].Verdict.Measured, v.Measured)
+		return true
+	})
 	heirs := map[string]ancestor{}
 	for i := range all {
 		v := &all[i]

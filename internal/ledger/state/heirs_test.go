@@ -79,3 +79,18 @@ func TestAnInheritedVerdictWithNoProofGoesUncleared(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInheritedNameStandsWhileTheNewEngineTestsItsFault(t *testing.T) {
+	old := linkVerdict(verdict.Named, "100.64.0.2", 0)
+	e := NewEstate(1, []verdict.Verdict{old})
+	for _, step := range []struct {
+		now  float64
+		want verdict.State
+	}{{0, verdict.Named}, {59, verdict.Named}, {60, verdict.Undetermined}, {61, verdict.Undetermined}} {
+		doubt := verdict.Verdict{ID: "v-9", State: verdict.Undetermined, Symptom: old.Symptom, Candidates: []verdict.Place{old.Place}, Measured: at(step.now)}
+		got := e.Settle(&Cut{Time: at(step.now)}, []verdict.Verdict{doubt}, func(_, _ netip.Addr) clock.Time { return at(step.now) })
+		if len(got) != 1 || got[0].ID != old.ID || got[0].State != step.want || got[0].Measured != at(step.now) {
+			t.Errorf("at %v s: %+v", step.now, got)
+		}
+	}
+}
