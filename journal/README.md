@@ -114,6 +114,7 @@ These are records, and decide nothing.
 
 - [The baseline](baseline.md)
 - [Checking the promises from outside](checking-promises.md)
+- [How the leads in the ledger and the server came out](leads-in-the-ledger.md)
 - [The first release's figures](first-release-figures.md)
 - [The engine at Kestrel size](kestrel-engine.md)
 - [Kestrel load with real packets, run by run](kestrel-runs.md)
