@@ -12,3 +12,9 @@ The same restarts in virtual time settled it. The name came too late in 20 of 15
 **Test.** `TestAFaultIsNamedSoonAfterEveryAgentRestarts`; two of its four restarts fail without the fix. Of the 150 runs none is now late, and the 97th percentile is 8 s inside the limit. The fault test is unchanged.
 
 **Cost.** The dropped trial's counts are lost.
+
+**It came back.** The same fault test failed in a later trial run of CI, and then in 3 of 18 runs on a busy machine. That day's changes to the solver
+were the first suspects, but 60 runs in virtual time gave the same times before and after them, and the code from before them failed 1 run in 8.
+A kept log showed the rest. The restarted agents' spools rang an alarm with flows that were already gone. A trial with no live flow counts as one on a
+recording: it orders no probes, and the rule above passed it over, so it spoke for its link for 30 s. The rule now holds for every trial that a live flow's loss passes by.
+Replayed, that log drops the trial at the next lost probe, 8 s after it opened. `TestATrialThatBeganOnFlowsWhichWereGoneMakesWay` shows the rule; virtual time has no spools.

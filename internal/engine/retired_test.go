@@ -23,9 +23,13 @@ func TestAVerdictGoesSoonAfterSitesThatAreRetiredAsTheyStop(t *testing.T) {
 			}
 		},
 		Answered: func(a verdict.Answer) {
-			if last = a.Verdicts; a.Watermark.Sub(lab.VirtualStart).Seconds() <= stop+60 {
-				then = last
+			if last = a.Verdicts; a.Watermark.Sub(lab.VirtualStart).Seconds() > stop+60 {
+				return
 			}
+			if len(then) > 0 && (len(last) != 1 || last[0].ID != then[0].ID || last[0].State == verdict.Cleared) {
+				t.Errorf("%+v became %+v", then, last)
+			}
+			then = last
 		},
 	}.Run(t.Context())
 	if err != nil {

@@ -223,10 +223,10 @@ func (s *Solver) open(alarms []alarm) {
 }
 
 // missed reports whether other flows have crossed the suspect well after the trial's own fell silent, as when their agents restart.
-// It would wait for them in vain, and keep another trial from opening.
+// It would wait for them in vain, and keep another trial from opening. So would one that began on flows which were already gone.
 func (t *trial) missed(h *seam.Harm) bool {
 	const silence = 3 * time.Second
-	return t.Live && !t.Finding.placed() && h.Flow.Live && h.At.Sub(max(t.Heard, t.Aimed, t.Opened)) > silence
+	return !t.Finding.placed() && h.Flow.Live && h.At.Sub(max(t.Heard, t.Aimed, t.Opened)) > silence
 }
 
 // weakest returns the oldest trial that has had its time and has nothing to show for the way out, or nil.

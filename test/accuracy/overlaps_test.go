@@ -42,6 +42,8 @@ func TestOneFaultNeitherHidesNorEndsAnother(t *testing.T) {
 		"an outage before a lossy host":        {events: []object{host(0.3, 0), bothWays(110, 0, "z-e0", 1)}, from: 135, to: 150, want: hurts(0.2, 0.9)},
 		"a lossy host outlasts an outage":      {events: []object{host(0.3, 260), bothWays(110, 170, "z-e0", 1)}, from: 70, to: 260, want: someOpen, repaired: true},
 		"an agent goes dark on a lossy uplink": {events: []object{bothWays(60, 260, "s0-a", 0.1), dark(110, 0)}, from: 80, to: 260, want: someOpen, repaired: true},
+		"an agent goes dark later on":          {events: []object{bothWays(60, 260, "s0-a", 0.1), dark(120, 0)}, from: 80, to: 260, want: someOpen, repaired: true},
+		"an agent blinks on a lossy uplink":    {events: []object{bothWays(60, 260, "s0-a", 0.1), dark(100, 130)}, from: 80, to: 260, want: someOpen, repaired: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

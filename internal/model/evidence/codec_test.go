@@ -164,3 +164,20 @@ func BenchmarkDecode(b *testing.B) {
 	b.ReportMetric(float64(len(data))/333, "bytes/result")
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/333, "ns/result")
 }
+
+func TestAHelloThatShunsNobodyStaysAtVersion1(t *testing.T) {
+	b, got := everyField(), everyField()
+	b.Hello.Shuns = nil
+	encoded := Append(nil, b)
+	if err := Decode(encoded, got); err != nil || encoded[0] != 1 {
+		t.Fatalf("version %d: %v", encoded[0], err)
+	}
+	if diff := cmp.Diff(b, got, sameBatch); diff != "" {
+		t.Error(diff)
+	}
+	for n := range encoded {
+		if Decode(encoded[:n], got) == nil {
+			t.Errorf("its first %d bytes pass for a batch", n)
+		}
+	}
+}
