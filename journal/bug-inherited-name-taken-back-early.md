@@ -7,4 +7,5 @@ fault on their way back, so it could not prove the direction yet. Its `undetermi
 found nothing at all, the name would have stood for a minute.
 
 Such a verdict now waits out that minute, and only dates the harm anew. A name for the same link takes over at once, as before.
+So does a verdict with any other candidate: a review found that the first version could hide a wider fault for that minute.
 `TestAnInheritedNameStandsWhileTheNewEngineTestsItsFault` shows it. The cost: for up to a minute, the old figures are shown.

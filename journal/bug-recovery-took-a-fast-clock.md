@@ -12,4 +12,4 @@
 
 **Cost.** After an outage under a minute, cluster time is up to 61 s ahead, and loses that at 1%. After one of over 2 hours in which a clock stood still, it is behind until that clock is set or a third voter returns.
 
-**Left.** Within 2 hours the later still won, until [one rule took every tie](bug-ties-of-clocks.md).
+**Left.** Within 2 hours the later still wins. [No rule is right for both causes of a tie](leads-in-the-ledger.md#three-expected-failures-that-stay), so 2 hours is a judgement.

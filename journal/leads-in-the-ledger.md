@@ -27,8 +27,8 @@ The search draws none. Its entries have no content and commit in one step, and t
 ## Three expected failures that stay
 
 - **Two voters, two clocks and no logged offsets.** One clock reads a second after the last cut, and the other an hour after. That is a quick restart with a fast clock,
-  or an hour's outage in which one clock stood still. The inputs are the same, so no rule is right for both. The earlier clock would serve hour-old evidence as fresh, so the later won.
-  Going only a minute past the last cut hides no outage, but is wrong in both cases, though it [became the rule](bug-ties-of-clocks.md), since too early can be put right.
+  or an hour's outage in which one clock stood still. The inputs are the same, so no rule is right for both. The earlier clock would serve hour-old evidence as fresh, so the later wins.
+  Going only a minute past the last cut hides no outage, but is wrong in both cases, so it is [kept for wide gaps](bug-recovery-took-a-fast-clock.md).
 - **A backdated stray revocation.** [No log shows the wrong clock](bug-slow-clock-backdates-a-stray-revocation.md). The test's credential was issued after its revocation's date, but an older one would not be.
 - **A site shard with no core left.** A replay from the checkpoint would help only if the log did not cause the crash, and nothing of the wreck could be read, and there is no twin.
   The test starts after the decision to start afresh, when the totals are gone. It was not tried.

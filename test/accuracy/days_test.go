@@ -50,7 +50,7 @@ func TestDaysThatEndedWrongly(t *testing.T) {
 // Any change to the solver's probing moves which days show it.
 func TestDaysThatEndWrongly(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1074, 1060, 7026, 9134} {
+	for _, seed := range []uint64{1074, 1060, 7026, 9134, 12008} {
 		runDay(t, seed, knownbug.MayShow)
 	}
 }

@@ -279,11 +279,11 @@ func TestClusterTimeIgnoresOneBadClock(t *testing.T) {
 	voters := []string{"a", "b", "c"}
 	type clocks = map[string]time.Duration
 	for name, c := range map[string]struct{ heard, logged clocks }{
-		"one fast":                     {clocks{"a": 0, "b": off, "c": 0}, nil},
-		"one slow":                     {clocks{"a": 0, "b": -off, "c": 0}, nil},
-		"one fast and one dead":        {clocks{"a": 0, "b": off}, clocks{"b": off}},
-		"one slow and one dead":        {clocks{"a": 0, "b": -off}, clocks{"b": -off}},
-		"one set forward in an outage": {clocks{"a": 0, "b": off}, nil},
+		"one fast":                  {clocks{"a": 0, "b": off, "c": 0}, nil},
+		"one slow":                  {clocks{"a": 0, "b": -off, "c": 0}, nil},
+		"one fast and one dead":     {clocks{"a": 0, "b": off}, clocks{"b": off}},
+		"one slow and one dead":     {clocks{"a": 0, "b": -off}, clocks{"b": -off}},
+		"one set back in an outage": {clocks{"a": 0, "b": -off}, nil},
 	} {
 		var k Timekeeper
 		ours := at(-12345)

@@ -128,6 +128,12 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 		if isHeir || j < 0 || v.State != verdict.Undetermined {
 			return false
 		}
+		// Harm that may be elsewhere must be shown.
+		for _, p := range v.Candidates {
+			if !sameFault(&unclaimed[j].Verdict, &verdict.Verdict{Symptom: v.Symptom, Place: p}) {
+				return false
+			}
+		}
 		unclaimed[j].Verdict.Measured = max(unclaimed[j].Verdict.Measured, v.Measured)
 		return true
 	})

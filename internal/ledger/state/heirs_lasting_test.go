@@ -16,8 +16,9 @@ func TestAnInheritedVerdictLastsWhileItsHarmIsSeen(t *testing.T) {
 		symptom       verdict.Symptom
 		seenFor, want time.Duration
 	}{
-		"loss":  {verdict.Loss, 26 * time.Hour, 26*time.Hour + unprovenFor},
-		"delay": {verdict.Delay, 0, unprovenFor},
+		"loss":               {verdict.Loss, 26 * time.Hour, 26*time.Hour + unprovenFor},
+		"delay":              {verdict.Delay, 0, unprovenFor},
+		"delay that is seen": {verdict.Delay, 3 * time.Hour, 3*time.Hour + unprovenFor},
 	} {
 		v := linkVerdict(verdict.Named, "100.64.0.2", 0)
 		v.Symptom = c.symptom

@@ -94,3 +94,13 @@ func TestAnInheritedNameStandsWhileTheNewEngineTestsItsFault(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInheritedNameHidesNoHarmThatMayBeElsewhere(t *testing.T) {
+	old, other := linkVerdict(verdict.Named, "100.64.0.2", 0), linkVerdict(verdict.Named, "100.64.0.3", 0)
+	e := NewEstate(1, []verdict.Verdict{old})
+	wide := verdict.Verdict{ID: "v-9", State: verdict.Undetermined, Symptom: old.Symptom, Candidates: []verdict.Place{other.Place, old.Place}}
+	got := e.Settle(&Cut{Time: at(1)}, []verdict.Verdict{wide}, func(_, _ netip.Addr) clock.Time { return at(1) })
+	if len(got) != 1 || len(got[0].Candidates) != 2 {
+		t.Errorf("%+v", got)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	offsetDrift = time.Second
 	// A sound clock gains or loses less than one part in soundDivisor.
 	soundDivisor = 1000
+	// Of two clocks that are further apart than widestTie, the later is not believed on its own word.
+	widestTie = 2 * time.Hour
 )
 
 // Timekeeper is one node's estimate of cluster time: the median of the voters'
@@ -73,12 +75,15 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 	}
 	slices.Sort(guesses)
 	guess, earlier := guesses[len(guesses)/2], guesses[(len(guesses)-1)/2]
-	if first := k.floor == 0 && len(readings) < len(voters); k.ready && (!first || guess-earlier <= offsetDrift) {
+	// With nothing to go by in a tie, the later hides no outage. But before the first cut there is
+	// none to hide, and only the earlier can be put right by a voter that returns.
+	if first := k.floor == 0 && len(readings) < len(voters); first && guess-earlier > offsetDrift {
+		guess = earlier
+	} else if k.ready {
 		guess = k.steadier(earlier, guess)
-	} else {
-		// With nothing to go by in a tie, too early can be put right and too late cannot.
-		// So the later clock is believed only as far as it takes to hide no outage.
-		guess = min(guess, max(earlier, k.floor.Add(StaleAfter+offsetDrift).Sub(k.heardAt)))
+	} else if sinceCut := k.heardAt.Add(earlier).Sub(k.floor); guess-earlier > widestTie && k.floor != 0 && sinceCut >= 0 {
+		// Too early can be put right, and too late cannot. To pass StaleAfter is enough to hide no outage.
+		guess = earlier + max(StaleAfter+offsetDrift-sinceCut, 0)
 	}
 	for _, voter := range voters {
 		if _, ok := k.ahead[voter]; !ok {

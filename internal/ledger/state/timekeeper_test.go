@@ -53,3 +53,16 @@ func TestANewVotersClockDoesNotMoveClusterTimeWithNoLoggedOffsets(t *testing.T) 
 	}
 	knownbug.Shows(t, wrong)
 }
+
+func TestAFastClockInATieGivesClusterTimeNoLead(t *testing.T) {
+	var k Timekeeper
+	k.SawCut(at(-1), epoch)
+	k.Hear("fast", at(3600), epoch)
+	k.Hear("right", epoch, epoch)
+	k.Vote([]string{"fast", "right"}, nil)
+	var wrong error
+	if now, _ := k.Now(epoch); now != epoch {
+		wrong = fmt.Errorf("cluster time is %v ahead", now.Sub(epoch))
+	}
+	knownbug.Shows(t, wrong)
+}
