@@ -209,6 +209,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A reroute on an earlier hop blinded a named delay](bug-reroute-blinded-a-delay.md)
 - [A reroute onto a longer way left a delay's verdict open for good](bug-reroute-left-a-delay-open.md)
 - [A restored engine chose another peer](bug-peer-differs-after-a-restore.md)
+- [A restored solver gave other orders than its twin](bug-restored-solver-differed.md)
 - [A retired site's verdict kept paging](bug-retired-site-kept-paging.md)
 - [A revoked admin forced a recovery](bug-revoked-admin-forces-recovery.md)
 - [A revoked admin's upload took effect](bug-revoked-admin-upload.md)

@@ -6,7 +6,7 @@
 
 **Cause.** An agent's place was its source address. The well agents' flows crossed that place too, and cleared it.
 
-**Fix.** The place of a live agent holds its name as well (`agentOf`), and draws and look-ups go by both.
+**Fix.** The place of an agent holds its name as well (`agentOf`), and draws and look-ups go by both.
 
 **Test.** `TestAgentsWithOneAddressAreDifferentPlaces`. The emulator gives each agent an address of its own, so the whole case was run only in namespaces: with 30% or 99% loss at one agent, no verdict opened in one run each.
 

@@ -22,3 +22,15 @@ This is with the two fixes above, and those for [a dropped way back](bug-way-bac
 
 - `mesh` 7006 names the link into a router whose replies leave by the faulty link. The rival stood for links from several routers, and the claim listed one. It is [fixed](bug-link-into-a-hub.md).
 - `internet` 7005 makes three claims on a policed link, the first before any fault. See [its cause](bug-policer-behind-peeled-flows.md).
+
+## All of these fixes, on seeds that guided none
+
+`lab bench --loop --class plain --runs 96 --seed 11000`, 378 faults, at c805395 and at f60c2c7:
+
+| | named in 90 s | one link where it allows | no verdict in 30 s | median | vague | false | contradicted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 70.6% | 60.1% | 56 | 9.4 s | 5 | 11 | 6 |
+| after | 71.2% | 56.3% | 64 | 10.9 s | 6 | 6 | 4 |
+
+The false claims came from 7 runs before and 5 after, so the fall may be chance. Those left are in `chain` 11013 and 11028, `internet` 11030 and 11075, and `mesh` 11041. None is traced.
+The earlier code had 5 false claims on the seeds from 7000 and 11 here: one such table gives the rate only within a factor of two.

@@ -41,13 +41,9 @@ const (
 	site                    // all agents of Site
 )
 
-// agentOf returns a flow's sender.
+// agentOf returns a flow's sender. A trial keeps it and a restored one works it out anew, so it must rest on nothing that changes.
 func agentOf(f *seam.Flow) place {
-	p := place{Kind: agent, Near: cmp.Or(f.Tuple.Src, netip.IPv6Unspecified())}
-	if f.Live {
-		p.Site = f.Agent
-	}
-	return p
+	return place{Kind: agent, Near: cmp.Or(f.Tuple.Src, netip.IPv6Unspecified()), Site: f.Agent}
 }
 
 // isEnd reports whether the place lies outside the network.

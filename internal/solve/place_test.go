@@ -22,3 +22,9 @@ func TestAgentsWithOneAddressAreDifferentPlaces(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlowKeepsItsAgentWhenItIsRetired(t *testing.T) {
+	if live, retired := agentOf(&seam.Flow{Agent: "ams-1", Live: true}), agentOf(&seam.Flow{Agent: "ams-1"}); live != retired {
+		t.Errorf("%+v became %+v", live, retired)
+	}
+}
