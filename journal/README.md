@@ -274,6 +274,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Old workers kept new nodes from a lone survivor](bug-force-alone-with-workers.md)
 - [One Atlas file made an idle log grow 70 times as fast](bug-imported-sites.md)
 - [One fault hid or ended another](bug-one-fault-hides-another.md)
+- [One run of the bench never ends](bug-bench-run-never-ends.md)
 - [One slow clock erased the raw evidence on every node](bug-slow-clock-erases-raw-evidence.md)
 - [One unlucky swing took heavy loss for a limit](bug-heavy-loss-taken-for-a-limit.md)
 - [One upload, or stalled watchers, shut out agents](bug-one-client-takes-all.md)
