@@ -31,8 +31,8 @@ type Orphan struct {
 
 // start is one incarnation of an agent.
 type start struct {
-	agent       string
-	incarnation uint64
+	Agent       string
+	Incarnation uint64
 }
 
 // Add takes a batch whose route has this shard, and does not keep it. offset is the
@@ -91,6 +91,7 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 func (s *Shard) addLive(b *evidence.Batch, offset time.Duration) {
 	agent := s.topo.AddAgent(b.ID.Agent, SiteOf(b))
 	s.noteLateness(agent, b, offset)
+	s.noteNumber(agent, b)
 	s.unshelve(agent, b)
 	for i := range b.Flows {
 		s.topo.Define(agent, b.ID.Incarnation, &b.Flows[i])

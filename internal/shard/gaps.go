@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,11 +19,12 @@ const (
 	unsureFor = 3 * doubtFor
 )
 
-// Run follows the numbers of the batches of an agent's present start.
+// Run follows the numbers of the batches of one start of an agent.
 type Run struct {
-	Incarnation, Last, Missing uint64
-	// Changed is when Missing last did, and Doubted when a batch first came after that.
-	Changed, Doubted clock.Time
+	// Missing counts those between First and Last.
+	First, Last, Missing uint64
+	// Heard is when a batch last came, Changed when Missing last did, and Doubted when a batch first came after that.
+	Heard, Changed, Doubted clock.Time
 	// Restated is the batch in which it last began to restate its paths, and Open counts those missing after that.
 	Restated, Open uint64
 	// Restating is set while the rest of those paths may be to come.
@@ -30,14 +32,21 @@ type Run struct {
 	// Waited is how long trials have been getting unsure results, as of Needed.
 	Waited time.Duration
 	Needed clock.Time
+	// Excused is when the wait for its paths was last given up.
+	Excused clock.Time
 }
 
 // take relies on the log to give no number twice.
 func (r Run) take(b *evidence.Batch, restates bool, now clock.Time) Run {
 	seq := b.ID.Seq
-	switch {
-	case b.ID.Incarnation != r.Incarnation || r.Last == 0:
-		return Run{Incarnation: b.ID.Incarnation, Last: seq}
+	switch r.Heard = now; {
+	case r.Last == 0:
+		return Run{First: seq, Last: seq, Heard: now}
+	case seq < r.First:
+		skipped := r.First - seq - 1
+		if r.First, r.Missing, r.Changed = seq, r.Missing+skipped, now; r.Restated == 0 {
+			r.Open += skipped
+		}
 	case seq > r.Last+1:
 		r.Missing, r.Open, r.Changed = r.Missing+seq-r.Last-1, r.Open+seq-r.Last-1, now
 	case seq < r.Last && r.Missing > 0:
@@ -58,6 +67,19 @@ func (r Run) take(b *evidence.Batch, restates bool, now clock.Time) Run {
 
 func (r *Run) unsure() bool { return r.Open > 0 || r.Restating }
 
+// wait notes that a trial needs its results, and reports whether they are unsure.
+// An agent that was excused is not doubted again until it has lost no batch for unsureFor, or its verdicts might never end.
+func (r *Run) wait(now clock.Time) bool {
+	// An outage is no wait.
+	r.Waited, r.Needed = r.Waited+min(now.Sub(r.Needed), time.Second), now
+	excused := r.Excused != 0 && now.Sub(r.Excused) <= unsureFor
+	if r.Waited > unsureFor || excused && r.Waited > restateAfter {
+		r.Restated, r.Open, r.Restating, r.Waited, r.Excused = r.Last, 0, false, 0, now
+		return false
+	}
+	return !excused
+}
+
 // mayLackPaths reports, for doubtFor, that missing batches have stopped coming.
 func (r *Run) mayLackPaths(now clock.Time) bool {
 	// The wait starts at a later cut, since Changed may be that of one before an outage.
@@ -72,14 +94,29 @@ func (r *Run) mayLackPaths(now clock.Time) bool {
 func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) {
 	refs := s.topo.Refs(agent, b.ID.Incarnation)
 	restates := len(b.Traces) > 0 && slices.ContainsFunc(b.Flows, func(f evidence.FlowDef) bool { return refs.Get(f.Ref) != 0 })
-	run := s.Shelf.Runs[b.ID.Agent].take(b, restates, s.tally.Now)
+	who := start{b.ID.Agent, b.ID.Incarnation}
+	run := s.Shelf.Starts[who].take(b, restates, s.tally.Now)
 	if run.mayLackPaths(s.tally.Now) {
 		s.tryPlanner(func() { s.planner.Restate(b.ID.Agent, b.ID.Incarnation) })
 	}
-	if s.Shelf.Runs == nil {
-		s.Shelf.Runs = map[string]Run{}
+	if s.Shelf.Starts == nil {
+		s.Shelf.Starts = map[start]Run{}
 	}
-	s.Shelf.Runs[b.ID.Agent] = run
+	s.Shelf.Starts[who] = run
+}
+
+// tidyStarts keeps a start while it has flows on the map, or may have some on the shelf.
+func (s *Shard) tidyStarts() {
+	now := s.tally.Now
+	for who, run := range s.Shelf.Starts {
+		if s.topo.FindAgent(who.Agent) != 0 && run.Missing > 0 && now.Sub(run.Changed) < lostAfter {
+			s.setBehind(who.Agent)
+		}
+	}
+	maps.DeleteFunc(s.Shelf.Starts, func(who start, run Run) bool {
+		shelved := s.Shelf.Behind[who.Agent] != 0 && now.Sub(run.Heard) <= keepShelved
+		return !shelved && s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation) == nil
+	})
 }
 
 // markUnsure goes through the results for trials, and returns whom to ask for paths: a trial does not wait out a long backlog.
@@ -94,19 +131,15 @@ func (s *Shard) markUnsure() (overdue []start) {
 		if f.Recorded || !s.tally.Flows[item.Flow].Followed {
 			continue
 		}
-		agent := s.topo.Agents[f.Agent].Name
-		switch run, known := s.Shelf.Runs[agent]; {
-		case known && run.Incarnation != f.Incarnation:
-			item.Unsure = true // Nothing follows the numbers of an earlier start, and it can restate nothing.
-		case run.unsure() && run.Waited <= unsureFor:
-			if item.Unsure = true; run.Needed == now {
-				continue
-			}
-			// An outage is no wait.
-			run.Waited, run.Needed = run.Waited+min(now.Sub(run.Needed), time.Second), now
-			if s.Shelf.Runs[agent] = run; run.Open > 0 && run.Waited > restateAfter {
-				overdue = append(overdue, start{agent, run.Incarnation})
-			}
+		who := start{s.topo.Agents[f.Agent].Name, f.Incarnation}
+		run := s.Shelf.Starts[who]
+		if !run.unsure() {
+			continue
+		}
+		first := run.Needed != now
+		item.Unsure = run.wait(now)
+		if s.Shelf.Starts[who] = run; first && run.Open > 0 && run.Waited > restateAfter {
+			overdue = append(overdue, who)
 		}
 	}
 	return overdue

@@ -120,7 +120,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	}
 	s.tryPlanner(func() {
 		for _, a := range overdue {
-			s.planner.Restate(a.agent, a.incarnation)
+			s.planner.Restate(a.Agent, a.Incarnation)
 		}
 		s.chart.Refresh()
 		r.Seen, r.Plans = s.view(), *s.planner.Cover(s.tally.Now, s.chart)

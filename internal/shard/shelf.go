@@ -27,7 +27,7 @@ type Shelf struct {
 	// Behind has when each such agent was last found to be.
 	Behind map[string]clock.Time
 	Flows  map[FlowName]Shelved
-	Runs   map[string]Run
+	Starts map[start]Run
 }
 
 // FlowName is how batches name a flow.
@@ -48,7 +48,7 @@ type Shelved struct {
 }
 
 func (s *Shelf) clone() Shelf {
-	return Shelf{maps.Clone(s.Behind), maps.Clone(s.Flows), maps.Clone(s.Runs)}
+	return Shelf{maps.Clone(s.Behind), maps.Clone(s.Flows), maps.Clone(s.Starts)}
 }
 
 func (s *Shard) silent(agent topo.AgentID) bool {
@@ -73,9 +73,6 @@ func (s *Shard) noteLateness(agent topo.AgentID, b *evidence.Batch, offset time.
 	late := len(b.Probes) > 0 && s.tally.Now.Sub(b.Probes[0].Time.Add(offset)) > lateAfter
 	if returns || late {
 		s.setBehind(b.ID.Agent)
-	}
-	if !late || s.Shelf.Runs[b.ID.Agent].Incarnation == b.ID.Incarnation {
-		s.noteNumber(agent, b)
 	}
 }
 
@@ -159,13 +156,7 @@ func (f *Shelved) trace() *evidence.Trace {
 
 // tidyShelf drops what is old, and all that is kept for agents that have caught up.
 func (s *Shard) tidyShelf() {
-	for agent, run := range s.Shelf.Runs {
-		if s.topo.FindAgent(agent) == 0 {
-			delete(s.Shelf.Runs, agent)
-		} else if run.Missing > 0 && s.tally.Now.Sub(run.Changed) < lostAfter {
-			s.setBehind(agent)
-		}
-	}
+	s.tidyStarts()
 	maps.DeleteFunc(s.Shelf.Behind, func(agent string, at clock.Time) bool {
 		since := s.tally.Now.Sub(at)
 		return since > keepShelved || since > caughtUpAfter && !s.silent(s.topo.FindAgent(agent))
