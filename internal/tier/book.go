@@ -149,6 +149,8 @@ type Item struct {
 	Birth *Birth
 	// Earlier is set if an earlier release wrote the entry.
 	Earlier bool
+	// Disputed has a shard whose copies differ, and Settled those for which that has been decided.
+	Disputed, Settled Set
 
 	Batch  []byte
 	Offset time.Duration
@@ -214,7 +216,7 @@ func (b *Book) begin(it *Item, birth *Birth) {
 	for i := range b.Shards {
 		b.Shards[i].Seq, b.Shards[i].Lineage, b.Shards[i].Partial = 0, 0, nil
 	}
-	it.Birth, it.For = birth, everyShard
+	it.Birth, it.For, it.Settled = birth, everyShard, birth.Overruled|everyShard&^birth.Keeps
 }
 
 // PlanOf returns the shard that makes the plan of a start of an agent, if one does.

@@ -150,7 +150,8 @@ type Command struct {
 	Presence  *Presence  `json:"presence,omitempty"`
 	Placement *Placement `json:"placement,omitempty"`
 	Move      *Move      `json:"move,omitempty"`
-	// Differed is a shard of which a copy has not reproduced the log.
+	// Disputed is a shard of which a copy has not reproduced the log, and Differed the same once one of the two is given up.
+	Disputed *ID `json:"disputed,omitempty"`
 	Differed *ID `json:"differed,omitempty"`
 	// Restart is the generation to start, since some shard has no sound copy left.
 	Restart int `json:"restart,omitempty"`
@@ -194,7 +195,10 @@ func (b *Book) obey(c *Command, s *state.State, it *Item) (bool, error) {
 		b.place(c.Placement.Hosts)
 	case c.Move != nil && c.Move.Shard < Count:
 		return b.move(c.Move, s.Time())
+	case c.Disputed != nil && *c.Disputed < Count:
+		it.Disputed = 1 << *c.Disputed
 	case c.Differed != nil && *c.Differed < Count:
+		it.Settled = 1 << *c.Differed
 		b.Shards[*c.Differed].Differed++
 	case c.Restart == b.Generation+1:
 		b.begin(it, b.restart(c, s))

@@ -20,12 +20,16 @@ const (
 func (r *runner) disown(cause error) {
 	r.publish()
 	r.kept.Store(nil)
+	if r.copy.Dissents() {
+		r.dispute()
+	}
 	if !errors.Is(cause, tier.ErrAstray) {
 		r.host.complain(cause)
 	}
 }
 
 func (r *runner) alarm() {
+	r.settle()
 	r.host.differed.Add(1)
 	r.host.propose(tier.Command{Differed: &r.id}.Entry(0))
 }
@@ -62,7 +66,7 @@ func (r *runner) heal() {
 	}
 	h, cause := r.host, r.copy.Unsound
 	upheld := errors.Is(cause, r.upheld)
-	if !upheld && r.takeTwin() {
+	if !upheld && (r.takeTwin() || r.revive()) {
 		return
 	}
 	// With no twin, nothing can follow on from the outputs in the log.
@@ -86,6 +90,21 @@ func (r *runner) heal() {
 		h.Log.Error("a shard has no sound copy left, so it starts afresh", "shard", r.id, "cause", cause)
 		h.propose(tier.Command{Restart: next, Lost: 1 << r.id}.Entry(0))
 	}
+}
+
+// revive rebuilds a copy that has nothing left from this node's disk, once. That fails only if the log itself makes it crash.
+func (r *runner) revive() bool {
+	if r.copy.Listening || errors.Is(r.copy.Unsound, r.revived) {
+		return false
+	}
+	r.revived = r.copy.Unsound
+	again, err := r.host.replayed(r.ctx, r.id, r.copy.Index)
+	if err != nil || again.Unsound != nil && !again.Listening {
+		return r.ctx.Err() != nil
+	}
+	r.alarm()
+	r.replace(again)
+	return true
 }
 
 func (r *runner) takeTwin() bool {

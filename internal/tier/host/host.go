@@ -68,6 +68,8 @@ type Host struct {
 	silences [tier.Count]silence
 	gate     tier.Gate
 	gateTerm uint64
+	// disputes has when the log last said that each shard's copies differ.
+	disputes [tier.Count]time.Time
 
 	// turns holds a value for each site shard that is working.
 	turns    chan struct{}
@@ -135,6 +137,9 @@ func (h *Host) Apply(index uint64, s *state.State, out *state.Outcome) {
 	defer h.mu.Unlock()
 	it := h.book.Apply(index, s, out)
 	h.noteApplied(index, s)
+	if it.Disputed|it.Settled != 0 {
+		h.noteDisputes(&it)
+	}
 	if it.For != 0 {
 		h.backlog.note(&it)
 		h.deliver(it)

@@ -131,7 +131,7 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 		if entries, o.bytes = append(entries, pieces...), end; end < len(out.Data) {
 			break
 		}
-		if o.offered = out.Seq; offer.Answer != nil && line.Leads(out) {
+		if o.offered = out.Seq; offer.Answer != nil && line.Leads(out) && !h.disputed() {
 			answer = offer.Answer
 		}
 	}

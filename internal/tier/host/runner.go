@@ -75,6 +75,11 @@ type runner struct {
 	// judged is the last dissent that was looked into, and upheld the last that was seconded, at upheldAt.
 	judged, upheld error
 	upheldAt       time.Time
+	// endDispute is set while one that began at disputedAt lasts.
+	endDispute func()
+	disputedAt time.Time
+	// revived is the last crash that a replay was tried for.
+	revived error
 }
 
 // newRunner needs the host's lock.
@@ -221,6 +226,7 @@ func (r *runner) publish() {
 		r.current.Store(false)
 		return
 	}
+	r.settle()
 	r.atlas.Store(r.copy.Atlas())
 	r.sound.Store(r.copy)
 	r.seq.Store(r.copy.Seq)

@@ -1,0 +1,61 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"hopscope/internal/base/wait"
+	"hopscope/internal/ledger/state"
+	"hopscope/internal/tier"
+)
+
+// While copies of a shard differ, the one that speaks may be the spoilt one. So no answer is offered until a replay has decided.
+// The shards go on meanwhile, and a handover that overrules one drops the verdicts that were never committed.
+const (
+	// A dispute lapses after disputeLasts, so that one whose node has died holds nothing up.
+	disputeLasts      = 2 * time.Second
+	disputeAgainAfter = disputeLasts / 4
+	// longestDispute is for a replay that hangs.
+	longestDispute = state.StaleAfter
+)
+
+// dispute keeps telling the log that the copy dissents, until settle.
+// A copy that lately had its turn waits for overruleEvery, or a faulty node would stop all answers.
+func (r *runner) dispute() {
+	if r.settle(); !r.disputedAt.IsZero() && time.Since(r.disputedAt) < overruleEvery {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, longestDispute)
+	done := make(chan struct{})
+	r.disputedAt, r.endDispute = time.Now(), func() { cancel(); <-done }
+	r.host.jobs.Go(func() {
+		defer close(done)
+		for again := true; again; again = wait.Sleep(ctx, disputeAgainAfter) {
+			r.host.propose(tier.Command{Disputed: &r.id}.Entry(0))
+		}
+	})
+}
+
+func (r *runner) settle() {
+	if r.endDispute != nil {
+		r.endDispute()
+		r.endDispute = nil
+	}
+}
+
+// noteDisputes needs mu.
+func (h *Host) noteDisputes(it *tier.Item) {
+	for id := range h.disputes {
+		if it.Disputed.Has(tier.ID(id)) {
+			h.disputes[id] = time.Now()
+		} else if it.Settled.Has(tier.ID(id)) {
+			h.disputes[id] = time.Time{}
+		}
+	}
+}
+
+// disputed needs mu.
+func (h *Host) disputed() bool {
+	return slices.ContainsFunc(h.disputes[:], func(at time.Time) bool { return time.Since(at) < disputeLasts })
+}
