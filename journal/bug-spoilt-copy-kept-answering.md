@@ -6,14 +6,16 @@
 
 **Cause.** The copy that dissented told the log nothing until the replay had ended.
 
-**Fix.** It tells the log at once, and again twice a second. No node offers an answer until that is settled, or has lapsed for 2 s.
-Shards go on counting and solving. A handover that overrules one already drops the verdicts that the log does not hold.
+**Fix.** It tells the log at once, and again twice a second. Until that is settled, or has lapsed for 2 s, answers are marked as disputed:
+a new name is committed as `undetermined`, and no verdict ends.
+A handover that overrules one already drops the verdicts that the log does not hold.
 
-**Considered.** To refuse the disputed shard's outputs would make it look lost, which moves copies and throttles agents.
+**Tried first.** To commit no answer meanwhile. In 29 rounds of `differing-copy` the watermark then stood for up to 3.7 s, and a longer replay would break the promised 5 s.
+To refuse the disputed shard's outputs would make it look lost, which moves copies and throttles agents.
 
-**Tests.** `TestNoAnswerIsCommittedWhileCopiesDiffer` and `TestADisputeLapsesIfItsNodeIsLost`.
+**Tests.** `TestADisputedAnswerNamesNothingNewAndEndsNothing`, `TestAnswersAreDisputedWhileCopiesDiffer` and `TestADisputeLapsesIfItsNodeIsLost`.
 
-**Cost.** The watermark stands for the replay, for at most a minute, even if the dissenter is the spoilt one. So each copy may do that only once in 5 minutes.
+**Cost.** Names and ends wait for the replay, for at most a minute, even if the dissenter is the spoilt one. So each copy may do that only once in 5 minutes.
 
 **Left.** What is said before the slower copy has reached the difference is committed (`TestKnownASpoiltCopyIsBelievedUntilItsTwinHasCaughtUp`).
 Only waiting for both copies at every cut would end that, and then one death would stop the watermark. A fault that the checkpoint holds still wins.

@@ -198,7 +198,7 @@ func (v *view) screen() {
 	case v.closeIn():
 	case v.Live && v.busy && !v.Sudden && v.gain < 0 && v.waited(v.Patience) && v.onlyFewSuffer():
 		v.end = wasUnplaced
-	case v.Open == nil && v.now > v.Aimed && len(v.panel) > 0:
+	case len(v.Open) == 0 && v.now > v.Aimed && len(v.panel) > 0:
 		shared := slices.DeleteFunc(v.rivals(func(*witness) float64 { return 1 }), func(r *rival) bool { return 2*r.bad <= float64(len(v.panel)) })
 		for _, r := range shared {
 			v.explains(r)
@@ -267,7 +267,7 @@ func (v *view) track(open []*rival) {
 	}
 	open = slices.Clone(open)
 	slices.SortStableFunc(open, func(a, b *rival) int { return cmp.Compare(distance(a), distance(b)) })
-	v.Open, v.First, v.Last = []place{}, 0, 0
+	v.Open, v.First, v.Last = nil, 0, 0
 	for _, r := range open {
 		v.First, v.Last = min(v.First, slices.Min(r.offsets)), max(v.Last, slices.Max(r.offsets))
 		// A router's other links matter only where it could take the suspect's place.

@@ -23,7 +23,7 @@ var formats = map[string][]string{
 	"chunk":      {"model/api.chunkVersion", "model/api.Chunk"},
 	"credential": {"model/auth.fileVersion", "model/auth.Principal"},
 	"log":        {"ledger/store.format", "ledger/store.segmentHeader", "ledger/store.checkpoint", "ledger/replica.Membership"},
-	"entry":      {"ledger/state.entryVersion", "ledger/state.Receipt", "ledger/state.Solved", "ledger/state.Change", "tier.Command", "tier.Output", "tier.report", "tier.ruling"},
+	"entry":      {"ledger/state.entryVersion", "ledger/state.Receipt", "ledger/state.offeredAnswer", "ledger/state.Change", "tier.Command", "tier.Output", "tier.report", "tier.ruling"},
 	"checkpoint": {"tier.checkpointVersion", "ledger/state.data", "tier.Book", "tier.position", "tier.solverState"},
 	"engine":     {"engine.snapshotVersion", "engine.saved"},
 	"hub":        {"engine.hubVersion", "engine.savedHub", "solve.saved"},

@@ -94,7 +94,9 @@ func (r Record) Dropped(v *verdict.Verdict) bool {
 }
 
 // AnswerEntry offers an answer to follow the committed one.
-func AnswerEntry(a, committed Solved) ([]byte, error) {
+func AnswerEntry(a, committed Solved) ([]byte, error) { return answerEntry(a, committed, false) }
+
+func answerEntry(a, committed Solved, disputed bool) ([]byte, error) {
 	before := byID(committed.Verdicts)
 	verdicts := slices.Clone(a.Verdicts)
 	var missing, aged []int
@@ -118,7 +120,7 @@ func AnswerEntry(a, committed Solved) ([]byte, error) {
 	for _, i := range wanted[:min(len(wanted), evidencePerAnswer)] {
 		verdicts[i].Evidence = a.Verdicts[i].Evidence
 	}
-	return jsonEntry(kindAnswer, 0, Solved{a.Cut, verdicts})
+	return jsonEntry(kindAnswer, 0, offeredAnswer{Solved{a.Cut, verdicts}, disputed})
 }
 
 func byID(verdicts []verdict.Verdict) map[string]*verdict.Verdict {
@@ -130,13 +132,16 @@ func byID(verdicts []verdict.Verdict) map[string]*verdict.Verdict {
 }
 
 func (s *State) applyAnswer(body []byte) Outcome {
-	var a Solved
+	var a offeredAnswer
 	if err := json.Unmarshal(body, &a); err != nil {
 		return Outcome{Err: err}
 	}
 	// This is the fence: whoever proposed it and however late, nothing goes backward.
 	if a.Time <= s.Committed.Time || a.Time > s.LastCut {
 		return Outcome{}
+	}
+	if a.Disputed {
+		a.Verdicts = s.guarded(a.Verdicts)
 	}
 	s.Committed = Solved{a.Cut, s.follow(a.Verdicts)}
 	return Outcome{Took: true}

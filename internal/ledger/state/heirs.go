@@ -183,8 +183,7 @@ func (b *bequest) age(cut *Cut, lastProbed func(near, far netip.Addr) clock.Time
 		return cut.Time.Sub(max(v.Ended, b.Cleared)) < showClearedFor
 	}
 	if v.State == verdict.Named && cut.Time.Sub(b.Left) >= StaleAfter {
-		v.State, v.Reason, v.Owners, v.Doubts = verdict.Undetermined, verdict.Restarted, nil, nil
-		v.Place, v.Candidates, v.ASNs, v.Bystanders, v.Networks = verdict.Place{}, []verdict.Place{v.Place}, nil, nil, nil
+		unname(v, verdict.Restarted)
 	}
 	var links []verdict.Link
 	var sites []string

@@ -23,5 +23,6 @@ const (
 	Rerouted     = "round trips rose as routes changed, so this may only be a longer way"
 	MayBeEcho    = "it began with faults that are named, and may be only the replies that cross them"
 	BesideFaults = "it began with faults that are named, but may well be one more, and not just the replies that cross them"
+	Disputed     = "two copies of inference have differed, so what either found is in doubt"
 	Restarted    = "inference was restarted, and has yet to measure this fault again"
 )

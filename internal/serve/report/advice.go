@@ -28,6 +28,7 @@ var advice = map[string]string{
 	verdict.Rerouted:     "Look for a route change toward the affected prefixes, or back from them, at the time that it began.",
 	verdict.MayBeEcho:    "Deal with the named faults first. If this outlasts them it is a fault of its own, and pages if it is large.",
 	verdict.BesideFaults: "Deal with the named faults first, and steer replies off those links too. If this stays, trace toward the affected sites from a looking glass near the affected prefixes.",
+	verdict.Disputed:     "Leave it a minute, while a third copy decides. `hopscope cluster shards` shows which shard differed.",
 	verdict.Restarted:    "Check on Health that the agents that saw it are running. It is named again or cleared within a few minutes.",
 }
 

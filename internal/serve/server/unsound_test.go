@@ -1,13 +1,16 @@
 package server
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"hopscope/internal/base/knownbug"
+	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/tier"
 )
@@ -117,26 +120,41 @@ func (f *feed) awaitAnswer(m *member) {
 	eventually(f.t, "an answer that has every result", func() bool { return m.latest().Results == each*f.batches })
 }
 
-func TestNoAnswerIsCommittedWhileCopiesDiffer(t *testing.T) {
-	c, f, _, decide := spoiltFirst(t)
-	eventually(t, "the watermark to stand still", func() bool {
-		before := c[1].latest().Time
-		time.Sleep(3 * time.Second)
-		return c[1].latest().Time == before
+// awaitDispute waits until an answer that is logged from now on is disputed, or is not.
+func (m *member) awaitDispute(want bool) {
+	from := m.ledger.Status().Applied + 1
+	eventually(m.t, fmt.Sprint("an answer whose being disputed is ", want), func() (found bool) {
+		if to := m.ledger.Status().Applied; to >= from {
+			must(0, m.ledger.ReadLog(m.t.Context(), from, to, func(_ uint64, entry []byte) error {
+				answer := state.TierBody(entry) == nil && bytes.Contains(entry, []byte(`"results"`))
+				found = found || answer && bytes.Contains(entry, []byte(`"disputed":true`)) == want
+				return nil
+			}))
+		}
+		return found
 	})
+}
+
+func TestAnswersAreDisputedWhileCopiesDiffer(t *testing.T) {
+	c, f, _, decide := spoiltFirst(t)
+	c[1].awaitDispute(true)
+	// It outlasts the time in which a dispute lapses.
+	time.Sleep(3 * time.Second)
+	c[1].awaitDispute(true)
 	decide()
 	f.send(c)
 	f.check(c)
 	f.awaitAnswer(c[1])
+	c[1].awaitDispute(false)
 }
 
 func TestADisputeLapsesIfItsNodeIsLost(t *testing.T) {
-	c := startCluster(t, 1, Config{})
-	c.settle()
+	c, f := startCluster(t, 1, Config{}), feed{t: t}
+	f.send(c)
+	f.awaitAnswer(c[0])
 	must(0, c[0].ledger.Propose(tier.Command{Disputed: new(tier.Solver)}.Entry(0)))
 	time.Sleep(time.Second)
-	before := c[0].latest().Time
-	eventually(t, "another answer", func() bool { return c[0].latest().Time > before })
+	c[0].awaitDispute(false)
 }
 
 func TestKnownASpoiltCopyIsBelievedUntilItsTwinHasCaughtUp(t *testing.T) {

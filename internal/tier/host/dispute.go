@@ -10,8 +10,8 @@ import (
 	"hopscope/internal/tier"
 )
 
-// While copies of a shard differ, the one that speaks may be the spoilt one. So no answer is offered until a replay has decided.
-// The shards go on meanwhile, and a handover that overrules one drops the verdicts that were never committed.
+// While copies of a shard differ, the one that speaks may be the spoilt one. So answers name nothing new and end nothing until a replay has decided.
+// A handover that overrules a copy drops the verdicts that were never committed.
 const (
 	// A dispute lapses after disputeLasts, so that one whose node has died holds nothing up.
 	disputeLasts      = 2 * time.Second
@@ -21,7 +21,7 @@ const (
 )
 
 // dispute keeps telling the log that the copy dissents, until settle.
-// A copy that lately had its turn waits for overruleEvery, or a faulty node would stop all answers.
+// A copy that lately had its turn waits for overruleEvery, or a faulty node would hold back every name.
 func (r *runner) dispute() {
 	if r.settle(); !r.disputedAt.IsZero() && time.Since(r.disputedAt) < overruleEvery {
 		return
@@ -55,7 +55,8 @@ func (h *Host) noteDisputes(it *tier.Item) {
 	}
 }
 
-// disputed needs mu.
 func (h *Host) disputed() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	return slices.ContainsFunc(h.disputes[:], func(at time.Time) bool { return time.Since(at) < disputeLasts })
 }

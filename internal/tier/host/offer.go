@@ -131,7 +131,7 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 		if entries, o.bytes = append(entries, pieces...), end; end < len(out.Data) {
 			break
 		}
-		if o.offered = out.Seq; offer.Answer != nil && line.Leads(out) && !h.disputed() {
+		if o.offered = out.Seq; offer.Answer != nil && line.Leads(out) {
 			answer = offer.Answer
 		}
 	}
@@ -143,7 +143,11 @@ func (h *Host) offerAnswer(answer *state.Solved) {
 		return
 	}
 	if committed := h.Latest(); answer.Time > committed.Time {
-		entry, err := state.AnswerEntry(*answer, committed)
+		offer := state.AnswerEntry
+		if h.disputed() {
+			offer = state.DisputedAnswerEntry
+		}
+		entry, err := offer(*answer, committed)
 		if err != nil {
 			h.complain(err)
 			return
