@@ -10,4 +10,4 @@
 
 **Cost.** Up to 64 paths for each rerouted flow of an agent that is behind.
 
-**Still open.** A flow that is shelved keeps only its last path (`TestABacklogFromBeforeARerouteCountsOnTheOldPathAfterItsFlowWasShelved`).
+A flow that was shelved [kept only its last path](bug-shelf-lost-earlier-paths.md).

@@ -10,4 +10,4 @@
 
 **Cost.** At most 262,144 sums a shard, and nothing until the first limit is reached. A sum that spans a reroute goes to one path.
 
-**Still open.** Past that limit, results are still left out (`TestResultsCountThoughTooManyFlowsAwaitTheirDefinitions`). So are those that wait for over a minute.
+**Still open.** Past that limit, results are still left out (`TestResultsCountThoughTooManyFlowsAwaitTheirDefinitions`). Those that [waited for over a minute](bug-definition-in-a-long-backlog.md) were too.

@@ -15,6 +15,9 @@ const (
 	orphanWait       = time.Minute
 	maxOrphans       = 1 << 15
 	maxOrphanReplies = 1 << 20
+	// While batches of their start are missing, the newest maxLateSums wait on as sums, up to backlogWait. Their agent is on the map for longer.
+	backlogWait = 50 * time.Minute
+	maxLateSums = maxSums / 4
 	// restateAfter is the wait after which the agent is asked for its definitions again.
 	restateAfter = 3 * time.Second
 )
@@ -115,7 +118,7 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration) {
 			o.Probes.Time, o.Probes.RTTs = p.Time.Add(offset), slices.Clone(p.RTTs)
 			s.Waiting = append(s.Waiting, o)
 		} else {
-			s.sum(agent, b.ID.Incarnation, p, p.Time.Add(offset))
+			s.sum(agent, b.ID.Incarnation, p, p.Time.Add(offset), 0)
 		}
 	}
 	for _, ref := range b.Retired {
@@ -159,12 +162,19 @@ func (s *Shard) addTraces(b *evidence.Batch, refs *topo.Refs, offset time.Durati
 
 // settleOrphans queues the results whose flows have been defined since, and returns whom to ask about the rest.
 func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
-	overdue = s.settle(&s.Waiting, now, func(id topo.FlowID, o *Orphan) { s.tally.AddProbes(o.Agent, id, &o.Probes, o.Probes.Time) })
 	s.summed = nil
-	return append(overdue, s.settle(&s.Sums, now, func(id topo.FlowID, o *Orphan) { s.tally.AddSum(o.Agent, id, &o.Probes, o.Replies) })...)
+	sums := len(s.Sums)
+	overdue = s.settle(&s.Sums, now, func(id topo.FlowID, o *Orphan) { s.tally.AddSum(o.Agent, id, &o.Probes, o.Replies) },
+		func(i int, _ *Orphan) bool { return sums-i <= maxLateSums })
+	return append(overdue, s.settle(&s.Waiting, now, func(id topo.FlowID, o *Orphan) { s.tally.AddProbes(o.Agent, id, &o.Probes, o.Probes.Time) },
+		func(_ int, o *Orphan) bool {
+			s.sum(o.Agent, o.Incarnation, &o.Probes, o.Probes.Time, o.Arrived)
+			return false
+		})...)
 }
 
-func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID, *Orphan)) (overdue []start) {
+// settle asks stays about each that has waited for orphanWait, if its definition may be in a missing batch.
+func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID, *Orphan), stays func(i int, o *Orphan) bool) (overdue []start) {
 	waiting := *orphans
 	for i := len(waiting) - 1; i >= 0 && waiting[i].Arrived == 0; i-- {
 		waiting[i].Arrived = now
@@ -179,12 +189,16 @@ func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID
 			continue
 		}
 		waited, who := now.Sub(o.Arrived), start{s.topo.Agents[o.Agent].Name, o.Incarnation}
+		if waited > orphanWait {
+			if run := s.Shelf.Starts[who]; waited <= backlogWait && run.lacks() && stays(i, o) {
+				kept = append(kept, *o)
+			}
+			continue
+		}
 		if waited > restateAfter && (overdue == nil || overdue[len(overdue)-1] != who) {
 			overdue = append(overdue, who)
 		}
-		if waited <= orphanWait {
-			kept = append(kept, *o)
-		}
+		kept = append(kept, *o)
 	}
 	clear(waiting[len(kept):])
 	*orphans = kept

@@ -65,6 +65,9 @@ func (r Run) take(b *evidence.Batch, restates bool, now clock.Time) Run {
 	return r
 }
 
+// lacks reports whether some batch before the last has yet to come.
+func (r *Run) lacks() bool { return r.First > 1 || r.Missing > 0 }
+
 func (r *Run) unsure() bool { return r.Open > 0 || r.Restating }
 
 // wait notes that a trial needs its results, and reports whether they are unsure.
@@ -105,7 +108,7 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) {
 	s.Shelf.Starts[who] = run
 }
 
-// tidyStarts keeps a start while it has flows on the map, or may have some on the shelf.
+// tidyStarts keeps a start while it has flows on the map, or may have some on the shelf or in a missing batch.
 func (s *Shard) tidyStarts() {
 	now := s.tally.Now
 	for who, run := range s.Shelf.Starts {
@@ -115,7 +118,8 @@ func (s *Shard) tidyStarts() {
 	}
 	maps.DeleteFunc(s.Shelf.Starts, func(who start, run Run) bool {
 		shelved := s.Shelf.Behind[who.Agent] != 0 && now.Sub(run.Heard) <= keepShelved
-		return !shelved && s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation) == nil
+		awaited := run.lacks() && now.Sub(run.Heard) <= backlogWait
+		return !shelved && !awaited && s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation) == nil
 	})
 }
 

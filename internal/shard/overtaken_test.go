@@ -62,8 +62,9 @@ func TestABacklogFromBeforeARerouteCountsOnTheOldPath(t *testing.T) {
 }
 
 func TestABacklogFromBeforeARerouteCountsOnTheOldPathAfterItsFlowWasShelved(t *testing.T) {
-	_, wrong := backlogAfterReroute(t, time.Minute, 20*time.Minute)
-	knownbug.Shows(t, wrong)
+	if _, wrong := backlogAfterReroute(t, time.Minute, 20*time.Minute); wrong != nil {
+		t.Error(wrong)
+	}
 }
 
 // overtake sends results of a flow before its definition, and after those of so many flows that are never defined.
@@ -102,4 +103,66 @@ func TestResultsCountThoughTooManyFlowsAwaitTheirDefinitions(t *testing.T) {
 		t.Errorf("%d sums wait for ever", len(a.Sums))
 	}
 	knownbug.Shows(t, wrong)
+}
+
+// definedLate sends a flow's results for a minute, and its definition in a batch of that number after a wait.
+func definedLate(t *testing.T, seq uint64, wait time.Duration) (*absence, error) {
+	a, traced, next := newAbsence(t), boundsEpoch, uint64(2)
+	if seq != 1 {
+		a.send(1, evidence.Batch{})
+	}
+	a.wait(time.Minute, time.Second, func() {
+		next++
+		a.send(next, evidence.Batch{Probes: []evidence.Probes{{Flow: 1, Time: a.now, Sent: 3, RTTs: []time.Duration{1, 1}}}})
+	})
+	a.wait(wait, 10*time.Second, func() {})
+	a.restore()
+	def, hops := a.first.Flows[0], a.first.Traces[0].Hops
+	def.Ref, def.Flow.SrcPort = 1, 61001
+	a.send(seq, evidence.Batch{Flows: []evidence.FlowDef{def}, Traces: []evidence.Trace{{Flow: 1, Time: traced, Hops: hops, Reached: true}}})
+	a.wait(time.Second, time.Second, func() {})
+	return a, a.totals(hops[1].Addr, 180, 60)
+}
+
+func TestResultsCountThoughTheirDefinitionIsLongInABacklog(t *testing.T) {
+	for _, seq := range []uint64{1, 2} {
+		for _, wait := range []time.Duration{30 * time.Second, 5 * time.Minute, 45 * time.Minute} {
+			if a, wrong := definedLate(t, seq, wait); wrong != nil || len(a.Waiting)+len(a.Sums) > 0 {
+				t.Errorf("with batch %d held for %v: %v; %d results and %d sums still wait", seq, wait, wrong, len(a.Waiting), len(a.Sums))
+			}
+		}
+	}
+}
+
+func TestResultsDoNotWaitForEverForAMissingBatch(t *testing.T) {
+	a := newAbsence(t)
+	a.send(5, evidence.Batch{Probes: []evidence.Probes{{Flow: 1, Time: a.now, Sent: 1}}})
+	if a.wait(time.Hour, 30*time.Second, func() {}); len(a.Waiting)+len(a.Sums) > 0 {
+		t.Errorf("%d results and %d sums still wait", len(a.Waiting), len(a.Sums))
+	}
+}
+
+func TestAShelvedFlowsBacklogCountsOnEachOfItsPaths(t *testing.T) {
+	a, reply := newAbsence(t), []time.Duration{time.Millisecond}
+	var late evidence.Batch
+	var seconds []netip.Addr
+	a.send(1, evidence.Batch{Probes: []evidence.Probes{{Time: a.now, Sent: 1, RTTs: reply}}})
+	for i, second := range []string{"100.64.2.1", "100.64.3.1", "100.64.4.1", "100.64.4.1"} {
+		a.wait(10*time.Second, time.Second, func() {})
+		hops := slices.Clone(a.first.Traces[0].Hops)
+		hops[1].Addr = netip.MustParseAddr(second)
+		a.send(uint64(3+i), evidence.Batch{Traces: []evidence.Trace{{Time: a.now, Hops: hops, Reached: true}}})
+		late.Probes, seconds = append(late.Probes, evidence.Probes{Time: a.now.Add(time.Second), Sent: 1 << i}), append(seconds, hops[1].Addr)
+	}
+	a.wait(20*time.Minute, 10*time.Second, func() {})
+	if len(a.Shelf.Flows) != 1 {
+		t.Fatal("the flow was not shelved")
+	}
+	a.send(2, late)
+	a.wait(time.Second, time.Second, func() {})
+	for i, want := range []uint64{1, 2, 4 + 8} {
+		if wrong := a.totals(seconds[i], want, want); wrong != nil {
+			t.Error(wrong)
+		}
+	}
 }

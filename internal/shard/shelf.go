@@ -2,11 +2,14 @@ package shard
 
 import (
 	"maps"
+	"net/netip"
+	"slices"
 	"time"
 
 	"hopscope/internal/base/fields"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/shard/tally"
 	"hopscope/internal/shard/topo"
 )
 
@@ -20,6 +23,8 @@ const (
 	lostAfter   = time.Hour
 	keepShelved = keepSite
 	maxShelved  = 1 << 18
+	// maxEarlier bounds the paths of one flow there.
+	maxEarlier = 8
 )
 
 // Shelf holds the flows that results may still come for.
@@ -45,6 +50,14 @@ type Shelved struct {
 	// Hops packs an address, or none, for each TTL.
 	Hops      []byte
 	Scattered uint64
+	// Earlier has the paths that it took before Traced.
+	Earlier []ShelvedPath
+}
+
+// ShelvedPath is a flow's path from some time on, packed as Shelved.Hops.
+type ShelvedPath struct {
+	From clock.Time
+	Hops []byte
 }
 
 func (s *Shelf) clone() Shelf {
@@ -95,10 +108,32 @@ func (s *Shard) shelve(id topo.FlowID) {
 	for _, addr := range s.topo.Hops(&f.Path) {
 		kept.Hops = fields.AppendAddr(kept.Hops, addr)
 	}
+	kept.Earlier = s.earlierPaths(id)
 	if s.Shelf.Flows == nil {
 		s.Shelf.Flows = map[FlowName]Shelved{}
 	}
 	s.Shelf.Flows[name] = kept
+}
+
+func (s *Shard) earlierPaths(id topo.FlowID) (paths []ShelvedPath) {
+	f, past := &s.topo.Flows[id], s.tally.Pasts[id]
+	if len(past.Stints) == 0 {
+		return nil
+	}
+	last := tally.Stint{From: past.Until, Links: f.Path.Links()}
+	for _, stint := range append(slices.Clip(past.Stints[max(0, len(past.Stints)-maxEarlier):]), last) {
+		path := ShelvedPath{From: stint.From}
+		for _, l := range stint.Links {
+			for range s.topo.Links[l].Hidden {
+				path.Hops = fields.AppendAddr(path.Hops, netip.Addr{})
+			}
+			path.Hops = fields.AppendAddr(path.Hops, s.topo.Addr(s.topo.Links[l].Far))
+		}
+		if path.From < f.Traced {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // unshelve puts back the flows that a batch names.
@@ -136,17 +171,26 @@ func (s *Shard) putBack(agent topo.AgentID, from evidence.BatchID, ref evidence.
 	s.tally.Grow()
 	s.tally.Flows[id].Answered = kept.Answered
 	s.tally.AddTrace(id, kept.trace(), kept.Traced)
+	// As older traces, these move nothing.
+	for _, path := range kept.Earlier {
+		s.tally.AddTrace(id, &evidence.Trace{Hops: unpackHops(path.Hops, 0)}, path.From)
+	}
+}
+
+func unpackHops(packed []byte, flags evidence.HopFlags) (hops []evidence.Hop) {
+	for in := fields.NewReader(packed); len(in.Rest()) > 0; {
+		hops = append(hops, evidence.Hop{TTL: uint8(len(hops) + 1), Addr: in.Addr(), Flags: flags})
+	}
+	return hops
 }
 
 // trace gives the path as an agent restates one: every hop is remembered.
 func (f *Shelved) trace() *evidence.Trace {
-	t := &evidence.Trace{Reached: f.Reached}
-	for in := fields.NewReader(f.Hops); len(in.Rest()) > 0; {
-		hop := evidence.Hop{TTL: uint8(len(t.Hops) + 1), Addr: in.Addr(), Flags: evidence.Inferred}
-		if f.Scattered>>len(t.Hops)&1 != 0 {
-			hop.Flags |= evidence.PerPacket
+	t := &evidence.Trace{Reached: f.Reached, Hops: unpackHops(f.Hops, evidence.Inferred)}
+	for i := range t.Hops {
+		if f.Scattered>>i&1 != 0 {
+			t.Hops[i].Flags |= evidence.PerPacket
 		}
-		t.Hops = append(t.Hops, hop)
 	}
 	if f.Reached {
 		t.Hops = append(t.Hops, evidence.Hop{TTL: uint8(len(t.Hops) + 1), Addr: f.Tuple.Dst.Addr(), Flags: evidence.Inferred})

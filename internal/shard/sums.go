@@ -29,7 +29,8 @@ func (o *Orphan) sumKey() sumKey {
 	return sumKey{o.Agent, o.Probes.Flow, o.Incarnation, o.Probes.Time / sumSpan, o.Probes.OneWay}
 }
 
-func (s *Shard) sum(agent topo.AgentID, incarnation uint64, p *evidence.Probes, at clock.Time) {
+// sum takes a result that arrived at some cut, or 0 for the next.
+func (s *Shard) sum(agent topo.AgentID, incarnation uint64, p *evidence.Probes, at, arrived clock.Time) {
 	if p.TTL != 0 {
 		return // No total counts these.
 	}
@@ -39,7 +40,7 @@ func (s *Shard) sum(agent topo.AgentID, incarnation uint64, p *evidence.Probes, 
 			s.summed[s.Sums[i].sumKey()] = i
 		}
 	}
-	empty := Orphan{Agent: agent, Incarnation: incarnation, Probes: evidence.Probes{Flow: p.Flow, Time: at, OneWay: p.OneWay}}
+	empty := Orphan{Agent: agent, Incarnation: incarnation, Arrived: arrived, Probes: evidence.Probes{Flow: p.Flow, Time: at, OneWay: p.OneWay}}
 	i, found := s.summed[empty.sumKey()]
 	if !found || s.Sums[i].Probes.Sent > math.MaxUint32-p.Sent {
 		if i = len(s.Sums); i == maxSums {
