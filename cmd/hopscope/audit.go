@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"hopscope/internal/model/api"
 )
@@ -23,13 +24,14 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if err := c.get(ctx, api.PathStatus, &status); err != nil {
 		return readFailure(err, c.JSON)
 	}
-	// A lone node may know itself by an address that only it can use.
-	nodes := c.Server[:1]
-	if len(status.Nodes) > 1 {
-		nodes = nil
-		for _, node := range status.Nodes {
-			nodes = append(nodes, node.Addr)
-		}
+	var nodes []string
+	for _, node := range status.Nodes {
+		nodes = append(nodes, node.Addr)
+	}
+	if len(nodes) == 1 {
+		// A lone node may know itself by an address that only it can use.
+		answers := func(node string) bool { return c.at(node).get(ctx, api.PathStatus, &status) == nil }
+		nodes[0] = c.Server[max(0, slices.IndexFunc(c.Server, answers))]
 	}
 	var errs []error
 	for _, node := range nodes {

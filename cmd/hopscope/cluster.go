@@ -98,8 +98,7 @@ func (c *clusterRecoverCommand) Run(ctx context.Context) error {
 			// A node that gives up a history of its own reopens in the middle of the request.
 			for try := 1; ; try++ {
 				err := c.at(node).send(ctx, client.Request{Method: http.MethodPost, Path: api.PathRecover, Timeout: time.Minute}, nil)
-				refusal, _ := errors.AsType[*api.Error](err)
-				reopening := errors.Is(err, client.ErrUnreachable) || refusal != nil && refusal.Code == api.NoQuorum
+				reopening := errors.Is(err, client.ErrUnreachable) || lacksQuorum(err)
 				if !reopening || try == recoverTries || !wait.Sleep(ctx, client.Backoff(err, try)) {
 					errs[i] = err
 					return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -51,20 +52,30 @@ func (f *clusterFlags) at(node string) *clusterFlags {
 	return &clusterFlags{f.Cluster, node}
 }
 
-// command gives an order that may take long, to the first node that shows that it
-// has a quorum. Racing several nodes, as other calls do, would carry it out twice.
+// command gives an order that may take long, to the first node that shows that it has a quorum,
+// and to the next if that one loses it. Racing several nodes, as other calls do, would carry it out twice.
 func (f *clusterFlags) command(ctx context.Context, method, path string, body []byte, out any) error {
 	var errs []error
+	var after string // A repeat keeps it, and so cannot undo a later command.
 	for _, node := range f.Server {
 		var status api.Status
 		err := f.at(node).get(ctx, api.PathStatus, &status)
 		if err == nil {
-			after := func(h http.Header) { h.Set(api.HeaderAfter, strconv.FormatUint(status.Commands, 10)) }
-			return f.at(node).send(ctx, client.Request{Method: method, Path: path, Body: body, Header: after, Timeout: time.Hour}, out)
+			after = cmp.Or(after, strconv.FormatUint(status.Commands, 10))
+			header := func(h http.Header) { h.Set(api.HeaderAfter, after) }
+			err = f.at(node).send(ctx, client.Request{Method: method, Path: path, Body: body, Header: header, Timeout: time.Hour}, out)
+			if !lacksQuorum(err) {
+				return err
+			}
 		}
 		errs = append(errs, err)
 	}
 	return errors.Join(errs...)
+}
+
+func lacksQuorum(err error) bool {
+	refusal, refused := errors.AsType[*api.Error](err)
+	return refused && refusal.Code == api.NoQuorum
 }
 
 // refusedRead is a read that the cluster would not, or could not, answer.

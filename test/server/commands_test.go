@@ -97,6 +97,7 @@ func TestSurvivorRegrowsTheCluster(t *testing.T) {
 	c.start(0)
 	one := " --server " + c.addrs[0]
 	c.expect("status"+one, 0, "3 counted")
+	c.expect("audit --server "+c.addrs[1]+","+c.addrs[0], 0, "Recounted")
 	c.flags = nil
 	if err := os.RemoveAll(c.path("node1")); err != nil {
 		t.Fatal(err)

@@ -8,8 +8,10 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"hopscope/internal/agent"
+	"hopscope/internal/agent/uplink"
 	"hopscope/internal/model/listfile"
 	"hopscope/internal/model/plan"
 )
@@ -20,31 +22,50 @@ const recalledFile = "recalled.hopscope"
 // recaller keeps the cluster's do-not-probe list on disk, for a start at which the cluster is away.
 type recaller struct {
 	agent.Uplink
-	path  string
-	saved []netip.Prefix
+	path string
+	// list is the newest one. While it is not on disk, retryAt is when to try again.
+	list    []netip.Prefix
+	retryAt time.Time
 }
 
 func (r *recaller) load() (_ []netip.Prefix, err error) {
-	if r.saved, err = listfile.Load(r.path, listfile.StoredForbidden); errors.Is(err, fs.ErrNotExist) {
+	if r.list, err = listfile.Load(r.path, listfile.StoredForbidden); errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return r.saved, err
+	return r.list, err
 }
 
 // Plan passes on the cluster's plan, once it has saved any new list in it.
 func (r *recaller) Plan() plan.Update {
 	u := r.Uplink.Plan()
-	if u.Assignment != nil && !slices.Equal(u.Assignment.Forbidden, r.saved) {
-		if err := r.save(u.Assignment.Forbidden); err != nil {
-			slog.Warn("cannot keep the cluster's forbidden list for the next start", "error", err)
+	if u.Assignment != nil && !slices.Equal(u.Assignment.Forbidden, r.list) {
+		r.list = u.Assignment.Forbidden
+		if err := r.keep(); err != nil {
+			slog.Warn("cannot keep the cluster's forbidden list for the next start; trying again each second", "error", err)
 		}
 	}
 	return u
 }
 
-func (r *recaller) save(list []netip.Prefix) error {
+// Stats is asked for with every batch, whether or not the cluster answers.
+func (r *recaller) Stats() uplink.Stats {
+	if !r.retryAt.IsZero() && !time.Now().Before(r.retryAt) && r.keep() == nil {
+		slog.Info("the cluster's forbidden list is kept for the next start")
+	}
+	return r.Uplink.Stats()
+}
+
+func (r *recaller) keep() error {
+	err := r.save()
+	if r.retryAt = (time.Time{}); err != nil {
+		r.retryAt = time.Now().Add(time.Second)
+	}
+	return err
+}
+
+func (r *recaller) save() error {
 	var text []byte
-	for _, prefix := range list {
+	for _, prefix := range r.list {
 		text = fmt.Appendln(text, prefix)
 	}
 	f, err := os.Create(r.path + ".new")
@@ -52,11 +73,8 @@ func (r *recaller) save(list []netip.Prefix) error {
 		return err
 	}
 	_, err = f.Write(text)
-	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
-		err = os.Rename(f.Name(), r.path)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(f.Name())) // The spool needs the room.
 	}
-	if err == nil {
-		r.saved = list
-	}
-	return err
+	return os.Rename(f.Name(), r.path)
 }

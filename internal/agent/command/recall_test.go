@@ -6,8 +6,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"hopscope/internal/agent"
+	"hopscope/internal/agent/uplink"
 	"hopscope/internal/model/plan"
 )
 
@@ -17,6 +20,23 @@ type planned struct {
 }
 
 func (p planned) Plan() plan.Update { return p.update }
+func (planned) Stats() uplink.Stats { return uplink.Stats{} }
+
+func TestAListThatCouldNotBeSavedIsSavedOnceItCanBe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, list := filepath.Join(t.TempDir(), "away"), []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}
+		r := recaller{Uplink: planned{update: plan.Update{Assignment: &plan.Assignment{Forbidden: list}}}, path: filepath.Join(dir, recalledFile)}
+		r.Plan()
+		if err := os.Mkdir(dir, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		r.Stats()
+		if got, err := (&recaller{path: r.path}).load(); err != nil || !slices.Equal(got, list) {
+			t.Errorf("%v, %v", got, err)
+		}
+	})
+}
 
 func TestTheNextStartRecallsTheNewestList(t *testing.T) {
 	r, list := recaller{path: filepath.Join(t.TempDir(), recalledFile)}, []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}

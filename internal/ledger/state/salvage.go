@@ -162,7 +162,7 @@ func (s *State) StrayList(stray *State, name api.Setting) (_ *Command, objection
 		return nil, nil
 	case s.Revoked[author]:
 		objection = errors.New("its author is revoked")
-	case theirsIsEarlier && slices.ContainsFunc(s.Revocations(), func(id string) bool { return !stray.Revoked[id] }):
+	case theirsIsEarlier && s.revokedSince(stray):
 		objection = errors.New("an earlier version saved it without its author, who may be revoked")
 	case own != nil && !slices.Contains(theirs, own[len(own)-1]) && (!ownIsEarlier || !stray.hadEarlierLists(s)):
 		objection = errors.New("nothing shows that it was set on top of the cluster's list, so either may be the later")
@@ -176,13 +176,25 @@ func (s *State) StrayList(stray *State, name api.Setting) (_ *Command, objection
 	return nil, objection
 }
 
+// revokedSince reports whether anyone whom another history trusted is revoked here.
+func (s *State) revokedSince(stray *State) bool {
+	return slices.ContainsFunc(s.Revocations(), func(id string) bool { return !stray.Revoked[id] })
+}
+
 // StrayRetirements returns, by site, the commands that retire here what another history has
 // retired. A site that has sent this history anything later stays.
 func (s *State) StrayRetirements(stray *State) map[string]Command {
 	commands := map[string]Command{}
+	// An earlier release kept no record of a retirement, or of its author. It left the site's agents.
+	manned := map[string]bool{}
+	if !s.revokedSince(stray) {
+		for _, agent := range stray.Agents {
+			manned[agent.Site] = true
+		}
+	}
 	for name, site := range s.Sites {
 		subject := SiteSubject(name)
-		if last, retired := stray.Overwrites[subject]; retired && site.Live && stray.Sites[name] == nil && !s.Revoked[last.Author] {
+		if last, retired := stray.Overwrites[subject]; (retired || manned[name]) && site.Live && stray.Sites[name] == nil && !s.Revoked[last.Author] {
 			commands[name] = Command{Author: last.Author, Subject: subject, After: s.Commands}
 		}
 	}

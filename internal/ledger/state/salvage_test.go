@@ -136,3 +136,22 @@ func TestAStrayListWithNoAuthorStaysOutIfAnyoneWasRevokedSince(t *testing.T) {
 		t.Errorf("%+v, %v", command, objection)
 	}
 }
+
+func TestASiteThatAnEarlierReleaseRetiredStaysRetiredAfterASalvage(t *testing.T) {
+	own, stray := New(), New()
+	for _, site := range []string{"closed", "open"} {
+		b := agentBatch(site, 1, 5, epoch)
+		r := NewReceipt(b, api.Sender{Clock: epoch}, epoch)
+		entry := BatchEntry(1, r, evidence.Append(nil, b))
+		stray.Apply(entry)
+		own.Apply(EvidenceEntry(2, entry))
+	}
+	stray.Apply(must(ChangeEntry(3, Change{RetireSite: "closed"})))
+	if got := own.StrayRetirements(stray); len(own.Sites) != 2 || len(got) != 1 || got["closed"].Subject == "" {
+		t.Errorf("of %v, it retires %v", own.Sites, got)
+	}
+	own.Apply(must(ChangeEntry(4, Change{Revoke: "ex"})))
+	if got := own.StrayRetirements(stray); len(got) != 0 {
+		t.Errorf("though their author may be revoked, it retires %v", got)
+	}
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"hopscope/internal/model/api"
+)
+
+func TestACommandGoesOnOnlyFromANodeThatLostItsQuorum(t *testing.T) {
+	for first, want := range map[api.Code][]string{api.NoQuorum: {"7", "7"}, api.Conflict: {"7"}} {
+		var mu sync.Mutex
+		var afters []string
+		node := func(commands uint64, refusal *api.Error) string {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == api.PathStatus {
+					_ = json.NewEncoder(w).Encode(api.Status{Commands: commands})
+					return
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if afters = append(afters, r.Header.Get(api.HeaderAfter)); refusal != nil {
+					w.WriteHeader(refusal.HTTPStatus())
+					_ = json.NewEncoder(w).Encode(refusal)
+				}
+			}))
+			t.Cleanup(server.Close)
+			return server.Listener.Addr().String()
+		}
+		var f clusterFlags
+		f.Server = []string{node(7, api.Errorf(first, "refused")), node(9, nil)}
+		err := f.command(t.Context(), http.MethodPost, api.PathNodes, nil, nil)
+		if (err == nil) != (first == api.NoQuorum) || !slices.Equal(afters, want) {
+			t.Errorf("after %s: %v, with %s %v", first, err, api.HeaderAfter, afters)
+		}
+	}
+}
