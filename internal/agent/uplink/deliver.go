@@ -161,6 +161,9 @@ func (u *Uplink) land(ctx context.Context, l *lane, err error) {
 		if l.failures >= worthLogging {
 			u.options.Log.Info("the cluster takes batches again", "pending", u.stats.Pending)
 		}
+		if l == &u.fresh && l.failures > 0 {
+			u.repeatFirst()
+		}
 		l.failures = 0
 		return
 	}

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -14,6 +15,9 @@ const (
 	// A backlog that is throttled again and again waits up to this many times as long
 	// as it is told to. A fleet's retries would otherwise outnumber its fresh batches.
 	maxBacklogPatience = 8
+	// The cluster knows a repeat only among an agent's last 2,048 batches. The newest few of a longer
+	// backlog may have been counted with no acknowledgement, just as the cluster came back or the agent died.
+	longBacklog, maybeCounted = 1024, 32
 	// An election holds up every node at once. If each agent then opened connections to the
 	// others, the handshakes would hold them up for longer.
 	electionPatience = 1300 * time.Millisecond
@@ -90,6 +94,13 @@ func (u *Uplink) postpone(p *pending) {
 		p.data = nil
 	}
 	u.backlog.waiting = append(u.backlog.waiting, p)
+}
+
+// repeatFirst moves the batches that may have been counted to the front of a long backlog.
+func (u *Uplink) repeatFirst() {
+	if w := u.backlog.waiting; len(w) > longBacklog {
+		u.backlog.waiting = slices.Concat(w[len(w)-maybeCounted:], w[:len(w)-maybeCounted])
+	}
 }
 
 func (u *Uplink) launch(ctx context.Context, now time.Time) {

@@ -112,6 +112,7 @@ func Open(dir string, c *client.Client, options Options) (*Uplink, error) {
 	for _, entry := range found.Pending {
 		u.backlog.waiting = append(u.backlog.waiting, &pending{entry: entry, spooled: true})
 	}
+	u.repeatFirst()
 	u.stats.Pending = len(found.Pending)
 	u.running.Go(func() { u.dispatch(ctx) })
 	u.running.Go(func() { u.syncWhenOverdue(ctx) })

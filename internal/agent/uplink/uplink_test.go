@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -194,6 +195,40 @@ func TestAfterAnOutageFreshBatchesOvertakeTheBacklog(t *testing.T) {
 	submit(t, u, 1, 51, 51)
 	if stats := drain(t, u); stats.Batches != 51 {
 		t.Errorf("%+v", stats)
+	}
+}
+
+func TestTheNewestOfALongBacklogIsRepeatedWhileTheClusterStillKnowsIt(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart ", restart), func(t *testing.T) {
+			const backlog, known = 2200, 2048
+			c, dir := newCluster(t), t.TempDir()
+			c.with(func() { c.judge = noQuorum })
+			u := c.open(t, dir, 0)
+			submit(t, u, 1, 1, backlog)
+			eventually(t, func() bool {
+				u.mu.Lock()
+				defer u.mu.Unlock()
+				return len(u.backlog.waiting) == backlog
+			})
+			if restart {
+				_ = abandon(u)
+			}
+			c.with(func() {
+				c.judge = func(id evidence.BatchID, _ api.Sender) *api.Error {
+					if id.Seq == backlog && len(c.saved) > known {
+						return api.Errorf(api.Conflict, "counted too long ago to tell")
+					}
+					return nil
+				}
+			})
+			if restart {
+				u = c.open(t, dir, 0)
+			}
+			if stats := drain(t, u); stats.SetAside != 0 || stats.Batches != backlog {
+				t.Errorf("%d set aside, %d delivered", stats.SetAside, stats.Batches)
+			}
+		})
 	}
 }
 

@@ -38,7 +38,7 @@ func (j *Judge) followEnd(e *scenario.Event, history []verdict.Line) (allClear, 
 			if ties[v.ID] == nil || v.State == verdict.Cleared {
 				continue
 			}
-			if ties[v.ID].see(&v, line.AtS); standsWhenDue && !unprobed(&v) && !j.hasCause(&v, span{end(e), due}) {
+			if ties[v.ID].see(&v, line.AtS); standsWhenDue && !v.OutOfSight() && !j.hasCause(&v, span{end(e), due}) {
 				stuck = fmt.Sprintf("%s was still %s %d s after the repair", v.ID, v.State, graceS)
 			}
 		}
@@ -64,10 +64,6 @@ func untie(ties map[string]*tie, line *verdict.Line) (ended string) {
 		delete(ties, id)
 	}
 	return ended
-}
-
-func unprobed(v *verdict.Verdict) bool {
-	return v.Reason == verdict.Drained || v.Reason == verdict.Unwatched || v.Reason == verdict.Unprobed
 }
 
 // goesOn reports whether the fault is there at a time, and has been for lagS, perhaps at another strength.

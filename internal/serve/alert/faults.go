@@ -26,7 +26,9 @@ type episode struct {
 	// ends is 0 unless it has cleared, and may lie ahead.
 	ends clock.Time
 	// gone is when it was last listed, if it left without clearing.
-	gone   clock.Time
+	gone clock.Time
+	// unseen says that nothing probed its place by then, so that no other fault can have taken it in.
+	unseen bool
 	listed bool
 	// earlier counts the verdict's episodes before this one.
 	earlier int
@@ -114,7 +116,7 @@ func faults(r Reading) (alerts []Alert) {
 	for _, e := range episodes {
 		if e.ends == 0 && !e.listed {
 			last, _ := r.Last(e.claim.ID)
-			e.gone = max(last.Watermark, e.latest.Watermark)
+			e.gone, e.unseen = max(last.Watermark, e.latest.Watermark), last.OutOfSight()
 		}
 	}
 	for _, e := range episodes {
@@ -195,7 +197,7 @@ func (e *episode) summary(ended clock.Time, all []*episode) (summary, outcome st
 		return "Not known to be repaired, and no longer named: " + what + " (" + e.latest.Reason + ")", ""
 	case e.listed:
 		return what + ". No culprit is named: " + e.latest.Reason + ".", ""
-	case e.latest.State == e.claim.State && e.outlived(all, ended):
+	case e.latest.State == e.claim.State && !e.unseen && e.outlived(all, ended):
 		return "Now part of another incident: " + what, outcomeMerged
 	}
 	return "Lost from sight with no proof of repair: " + what, outcomeUnconfirmed
