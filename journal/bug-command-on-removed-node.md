@@ -10,4 +10,5 @@
 
 **Rejected.** Letting the removed node finish. It no longer learns of revocations.
 
-**Test.** `TestANodeThatIsRemovedSendsItsOtherCommandsElsewhere`.
+**Test.** `TestANodeThatIsRemovedSendsItsOtherCommandsElsewhere` covers the ledger. It still passed with the server's part of the fix taken out,
+so `TestACommandOnANodeThatIsRemovedIsRefusedAsOneToRepeat` goes through HTTP, and fails without it.

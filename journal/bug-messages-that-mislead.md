@@ -6,7 +6,7 @@
 `TestARemovedWorkerSaysSoAndJoinsAgainWhenRestarted`.
 
 **With every disk full, `recover` advised `--force-alone`,** which can lose data and makes no room. It now names the full disk, if it is that of the node asked: `TestARecoveryThatFailsOnAFullDiskSaysSo`.
-`cluster list` shows it too, which has no test. It is not put in the node's own reason for waiting, since such a node still serves reads.
+`cluster list` shows it too: `TestClusterListShowsAFullDisk`. It is not put in the node's own reason for waiting, since such a node still serves reads.
 
 **`audit` gave the first release's batches as "from a checkpoint".** It took their totals from the receipts, and never decoded them. It now recounts them, but for any that today's decoder refuses.
 `TestDataFromEachReleaseOpensWhole` now demands that.

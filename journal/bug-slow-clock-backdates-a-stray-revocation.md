@@ -1,9 +1,20 @@
-# A slow clock backdates a revoked admin's revocation
+# A slow clock backdated a revoked admin's revocation
 
-**Open.** Found by reading the code. Salvage ignores a revocation whose author the cluster had revoked first, and goes by the two histories' times.
-It allows for a node's slow clock by its present offset. If the clock is put right before the salvage, the revocation passes for an earlier one, and applies.
+**Found by** reading the code.
 
-**Why it is not fixed.** Neither log then shows that the clock was wrong. Ignoring every revocation by a revoked author would drop the honest earlier ones, and leave leaked credentials valid.
-As it is, a sound credential is refused and must be issued again.
+**How it showed.** Salvage ignores a revocation whose author the cluster had revoked first. One that was given to a node with a slow clock passed for an earlier one, if the clock was put right before the salvage.
+A fast clock did the reverse, and worse: an honest revocation was dropped, and a leaked credential stayed valid.
 
-**Test.** `TestASlowClockThatWasPutRightDoesNotBackdateAStrayRevocation` is an expected failure.
+**Cause.** The two histories' times were compared, and neither log shows that a clock was wrong.
+
+**Fix.** A revocation also carries the boot id and uptime of the machine that took it. On that boot, salvage knows its true age, whatever the clock has said.
+
+**Rejected.** Ignoring every revocation by a revoked author would drop the honest earlier ones. The client's clock is the revoked admin's to set.
+
+**Tests.** `TestASlowClockThatWasPutRightDoesNotBackdateAStrayRevocation` and `TestAFastClockDoesNotPostdateAStrayRevocation` fail without it.
+`TestRevocationsThatOneMachineTookGoByItsUptime` has the cluster's own clock wrong.
+
+**Cost.** About 70 bytes in each revocation.
+
+**Left.** If that machine has restarted, or another voter of the stray history salvages first, only the times are left. A sound credential is then refused, and must be issued again:
+`TestKnownASlowClockThatARebootPutRightBackdatesAStrayRevocation`. A fast clock can then still drop an honest revocation, with a warning in the log.

@@ -29,6 +29,18 @@ The search draws none. Its entries have no content and commit in one step, and t
 - **Two voters, two clocks and no logged offsets.** One clock reads a second after the last cut, and the other an hour after. That is a quick restart with a fast clock,
   or an hour's outage in which one clock stood still. The inputs are the same, so no rule is right for both. The earlier clock would serve hour-old evidence as fresh, so the later wins.
   Going only a minute past the last cut hides no outage, but is wrong in both cases, so it is [kept for wide gaps](bug-recovery-took-a-fast-clock.md).
-- **A backdated stray revocation.** [No log shows the wrong clock](bug-slow-clock-backdates-a-stray-revocation.md). The test's credential was issued after its revocation's date, but an older one would not be.
+  A machine that has stayed up [now breaks the tie](bug-ties-of-clocks.md).
+- **A backdated stray revocation.** [Only the machine's uptime shows the wrong clock](bug-slow-clock-backdates-a-stray-revocation.md), so it stays if that machine restarts.
 - **A site shard with no core left.** A replay from the checkpoint would help only if the log did not cause the crash, and nothing of the wreck could be read, and there is no twin.
   The test starts after the decision to start afresh, when the totals are gone. It was not tried.
+
+## Later fixes, tried without the fix
+
+Each was taken out again, a file at a time, and its tests were run.
+
+| fix | without it |
+| --- | --- |
+| [A second survivor](bug-second-survivor-captures-empty-nodes.md), [an earlier release's lists](bug-earlier-list-not-salvaged.md), [a wild clock](bug-recovery-took-a-fast-clock.md) | Each test fails. |
+| [An inherited name](bug-inherited-name-taken-back-early.md) | Each of its two rules has a test that fails. |
+| [Three messages](bug-messages-that-mislead.md) | Each test fails. `cluster list` had none, and now has. |
+| [A command on a removed node](bug-command-on-removed-node.md) | The test passed without the server's part. A second one fails. |

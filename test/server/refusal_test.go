@@ -4,7 +4,6 @@ package server_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/api"
 )
 
@@ -38,9 +36,7 @@ func TestNoQuorumComesWithinTwoSecondsOfTheCall(t *testing.T) {
 	if body := string(must(io.ReadAll(response.Body))); !strings.Contains(body, string(api.NoQuorum)) {
 		t.Fatalf("a lone voter of three said %s", body)
 	}
-	var wrong error
 	if took > 2*time.Second {
-		wrong = fmt.Errorf("the refusal came %v after the call", took)
+		t.Errorf("the refusal came %v after the call", took)
 	}
-	knownbug.MayShow(t, wrong)
 }

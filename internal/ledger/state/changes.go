@@ -17,6 +17,8 @@ type Change struct {
 	// By and Given are its author and its cluster time, by which another history judges it.
 	By    string     `json:"by,omitempty"`
 	Given clock.Time `json:"given,omitempty"`
+	// Uptime is that of the machine that took it, which dates it even if that history's time was wrong.
+	Uptime Uptime `json:"uptime,omitzero"`
 	// RetireSite stops a site from counting as behind, until it reports again.
 	RetireSite string `json:"retire_site,omitempty"`
 	// ClockOffsets, unless nil, replaces the voters' logged clock offsets.
@@ -25,8 +27,9 @@ type Change struct {
 
 // revoker is who first revoked a credential, and when.
 type revoker struct {
-	By    string
-	Given clock.Time
+	By     string
+	Given  clock.Time
+	Uptime Uptime
 }
 
 // ChangeEntry makes a change.
@@ -44,7 +47,7 @@ func (s *State) applyChange(body []byte) Outcome {
 	if c.Revoke != "" && !s.Revoked[c.Revoke] {
 		s.Revoked[c.Revoke] = true
 		if c.Given != 0 {
-			s.Revokers[c.Revoke] = revoker{c.By, c.Given}
+			s.Revokers[c.Revoke] = revoker{c.By, c.Given, c.Uptime}
 		}
 	}
 	if c.ClockOffsets != nil {

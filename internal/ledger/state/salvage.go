@@ -139,12 +139,17 @@ func Revokes(entry []byte, id string) bool { return id != "" && Revocation(entry
 
 // RevocationOf returns the change that revoked a credential.
 func (s *State) RevocationOf(id string) Change {
-	return Change{Revoke: id, By: s.Revokers[id].By, Given: s.Revokers[id].Given}
+	r := s.Revokers[id]
+	return Change{Revoke: id, By: r.By, Given: r.Given, Uptime: r.Uptime}
 }
 
 // Unauthorized reports that the author of another history's revocation had been revoked here before giving it.
 func (s *State) Unauthorized(c Change) bool {
-	return s.Revoked[c.By] && s.RevocationOf(c.By).Given < c.Given
+	own := s.RevocationOf(c.By)
+	if _, before := own.Uptime.Since(c.Uptime); before {
+		return false // One machine took both, whatever its clock said.
+	}
+	return s.Revoked[c.By] && own.Given < c.Given
 }
 
 // Lists names the settings that have been set.

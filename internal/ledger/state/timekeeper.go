@@ -28,6 +28,8 @@ type Timekeeper struct {
 	ahead  map[string]time.Duration
 	median time.Duration
 	ready  bool
+	// recalled is set if the median was carried over from an earlier run.
+	recalled bool
 	// heardAt is the time of the newest reading, and votedAt what that was at the last vote.
 	heardAt, votedAt clock.Time
 	// Cluster time was at least floor when our clock read floorAt.
@@ -52,10 +54,24 @@ func (k *Timekeeper) SawCut(cut, at clock.Time) {
 	}
 }
 
-// Vote recomputes the median, given each voter's offset as last logged. It needs
-// to have heard a majority.
-func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
-	var readings, guesses, proven []time.Duration
+// Recall notes what the median would now be by an earlier run of this node. It only breaks a tie.
+func (k *Timekeeper) Recall(median, at clock.Time) { k.median, k.recalled = median.Sub(at), true }
+
+// Median returns the time by the voters' clocks alone.
+func (k *Timekeeper) Median(at clock.Time) (clock.Time, bool) { return at.Add(k.median), k.ready }
+
+// Kept reports whether the node has followed cluster time up to now, and so can break a tie.
+func (k *Timekeeper) Kept() bool { return k.ready || k.recalled }
+
+// Tied reports whether the voters' clocks, less their logged offsets, are split evenly between two times.
+func (k *Timekeeper) Tied(voters []string, logged map[string]time.Duration) bool {
+	_, earlier, later := k.poll(voters, logged)
+	return later-earlier > 2*offsetDrift
+}
+
+// poll returns the voters' readings and the middle two of their guesses at cluster time, or nothing without a majority.
+func (k *Timekeeper) poll(voters []string, logged map[string]time.Duration) (readings []time.Duration, earlier, later time.Duration) {
+	var guesses, proven []time.Duration
 	for _, voter := range voters {
 		if ahead, ok := k.ahead[voter]; ok {
 			readings, guesses = append(readings, ahead), append(guesses, ahead-logged[voter])
@@ -65,7 +81,7 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 		}
 	}
 	if 2*len(readings) <= len(voters) {
-		return
+		return nil, 0, 0
 	}
 	// With one good clock, one bad and one dead, the readings alone cannot say
 	// which is which. Less their logged offsets, the two agree on cluster time,
@@ -74,12 +90,21 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 		guesses = proven
 	}
 	slices.Sort(guesses)
-	guess, earlier := guesses[len(guesses)/2], guesses[(len(guesses)-1)/2]
+	return readings, guesses[(len(guesses)-1)/2], guesses[len(guesses)/2]
+}
+
+// Vote recomputes the median, given each voter's offset as last logged. It needs
+// to have heard a majority.
+func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
+	readings, earlier, guess := k.poll(voters, logged)
+	if readings == nil {
+		return
+	}
 	// With nothing to go by in a tie, the later hides no outage. But before the first cut there is
 	// none to hide, and only the earlier can be put right by a voter that returns.
-	if first := k.floor == 0 && len(readings) < len(voters); first && guess-earlier > offsetDrift {
+	if first := k.floor == 0 && len(readings) < len(voters) && !k.recalled; first && guess-earlier > offsetDrift {
 		guess = earlier
-	} else if k.ready {
+	} else if k.Kept() {
 		guess = k.steadier(earlier, guess)
 	} else if sinceCut := k.heardAt.Add(earlier).Sub(k.floor); guess-earlier > widestTie && k.floor != 0 && sinceCut >= 0 {
 		// Too early can be put right, and too late cannot. To pass StaleAfter is enough to hide no outage.

@@ -54,6 +54,7 @@ func TestANewVotersClockDoesNotMoveClusterTimeWithNoLoggedOffsets(t *testing.T) 
 	knownbug.Shows(t, wrong)
 }
 
+// Both machines have restarted, so neither knows how long it was down.
 func TestAFastClockInATieGivesClusterTimeNoLead(t *testing.T) {
 	var k Timekeeper
 	k.SawCut(at(-1), epoch)

@@ -22,6 +22,9 @@ const (
 	firstCutPatience = 5 * time.Second
 	// disputePatience is how long clocks that disagree wait for the other voters'.
 	disputePatience = time.Second
+	// A voter that has kept time settles a tie once no cut has come for settleTieAfter. One that has not waits tiePatience for that.
+	settleTieAfter = state.SlowCutInterval + state.CutInterval
+	tiePatience    = settleTieAfter + 2*state.CutInterval
 	// A node that has not ticked for stallAfter was paused. The requests that piled up meanwhile are read within drainTime.
 	stallAfter = 2 * time.Second
 	drainTime  = time.Second
@@ -36,6 +39,8 @@ type clocks struct {
 	lastSlew *time.Duration
 	// agreed is when the voters' clocks were last undisputed.
 	agreed clock.Time
+	// untied is when there was last no tie, or no current log to settle one.
+	untied clock.Time
 	// first is the first cluster time that this run of the node knew.
 	first atomic.Int64
 	// caughtUp is set once the node has applied all that was committed before it started.
@@ -110,6 +115,9 @@ func (n *Node) tick(ctx context.Context) {
 		if status.IsLeader && caughtUp && n.mayCutAfter(ticks) {
 			ticks = 0
 			n.cut(voters, heardAll || time.Since(leaderSince) > firstCutPatience)
+		} else if !status.IsLeader && caughtUp && ticks >= ticksPerCut {
+			ticks = 0
+			n.settleTie(voters)
 		}
 	}
 }
@@ -152,7 +160,11 @@ func (c *clocks) hear(members []ledger.Member, logged map[string]time.Duration, 
 	if !disputed || c.agreed == 0 {
 		c.agreed = at
 	}
-	if !disputed || logIsCurrent && at.Sub(c.agreed) > disputePatience {
+	blind := !k.Kept() && k.Tied(voters, logged)
+	if !blind || !logIsCurrent || c.untied == 0 {
+		c.untied = at
+	}
+	if (!disputed || logIsCurrent && at.Sub(c.agreed) > disputePatience) && (!blind || at.Sub(c.untied) > tiePatience) {
 		k.Vote(voters, logged)
 	}
 	if now, timed := k.Now(c.steady(at)); timed {
@@ -192,6 +204,20 @@ func (n *Node) cut(voters []string, mayBeFirst bool) {
 	// The offsets go first, so that no log has a cut and nothing to say whose clock made it.
 	if err := cmp.Or(n.logOffsets(voters), n.proposeAndForget(state.CutEntry(now))); err != nil {
 		n.log.Error("cannot propose a cut", "error", err)
+	}
+}
+
+// settleTie logs whose clock has moved, for a leader that has just started and cannot tell.
+func (n *Node) settleTie(voters []string) {
+	now, timed := n.clocks.now()
+	logged := n.loggedOffsets()
+	var tied, awaited bool
+	n.clocks.with(func(k *state.Timekeeper) { tied = k.Tied(voters, logged) })
+	n.inspect(func(s *state.State) { awaited = s.Time() != 0 && now.Sub(s.Time()) > settleTieAfter })
+	if timed && tied && awaited {
+		if err := n.logOffsets(voters); err != nil {
+			n.log.Error("cannot propose the clocks' offsets", "error", err)
+		}
 	}
 }
 

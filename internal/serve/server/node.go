@@ -58,6 +58,8 @@ type Config struct {
 	Log                *slog.Logger
 	// Listener, if set, is used in place of listening on Ledger.Listen.
 	Listener net.Listener
+	// Uptime is for tests of a machine that restarts.
+	Uptime func() state.Uptime
 	// Tamper is for tests of the tier. See host.Config.
 	Tamper func(*tier.Copy, *tier.Item) *tier.Item
 }
@@ -124,6 +126,7 @@ func Open(config Config) (*Node, error) {
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
 	n.checkpoints.last.Store(int64(clock.Now()))
+	n.recallTime()
 	n.host = n.newHost()
 	n.metrics = newMetrics(n)
 	serverTLS, err := n.secure()
@@ -168,6 +171,9 @@ func (c *Config) complete() error {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Engine.Shards = cmp.Or(c.Engine.Shards, min(runtime.GOMAXPROCS(0), MostShards))
 	c.CheckpointInterval = cmp.Or(c.CheckpointInterval, DefaultCheckpointInterval)
+	if c.Uptime == nil {
+		c.Uptime = readUptime
+	}
 	for _, addr := range c.addrs() {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("%q is not HOST:PORT", addr)
@@ -216,7 +222,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// The jobs outlive ctx, to carry the node through handing over its leadership.
 	jobCtx, stopJobs := context.WithCancel(context.WithoutCancel(ctx))
 	var jobs sync.WaitGroup
-	for _, job := range []func(context.Context){n.hostShards, n.tick, n.catchUp, n.saveCheckpoints, n.scrubSlowly, n.offerNetworks, n.doubtLists, n.salvage} {
+	for _, job := range []func(context.Context){n.hostShards, n.tick, n.noteTime, n.catchUp, n.saveCheckpoints, n.scrubSlowly, n.offerNetworks, n.doubtLists, n.salvage} {
 		jobs.Go(func() { job(jobCtx) })
 	}
 	n.log.Info("serving", "url", n.config.Credential.Scheme()+"://"+n.Addr(), "data", n.config.Ledger.Dir)

@@ -59,6 +59,22 @@ const (
 	herdTimeout = 400 * time.Millisecond
 )
 
+// A node that hears no majority has no election to outlast. It refuses after cutOffTimeout,
+// so that a call which lost a second in connecting is still answered within 2 s.
+const cutOffTimeout = 750 * time.Millisecond
+
+func (n *Node) hearsMajority() bool {
+	voters, heard := 0, 0
+	for _, m := range n.ledger.Status().Members {
+		if m.Voter {
+			if voters++; m.Reachable {
+				heard++
+			}
+		}
+	}
+	return 2*heard > voters
+}
+
 // awaitQuorum bounds a read's wait, counting any time that it has waited for the node to open.
 func (n *Node) awaitQuorum(ctx context.Context) (_ context.Context, done func()) {
 	arrival, waited := ctx.Value(arrivalKey{}).(time.Time)
@@ -70,7 +86,13 @@ func (n *Node) awaitQuorum(ctx context.Context) (_ context.Context, done func())
 		timeout = herdTimeout
 	}
 	ctx, cancel := context.WithDeadline(ctx, arrival.Add(timeout))
+	early := time.AfterFunc(cutOffTimeout, func() {
+		if ctx.Err() == nil && !n.hearsMajority() {
+			cancel()
+		}
+	})
 	return ctx, func() {
+		early.Stop()
 		cancel()
 		n.reading.Add(-1)
 	}

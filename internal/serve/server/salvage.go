@@ -160,7 +160,10 @@ func (n *Node) salvageRevocation(ctx context.Context, c state.Change, lag time.D
 	if c.Revoke == "" || n.revoked(c.Revoke) {
 		return
 	}
-	if c.Given != 0 {
+	now, _ := n.clocks.now()
+	if age, known := n.config.Uptime().Since(c.Uptime); known {
+		c.Given = now.Add(-age)
+	} else if c.Given != 0 {
 		c.Given = c.Given.Add(lag)
 	}
 	var unauthorized bool

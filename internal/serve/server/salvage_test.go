@@ -149,17 +149,40 @@ func TestAStrayRevocationHoldsUnlessItsAuthorWasRevokedFirst(t *testing.T) {
 }
 
 func TestASlowClockDoesNotBackdateAStrayRevocation(t *testing.T) {
-	if err := salvageBackdatedRevocation(t, -time.Hour); err != nil {
+	if err := salvageBackdatedRevocation(t, -time.Hour, true); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestASlowClockThatWasPutRightDoesNotBackdateAStrayRevocation(t *testing.T) {
-	knownbug.Shows(t, salvageBackdatedRevocation(t, 0))
+	if err := salvageBackdatedRevocation(t, 0, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownASlowClockThatARebootPutRightBackdatesAStrayRevocation(t *testing.T) {
+	knownbug.Shows(t, salvageBackdatedRevocation(t, 0, true))
+}
+
+func TestAFastClockDoesNotPostdateAStrayRevocation(t *testing.T) {
+	config := Config{Credential: must(auth.Parse(bytes.Repeat([]byte{1}, 32)))}
+	all := newCluster(t, 4, config)
+	own, stray := all[:3], all[3:]
+	stray[0].settings.Ledger.ClockSkew = time.Hour
+	ex, leaked := must(config.Credential.Issue(auth.Admin, "ex")), must(config.Credential.Issue(auth.Admin, "leaked"))
+	asEx := must(client.New(stray.start().addrs(), ex))
+	defer asEx.Close()
+	if err := asEx.Call(t.Context(), revocationOf(leaked.ID), nil); err != nil {
+		t.Fatal(err)
+	}
+	own.start().do(revocationOf(ex.ID), nil)
+	if own[0].takeStray(stray[0]); !own[0].revoked(leaked.ID) {
+		t.Error("a revocation was dropped, though its author was revoked only later")
+	}
 }
 
 // salvageBackdatedRevocation has a revoked admin use a node that is an hour slow, and has the given skew by the salvage.
-func salvageBackdatedRevocation(t *testing.T, skew time.Duration) error {
+func salvageBackdatedRevocation(t *testing.T, skew time.Duration, reboot bool) error {
 	config := Config{Credential: must(auth.Parse(bytes.Repeat([]byte{1}, 32)))}
 	all := newCluster(t, 4, config)
 	own, stray := all[:3], all[3:]
@@ -170,6 +193,9 @@ func salvageBackdatedRevocation(t *testing.T, skew time.Duration) error {
 	defer asEx.Close()
 	if err := asEx.Call(t.Context(), revocationOf(good.ID), nil); err != nil {
 		t.Fatal(err)
+	}
+	if reboot {
+		own[0].reboot()
 	}
 	if own[0].takeStray(stray[0]); own[0].revoked(good.ID) {
 		return errors.New("a revoked admin has revoked another")

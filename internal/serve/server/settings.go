@@ -145,7 +145,7 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request, caller auth.Princi
 	}
 	// It overwrites nothing, so it is no Command, and holds however late it comes.
 	ticket := newTicket()
-	entry, err := state.ChangeEntry(ticket, state.Change{Revoke: id, By: caller.ID, Given: view.Now})
+	entry, err := state.ChangeEntry(ticket, state.Change{Revoke: id, By: caller.ID, Given: view.Now, Uptime: n.config.Uptime()})
 	if err == nil {
 		_, err = n.commit(r.Context(), commandPatience, ticket, entry)
 	}
