@@ -18,7 +18,7 @@ Those echoes were at most 15% of their causes' traffic, and the way back 63% or 
 
 **Tests.** `TestHarmThatBeginsWithNamedFaultsPages`, `TestHarmFarLargerThanTheFaultThatBeganWithItPages`; `TestTheRepliesThatCrossARouterDoNotPage` and `TestTheRepliesThatCrossTwoFaultsDoNotPage` hold the other side.
 
-**Cost.** An unusually large echo pages. **Left:** a real fault that is small beside the named ones that began with it still waits until they end. `TestHarmThatBeginsWithALargerNamedFaultPages` is expected to fail.
+**Cost.** An unusually large echo pages. **Left:** a real fault that is small beside the named ones that began with it still waits until they end. `TestKnownHarmThatBeginsWithALargerFaultInTransitDoesNotPage` is expected to fail.
 
 ## A page that started unnamed never got its `asn`
 
@@ -52,4 +52,4 @@ and a link from an address that is not joined to it keeps a verdict to the end. 
 ## A second look at the smaller fault
 
 Nothing was changed. On three seeds of `TestHarmThatBeginsWithALargerNamedFaultPages`, the way back had a verdict in only one, with 16% of traffic beside the named link's 25%.
-In the other two it had none, so a lower bar for paging would not mend it. That link leaves the site's own gateway, which the site's replies cannot do. A rule from that would fit first links only, and was not built.
+In the other two it had none, so a lower bar for paging would not mend it. That link leaves the site's own gateway, which the site's replies cannot do. A rule from that fits first links only, and [was built later](bug-uplink-muted-other-sites.md).

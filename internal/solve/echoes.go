@@ -18,7 +18,7 @@ const (
 	countedAfter = 2 * time.Second
 )
 
-// unmute lets the verdicts page whose harm is too much to put down to a named fault's echo.
+// unmute lets the verdicts page whose harm is too much to put down to a named fault's echo, or is unlike a limit's.
 func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		v := &verdicts[i]
@@ -28,7 +28,7 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 		var causes []*incident
 		for _, w := range s.Worries {
 			if w.Reason == verdict.MayBeEcho && verdictID(w.Incident) == v.ID {
-				for _, in := range s.causes(w) {
+				for _, in := range s.echoed(w) {
 					causes = including(causes, in)
 				}
 			}
@@ -37,7 +37,35 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 			v.Reason = verdict.BesideFaults
 		}
 	}
-	return verdicts
+	return s.doubtLimits(verdicts)
+}
+
+// echoed returns those of a worry's causes that it may be put down to. Only a site's own
+// replies cross its uplink, so a fault there does not explain what other sites suffer.
+func (s *Solver) echoed(w *worry) []*incident {
+	return slices.DeleteFunc(s.causes(w), func(in *incident) bool {
+		site, beyond := in.uplinkOf(), 0
+		for _, f := range w.Sufferers {
+			if f.Site != site && !f.Peer {
+				beyond++
+			}
+		}
+		return site != "" && 2*beyond > len(w.Sufferers)
+	})
+}
+
+// uplinkOf returns the one site whose probes cross the fault, if that is on links out of its first router.
+func (in *incident) uplinkOf() string {
+	e := in.Verdict.Evidence
+	if e == nil || len(e.Sites) != 1 || len(in.Links) == 0 || len(in.Routers) > 0 {
+		return ""
+	}
+	for _, l := range in.Links {
+		if l.HiddenHops > 0 || !slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool { return f.Crosses && slices.Index(f.Path, l.Near) == 0 }) {
+			return ""
+		}
+	}
+	return e.Sites[0]
 }
 
 // severalFaults reports whether two of the incidents lie apart, so that no one router could be behind both.

@@ -216,7 +216,7 @@ func (in *incident) holds(f *finding) bool {
 
 func (s *Solver) fileWorry(w *worry, folders map[int]folder) {
 	w.Rerouted = w.Rerouted || s.stirred(w.Began.At) || w.Symptom == delay && !w.Even && s.stirredBefore(w.Began.At)
-	causes, own := s.causes(w), s.incident(w.Incident)
+	causes, own := s.echoed(w), s.incident(w.Incident)
 	if w.Echo = w.Echo || s.isEcho(w, causes); w.Echo {
 		if s.absorb(w); len(causes) == 1 && w.wide() {
 			f := folders[causes[0].ID]

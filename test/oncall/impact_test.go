@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/gen"
@@ -70,7 +69,7 @@ func (o outage) pagesBy(t *testing.T, sc *scenario.Scenario, byS float64) error 
 	return nil
 }
 
-// A partial loss is late on about one seed in fifteen, such as this one.
+// On this seed the partial loss is neither proved a fault nor found to be a limit.
 func TestAnOutageOnAYoungMapPagesOnce(t *testing.T) {
 	t.Parallel()
 	for _, o := range outages(40) {
@@ -79,8 +78,8 @@ func TestAnOutageOnAYoungMapPagesOnce(t *testing.T) {
 			sc := threeTransits(100, o.events...)
 			if o.name == "ix-30" {
 				sc.Seed = 13
-				knownbug.MayShow(t, o.pagesBy(t, sc, 70))
-			} else if err := o.pagesBy(t, sc, 70); err != nil {
+			}
+			if err := o.pagesBy(t, sc, 70); err != nil {
 				t.Error(err)
 			}
 		})

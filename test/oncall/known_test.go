@@ -40,6 +40,23 @@ func TestHarmFarLargerThanTheFaultThatBeganWithItPages(t *testing.T) {
 func TestHarmThatBeginsWithALargerNamedFaultPages(t *testing.T) {
 	t.Parallel()
 	d := watch(t, threeTransits(110, linkLoss(60, "a-ams~k-ams", "k-ams", 0.2), linkLoss(60, "b-nyc~fib-br", "fib-br", 0.15)))
+	if len(d.pages) != 2 || !slices.ContainsFunc(d.pages, unnamed) {
+		t.Error("want a page for the uplink, and one for the way back")
+	}
+}
+
+// The site's own replies come back by the same link.
+func TestTheRepliesThatCrossAnUplinkDoNotPage(t *testing.T) {
+	t.Parallel()
+	if d := watch(t, threeTransits(110, linkLoss(60, "b-ams~k-ams", "", 0.2))); len(d.pages) != 1 {
+		t.Error("want one page")
+	}
+}
+
+// Any site's replies may cross this link.
+func TestKnownHarmThatBeginsWithALargerFaultInTransitDoesNotPage(t *testing.T) {
+	t.Parallel()
+	d := watch(t, threeTransits(110, linkLoss(60, "a-ams~a-lon", "a-ams", 0.2), linkLoss(60, "b-nyc~fib-br", "fib-br", 0.15)))
 	if len(d.pages) == 0 {
 		t.Fatal("nothing paged")
 	}
@@ -48,6 +65,15 @@ func TestHarmThatBeginsWithALargerNamedFaultPages(t *testing.T) {
 		wrong = fmt.Errorf("two faults gave %v", d)
 	}
 	knownbug.MayShow(t, wrong)
+}
+
+// On this seed the first trial takes the fault for a limit after 8 s.
+func TestKnownAFaultThatIsTakenForALimitPagesLate(t *testing.T) {
+	t.Parallel()
+	o := outages(40)[3]
+	sc := threeTransits(75, o.events...)
+	sc.Seed = 23
+	knownbug.MayShow(t, o.pagesBy(t, sc, 70))
 }
 
 func TestTheRepliesThatCrossTwoFaultsDoNotPage(t *testing.T) {
