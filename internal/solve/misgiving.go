@@ -28,5 +28,5 @@ func (s *Solver) unlikeALimit(w *worry) bool {
 	if t == nil || !w.wide() || !w.Harm.News {
 		return false
 	}
-	return t.Dosed || t.Unloaded && !t.Chronic && t.Swing.Doubted == nil && len(t.Swing.Turns) >= fairSwings
+	return t.Dosed || t.Unloaded && !t.Chronic && len(t.Swing.Doubted) == 0 && len(t.Swing.Turns) >= fairSwings
 }
