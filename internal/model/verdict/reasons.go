@@ -9,6 +9,7 @@ const (
 	HopsDisagree = "the replies of the suspect's own routers do not bear it out yet"
 	PathsUnsure  = "paths near the suspect have changed or have missing hops, and are being traced again"
 	MayBeLimit   = "the loss may be a limit on probes, which ordinary traffic does not meet"
+	UnlikeALimit = "the loss began on flows that were well and has not followed their load, so it is unlikely to be a limit on probes"
 	MayBeEnds    = "no probe tells the suspected links from the hosts at the ends of their paths"
 	SilentLast   = "the last router before the targets does not answer, so nothing tells its link from them"
 	LoneTarget   = "one target suffers, and no other flow shows whether the way to it is well"
