@@ -43,7 +43,7 @@ func (c *Core) receiveDatagram(at clock.Time, p *packet.Packet, send Send) {
 	toReflector, toSender := port == c.cfg.ReflectPort && port != 0, port >= FirstPeerPort && port < FirstPeerPort+PeerPorts
 	var s packet.Stamp
 	switch isStamp := s.Parse(p.Payload); {
-	case isStamp && toReflector:
+	case isStamp && toReflector && !s.IsReply(): // Two reflectors must not be set answering each other.
 		c.reflect(at, p, &s, send)
 	case isStamp:
 		c.receiveStampReply(at, p, &s) // The host's own NAT may have given the flow any port.
@@ -107,8 +107,7 @@ func (c *Core) reflect(at clock.Time, p *packet.Packet, test *packet.Stamp, send
 
 func (c *Core) openSession(f evidence.Flow) *session {
 	all := &c.sessions
-	// Two reflectors must not be set answering each other.
-	if !c.mayAnswer(f.Src) || !c.owns(f.Dst) || f.SrcPort == f.DstPort || len(all.list) >= maxSessions {
+	if !c.mayAnswer(f.Src) || !c.owns(f.Dst) || len(all.list) >= maxSessions {
 		return nil
 	}
 	s := &session{flow: f}

@@ -168,3 +168,17 @@ func TestAForbiddenAgentDoesNotTakeItsPeersSilenceForLoss(t *testing.T) {
 		t.Errorf("it reports %d lost, and sends %d once it is allowed again", lost, sent)
 	}
 }
+
+// One reply that a NAT hands to the wrong port would otherwise go to and fro for ever.
+func TestTwoReflectorsDoNotAnswerEachOther(t *testing.T) {
+	w, a, b := pair(t)
+	a.cfg.ReflectPort++
+	a.Apply(w.now, plan.Update{Assignment: &plan.Assignment{Version: 2, Fleet: b.cfg.Addrs}})
+	stray := evidence.Flow{Src: a.cfg.Addrs[0], Dst: b.cfg.Addrs[0], Proto: evidence.UDP, SrcPort: a.cfg.ReflectPort, DstPort: b.cfg.ReflectPort}
+	reply := new(packet.Stamp).Reflect(0, w.now, w.now, 60)
+	log := b.log()
+	w.deliver(w.now, packet.AppendStamp(nil, &stray, 60, &reply, nil))
+	if w.runUntil(10); len(*log) > 0 {
+		t.Errorf("one reply drew %d packets", len(*log))
+	}
+}

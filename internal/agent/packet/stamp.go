@@ -65,6 +65,9 @@ func (s *Stamp) Reflect(seq uint32, received, sent clock.Time, ttl uint8) Stamp 
 	}
 }
 
+// IsReply reports whether a reflector has filled in s.
+func (s *Stamp) IsReply() bool { return s.Received != 0 }
+
 // ProbeID returns the id of the probe that the reply s answers.
 func (s *Stamp) ProbeID() uint16 { return uint16(s.SenderSent) }
 

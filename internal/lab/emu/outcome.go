@@ -67,6 +67,8 @@ func (w *Walker) sendFor(p *Probe, at time.Duration) {
 // observe handles a probe, or its reply, that has reached an agent.
 func (w *Walker) observe(t *trip) {
 	switch p := t.probe; {
+	case t.Flow.Dst != p.Flow.Src && p.Arrived:
+		// A NAT gave the reply to the wrong agent, which does not answer replies.
 	case t.Flow.Dst != p.Flow.Src:
 		p.Arrived = true
 		w.built = w.net.appendResponse(w.built[:0], &t.Packet)

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"hopscope/internal/agent/packet"
+	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
@@ -194,4 +196,33 @@ func FuzzSendDeliversOnlySoundPackets(f *testing.F) {
 		}
 		replies(t, n, probe)
 	})
+}
+
+// A far agent's reply leaves from its NAT's address, and so can meet another agent's binding.
+func TestAReplyThatANATMisdeliversIsNotAnswered(t *testing.T) {
+	sc, err := scenario.Parse("nats.yaml", []byte(`
+duration_s: 10
+routers: [{id: s}, {id: d}]
+links: [{id: sd, a: s, b: d, a_addr: 10.0.0.0, b_addr: 10.0.0.1}]
+sites:
+- {id: near, router: s, gateway: 10.1.0.254, agents: [10.1.0.1, 10.1.0.2], nat: 10.6.0.1}
+- {id: far, router: d, gateway: 10.2.0.254, agents: [10.2.0.1], nat: 10.6.0.2}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n, f := New(sc, start), flowTo("10.2.0.1", evidence.UDP)
+	near := n.agents[0].nat
+	port := near.bind(&f)
+	near.bindings[binding{addr("10.6.0.2"), port}] = netip.MustParseAddrPort("10.1.0.2:8620")
+	done := make(chan Outcome)
+	go func() { done <- n.Walker().Probe(start, f, 0) }()
+	select {
+	case got := <-done:
+		if !got.Arrived || got.Reached {
+			t.Errorf("got %+v", got)
+		}
+	case <-time.After(time.Minute):
+		t.Error("two agents answer each other without end")
+	}
 }
