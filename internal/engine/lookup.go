@@ -52,7 +52,7 @@ func (a *Atlas) hop(addr netip.Addr) api.Hop {
 	owner := a.globals.Owners.Of(addr, a.lists.Network)
 	return api.Hop{
 		Router: a.Router(addr), RepliesPerS: float64(a.globals.Limits[addr]),
-		ASN: owner.ASN, Network: owner.Name, OrASN: owner.Or.ASN,
+		ASN: owner.ASN, Network: owner.Name, Unsure: owner.Unsure, OrASN: owner.Or.ASN,
 	}
 }
 

@@ -3,12 +3,10 @@
 package oncall_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
@@ -69,22 +67,17 @@ func TestRoutersAreGivenToThoseWhoRunThem(t *testing.T) {
 						continue
 					}
 					all, wrongByAddress = all+1, wrongByAddress+one(n.ASN != truth[addr])
-					wrong, unsure = wrong+one(hop.ASN != truth[addr]), unsure+one(hop.OrASN != 0)
-					wrongAndSure += one(hop.ASN != truth[addr] && hop.OrASN == 0)
+					wrong, unsure = wrong+one(hop.ASN != truth[addr]), unsure+one(hop.Unsure)
+					wrongAndSure += one(hop.ASN != truth[addr] && !hop.Unsure)
 				}
 			}
 		}
 	}
 	t.Logf("of %d addresses, the list alone gives %d to the wrong network. Now %d are wrong, %d of them with no doubt given; %d are in doubt",
 		all, wrongByAddress, wrong, wrongAndSure, unsure)
-	if 3*wrong > wrongByAddress || 100*wrongAndSure > all {
+	if 3*wrong > wrongByAddress || wrongAndSure > 0 || 3*unsure > all {
 		t.Fail()
 	}
-	var misled error
-	if wrongAndSure > 0 {
-		misled = fmt.Errorf("%d addresses are given to the wrong network, with no doubt", wrongAndSure)
-	}
-	knownbug.Shows(t, misled)
 }
 
 func one(yes bool) int {

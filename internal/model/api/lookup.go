@@ -27,8 +27,9 @@ type Hop struct {
 	Router  netip.Addr `json:"router"`
 	ASN     uint32     `json:"asn,omitempty"`
 	Network string     `json:"network,omitempty"`
-	// OrASN is set if the router may be that network's instead.
-	OrASN uint32 `json:"or_asn,omitempty"`
+	// Unsure is set if the router may be another network's, and OrASN if one is in sight.
+	Unsure bool   `json:"owner_unsure,omitempty"`
+	OrASN  uint32 `json:"or_asn,omitempty"`
 	// RepliesPerS is what the router was seen to answer, if it has a limit. That may be higher.
 	RepliesPerS float64 `json:"replies_per_s,omitempty"`
 }

@@ -51,6 +51,7 @@ type graph struct {
 
 type address struct {
 	*router
+	addr netip.Addr
 	// asn is 0 if it is unlisted, or an exchange's.
 	asn       uint32
 	prev      []*address
@@ -76,10 +77,10 @@ func Infer(views []*alias.View, routers map[netip.Addr]seam.Router, list List) M
 	}
 	m := Map{}
 	for _, r := range g.routers {
-		asn, or := g.holder(r)
+		asn, or, shown := g.holder(r)
 		for _, addr := range r.addrs {
-			if n, _ := list(addr); asn != 0 && (n.ASN != asn || or != 0) && !n.Prefix.IsSingleIP() {
-				m[addr] = Holder{verdict.Owner{ASN: asn, Name: g.names[asn]}, verdict.Owner{ASN: or, Name: g.names[or]}}
+			if n, _ := list(addr); asn != 0 && (n.ASN != asn || !shown) && !n.Prefix.IsSingleIP() {
+				m[addr] = Holder{verdict.Owner{ASN: asn, Name: g.names[asn]}, verdict.Owner{ASN: or, Name: g.names[or]}, !shown}
 			}
 		}
 	}
@@ -103,7 +104,7 @@ func (g *graph) add(seen *alias.Address, routers map[netip.Addr]seam.Router) *ad
 		if g.routers[id] == nil {
 			g.routers[id] = &router{}
 		}
-		a = &address{router: g.routers[id]}
+		a = &address{router: g.routers[id], addr: seen.Addr}
 		g.addrs[seen.Addr], a.addrs = a, append(a.addrs, seen.Addr)
 		n, _ := g.list(seen.Addr)
 		if asn, alone := g.network(seen.Addr); alone {
@@ -128,7 +129,8 @@ func (g *graph) add(seen *alias.Address, routers map[netip.Addr]seam.Router) *ad
 func (g *graph) link(a *address) {
 	var told []*router
 	for _, prev := range a.prev {
-		if !slices.Contains(told, prev.router) {
+		// A router that answers from its link out shows one link twice, and not one on each side.
+		if !slices.Contains(told, prev.router) && !oneLink(prev.addr, a.addr) {
 			told = append(told, prev.router)
 			prev.next.add(a.asn)
 		}
@@ -141,6 +143,14 @@ func (g *graph) link(a *address) {
 	}
 }
 
+// oneLink reports whether two addresses may be the ends of a /31 or a /30.
+func oneLink(a, b netip.Addr) bool {
+	if b.Less(a) {
+		a, b = b, a
+	}
+	return a.Next() == b && a.As16()[15]%4 != 3
+}
+
 // ranked returns the networks, those with the most votes first, and of equals the smallest.
 func (g *graph) ranked(v votes) []uint32 {
 	return slices.SortedFunc(maps.Keys(v), func(a, b uint32) int {
@@ -148,16 +158,17 @@ func (g *graph) ranked(v votes) []uint32 {
 	})
 }
 
-// holder returns the network that runs a router, and another if that is unsure.
-func (g *graph) holder(r *router) (asn, or uint32) {
+// holder returns the network that runs a router, and whether the map shows that. If not, it is a guess, and or is the next best or 0.
+// Either side may number a link, so the addresses on one side of a router never show it.
+func (g *graph) holder(r *router) (asn, or uint32, shown bool) {
 	if r.stated != 0 {
-		return r.stated, 0
+		return r.stated, 0, true
 	}
 	behind, both := maps.Clone(r.next), votes{}
 	for asn := range r.hosts {
 		behind.add(asn)
 		if r.own[asn] > 0 {
-			return g.ranked(r.hosts)[0], 0
+			return g.ranked(r.hosts)[0], 0, true
 		}
 	}
 	for asn, n := range r.own {
@@ -165,34 +176,27 @@ func (g *graph) holder(r *router) (asn, or uint32) {
 			both[asn] = n + behind[asn]
 		}
 	}
-	own, next := append(g.ranked(r.own), 0, 0), g.ranked(behind)
+	own, next := append(g.ranked(r.own), 0), g.ranked(behind)
 	// No router before it is in these networks, so they numbered its links from this side.
 	unlent := append(slices.DeleteFunc(g.ranked(r.own), func(asn uint32) bool { return r.lent[asn] > 0 }), 0)
-	switch {
+	switch asn = own[0]; {
 	case len(r.hosts) == 1 && len(r.own) != 1:
-		return g.ranked(r.hosts)[0], 0
-	case len(both) > 0:
+		return g.ranked(r.hosts)[0], 0, true
+	case len(both) > 0 && len(r.own) == 1:
 		// Its links in and out are numbered by one network, which has it at one end of each.
-		inside := append(g.ranked(both), 0)
-		return inside[0], firstBut(inside[0], inside[1], unlent[0])
+		return asn, 0, true
+	case len(both) > 0:
+		asn = g.ranked(both)[0]
 	case len(next) != 1:
-		return own[0], firstBut(own[0], append([]uint32{own[1]}, next...)...)
 	case len(r.own) > 1 && unlent[0] != 0:
-		return unlent[0], next[0]
-	case len(r.own) > 1 && g.transit[next[0]]:
-		// It may as well be a customer's, whose provider numbered the link out.
-		return next[0], own[0]
+		return unlent[0], next[0], false
 	case len(r.own) != 1:
 		// Several networks, or an exchange, lead to it, and it leads into one.
-		return next[0], 0
-	case r.lent[own[0]] > 0 && (len(r.hosts) > 0 || !g.transit[next[0]] || g.size[next[0]] < g.size[own[0]]):
+		asn = next[0]
+	case r.lent[asn] > 0 && (len(r.hosts) > 0 || !g.transit[next[0]] || g.size[next[0]] < g.size[asn]):
 		// The border lies just before it or just after it. The provider numbers that link, and is the larger.
-		return next[0], own[0]
+		asn = next[0]
 	}
-	return own[0], next[0]
-}
-
-// firstBut returns the first of the networks that is known and is not asn, or 0.
-func firstBut(asn uint32, networks ...uint32) uint32 {
-	return cmp.Or(slices.DeleteFunc(networks, func(other uint32) bool { return other == asn })...)
+	others := slices.DeleteFunc(slices.Concat(g.ranked(both), own, next), func(other uint32) bool { return other == asn })
+	return asn, cmp.Or(others...), false
 }

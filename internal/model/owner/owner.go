@@ -20,8 +20,9 @@ type List func(netip.Addr) (listfile.Network, bool)
 // Holder is the network that runs a router. Its ASN is 0 if that is unknown.
 type Holder struct {
 	verdict.Owner
-	// Or is set if it may be this network's instead.
-	Or verdict.Owner
+	// Or is the likeliest other network, if it is Unsure and one is in sight.
+	Or     verdict.Owner
+	Unsure bool
 }
 
 // Map holds the addresses of which there is more to say than the list does. It is never changed.
@@ -52,7 +53,7 @@ func (m Map) Name(v *verdict.Verdict, list List) {
 		} else if h.ASN != 0 {
 			v.ASNs, v.Owners = append(v.ASNs, h.ASN), append(v.Owners, h.Owner)
 		}
-		if doubt := (verdict.Doubt{Router: addr, Owner: h.Or}); h.Or.ASN != 0 && !slices.Contains(v.Doubts, doubt) {
+		if doubt := (verdict.Doubt{Router: addr, Owner: h.Or}); h.Unsure && !slices.Contains(v.Doubts, doubt) {
 			v.Doubts = append(v.Doubts, doubt)
 		}
 	}

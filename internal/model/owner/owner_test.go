@@ -73,9 +73,9 @@ func TestABorderRouterIsKnownByWhatLiesBehindIt(t *testing.T) {
 	m := mapped(list, paths, "2.5 3.3")
 	expect(t, m, list, "1.9", "2.1", "[{1 } {2 Two}] []")
 	expect(t, m, list, "2.1", "2.3", "[{2 Two}] []")
-	// Two transits lead to AS 4's border, so it is neither's.
-	expect(t, m, list, "2.3", "2.5", "[{2 Two} {4 }] []")
-	expect(t, m, list, "2.5", "4.1", "[{4 }] []")
+	// Two transits lead to AS 4's border, so it is likely neither's.
+	expect(t, m, list, "2.3", "2.5", "[{2 Two} {4 }] [{10.0.2.5 {3 }}]")
+	expect(t, m, list, "2.5", "4.1", "[{4 }] [{10.0.2.5 {3 }}]")
 	// One leads to AS 5's, which might have numbered the link itself.
 	expect(t, m, list, "2.3", "2.7", "[{2 Two} {5 }] [{10.0.2.7 {2 Two}}]")
 	expect(t, m, list, "2.7", "5.1", "[{5 }] [{10.0.2.7 {2 Two}}]")
@@ -94,16 +94,26 @@ func TestAGuessAtARoutersNetworkIsMarked(t *testing.T) {
 		router string
 	}{
 		// AS 3 numbered one of its own links in, and AS 4 the link out.
-		"{{3 } {4 }}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.200", "1.1 1.9 2.1 3.3 4.1 4.200"}, "2.3 3.3"},
+		"{{3 } {4 } true}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.200", "1.1 1.9 2.1 3.3 4.1 4.200"}, "2.3 3.3"},
 		// Nothing behind it is numbered by AS 2.
-		"{{2 Two} {4 }}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.200", "1.1 1.9 2.1 2.3 5.1 5.200"}, "2.3"},
+		"{{2 Two} {4 } true}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.200", "1.1 1.9 2.1 2.3 5.1 5.200"}, "2.3"},
+		// It answers from its link out, whose far end is 2.2, so only one link is seen.
+		"{{2 Two} {0 } true}": {[]string{"1.1 1.9 2.1 2.3 2.2 2.9 2.200"}, "2.3"},
+		// AS 2 numbered a link on each side, but so it would if this were AS 3's.
+		"{{2 Two} {3 } true}": {[]string{"1.1 1.9 2.1 2.3 2.5 2.200", "1.1 1.9 3.1 3.3 2.5 2.200"}, "2.3 3.3"},
 		// AS 4 leads on to another network, so it may be this router's provider.
-		"{{4 } {2 Two}}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.3 5.1 5.3 5.200", "1.1 1.9 3.1 3.3 4.1 4.3 5.1 5.3 5.200"}, "2.3 3.3"},
+		"{{4 } {2 Two} true}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.3 5.1 5.3 5.200", "1.1 1.9 3.1 3.3 4.1 4.3 5.1 5.3 5.200"}, "2.3 3.3"},
 	} {
 		if got := fmt.Sprint(mapped(list, c.paths, c.router).Of(addr("2.3"), list)); got != want {
 			t.Errorf("%v: got %s, want %s", c.paths, got, want)
 		}
 	}
+}
+
+func TestARouterWithNothingHeardBehindItIsUnsure(t *testing.T) {
+	list := testList()
+	view := &alias.View{Addrs: []alias.Address{{Addr: addr("2.1")}, {Addr: addr("2.3")}}, Steps: []alias.Step{{Near: 0, Far: 1}}}
+	expect(t, Infer([]*alias.View{view}, nil, list), list, "2.1", "2.3", "[{2 Two}] [{10.0.2.3 {0 }}]")
 }
 
 func TestTheAgentsOwnNetworkIsCalledLast(t *testing.T) {
@@ -118,7 +128,7 @@ func TestTheAgentsOwnNetworkIsCalledLast(t *testing.T) {
 
 func TestAnExchangeRunsNoRouter(t *testing.T) {
 	list := testList()
-	expect(t, mapped(list, []string{"1.1 1.9 6.2 4.1 4.200"}), list, "1.9", "6.2", "[{1 } {4 }] []")
+	expect(t, mapped(list, []string{"1.1 1.9 6.2 4.1 4.200"}), list, "1.9", "6.2", "[{1 } {4 }] [{10.0.6.2 {0 }}]")
 }
 
 func TestAnAddressListedAloneIsTheOperatorsWord(t *testing.T) {

@@ -73,6 +73,7 @@ type Owner struct {
 }
 
 // Doubt says that the router which answers from an address may be another network's than the one given.
+// Its ASN is 0 if that would be a neighbour which no trace shows.
 type Doubt struct {
 	Router netip.Addr `json:"router"`
 	Owner

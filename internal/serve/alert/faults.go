@@ -190,7 +190,7 @@ func (e *episode) summary(ended clock.Time, all []*episode) (summary, outcome st
 	case e.ends != 0:
 		return "Stopped, and watched in case it comes back: " + what, ""
 	case e.listed && e.latest.State == verdict.Named:
-		return what + ". Call " + report.Contact(e.claim) + ".", ""
+		return what + ". Call " + report.Contact(e.claim) + report.Unsure(e.claim) + ".", ""
 	case e.listed && e.claim.State == verdict.Named:
 		return "Not known to be repaired, and no longer named: " + what + " (" + e.latest.Reason + ")", ""
 	case e.listed:

@@ -59,7 +59,7 @@ func (c *Config) forAlertmanager(alerts []Alert, now clock.Time) any {
 		}
 		if v := a.Verdict; v != nil {
 			p.Annotations["impact"] = report.Impact(v)
-			p.Annotations["state"], p.Annotations["call"] = string(v.State), report.Contact(v)
+			p.Annotations["state"], p.Annotations["call"] = string(v.State), report.Contact(v)+report.Unsure(v)
 			p.Annotations["watermark"] = v.Watermark.Std().Format(time.RFC3339Nano)
 			p.Annotations["description"] = strings.Join(slices.Concat(
 				[]string{"Since " + report.Time(v.Began()) + "."}, report.NextSteps(v), []string{"For the evidence: hopscope explain " + v.ID}), " ")

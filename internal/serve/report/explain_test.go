@@ -50,6 +50,8 @@ func TestExplain(t *testing.T) {
 	v.Networks, v.Owners = []string{"One"}, []verdict.Owner{{ASN: 1, Name: "One"}, {ASN: 2}}
 	v.Doubts = []verdict.Doubt{{Router: far, Owner: v.Owners[0]}}
 	expectLines(t, Explain(&v), "For: One (AS1) and AS2 Note", "router 10.0.0.3 may belong to One (AS1)")
+	v.Doubts[0].Owner = verdict.Owner{}
+	expectLines(t, Explain(&v), "router 10.0.0.3 may belong to a neighbouring network")
 
 	over := v
 	over.State, over.Ended, over.Measured, over.Watermark = verdict.Cleared, v.Since.Add(80*time.Second), v.Since.Add(85*time.Second), v.Since.Add(time.Hour)

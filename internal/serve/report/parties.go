@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,12 +28,25 @@ func Owners(v *verdict.Verdict) []verdict.Owner {
 func Doubts(v *verdict.Verdict) string {
 	var texts []string
 	for _, d := range v.Doubts {
-		texts = append(texts, fmt.Sprintf("%s may belong to %s", d.Router, Network(d.ASN, d.Name)))
+		texts = append(texts, fmt.Sprintf("%s may belong to %s", d.Router, otherOwner(d.ASN, d.Name)))
 	}
 	if texts == nil {
 		return ""
 	}
 	return "Ownership is unsure, as either side may number a border link: router " + List(texts) + "."
+}
+
+// Unsure is the clause that follows a verdict's networks if they are in doubt, or "".
+func Unsure(v *verdict.Verdict) string {
+	if len(v.Doubts) == 0 {
+		return ""
+	}
+	return ", though ownership is unsure"
+}
+
+// otherOwner names the network that a router may belong to instead.
+func otherOwner(asn uint32, name string) string {
+	return cmp.Or(Network(asn, name), "a neighbouring network")
 }
 
 // Network names an AS, or returns "" for AS 0.

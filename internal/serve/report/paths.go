@@ -130,8 +130,8 @@ func HopNotes(addr netip.Addr, hop api.Hop) string {
 	if hop.ASN != 0 {
 		notes = append(notes, Network(hop.ASN, hop.Network))
 	}
-	if hop.OrASN != 0 {
-		notes = append(notes, "or perhaps "+Network(hop.OrASN, ""))
+	if hop.Unsure || hop.OrASN != 0 {
+		notes = append(notes, "or perhaps "+otherOwner(hop.OrASN, ""))
 	}
 	if hop.RepliesPerS > 0 {
 		notes = append(notes, fmt.Sprintf("limits its replies (%.0f a second reached us), which is not loss", hop.RepliesPerS))

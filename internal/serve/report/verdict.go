@@ -17,9 +17,7 @@ func Verdict(v *verdict.Verdict) string {
 	if len(v.ASNs) > 0 {
 		text += "; " + networks(v)
 	}
-	if len(v.Doubts) > 0 {
-		text += ", though ownership is unsure"
-	}
+	text += Unsure(v)
 	for _, part := range []string{v.Reason, Impact(v), course(v)} {
 		if part != "" {
 			text += "; " + part

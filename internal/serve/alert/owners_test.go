@@ -1,0 +1,21 @@
+package alert
+
+import (
+	"strings"
+	"testing"
+
+	"hopscope/internal/model/verdict"
+)
+
+func TestAPageSaysWhenItsNetworkIsAGuess(t *testing.T) {
+	for _, doubts := range [][]verdict.Doubt{nil, {{}}} {
+		s, c := newStory(t), Config{}
+		s.become(verdict.Named, func(v *verdict.Verdict) { v.ASNs, v.Doubts = []uint32{64500}, doubts })
+		page := c.forAlertmanager(s.expect("Fault/v-1 firing"), s.Now).([]postable)[0]
+		for _, field := range []string{"summary", "call"} {
+			if text := page.Annotations[field]; strings.Contains(text, "AS64500, though ownership is unsure") != (doubts != nil) {
+				t.Errorf("with doubts %v, the %s is %q", doubts, field, text)
+			}
+		}
+	}
+}
