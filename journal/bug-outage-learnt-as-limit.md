@@ -34,4 +34,7 @@ In 96 plain runs with 374 faults, the share named stayed at 71.7%. Faults with n
 That looked like a cost, and the fix was nearly undone. But on 96 fresh runs, from seed 7000, it went the other way: 68 to 60 with no verdict, 10 to 5 false, and 72.4% to 72.6% named.
 Any change alters later probing, so differences of that size are chance.
 
-**Left.** An outage that begins just as a router's load rises, and ends during its test, is still learnt. Targets probed 4 times a second got a false limit in 7 of 300 cases of one pattern, before the calm was used.
+**A rising load.** An outage that began just as a router's load rose, and ended during its one test, was still learnt. The hurry is only for a fleet that starts cold, so any router that has had 20 s of calm now gets two tests:
+`TestAnOutageAsARoutersLoadRisesIsNoLimit`. A true limit that a rising load meets is overrun a second time, and is kept to within 40 s (`TestALimitThatARisingLoadMeetsIsLearnt`).
+
+**Left.** An outage in a router's first 20 s can still be learnt. A second test there would flood it again, and 3,000 agents need 16 s to settle once. Targets probed 4 times a second got a false limit in 7 of 300 cases of one pattern, before the calm was used.

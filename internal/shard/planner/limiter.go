@@ -10,7 +10,7 @@ import (
 // answers everything, while loss takes the same fraction as before. An outage
 // that ends meanwhile looks the same, so the address is then asked freely again,
 // and has a limit only if the loss comes back and is cured a second time.
-// One test does for a router whose load has risen, since a whole fleet may be flooding it.
+// One test does for a router that was never calm, since a whole fleet may be flooding it.
 type limiter struct {
 	Phase phase
 	// Limit is the learnt rate, or 0. Trial takes its place during a test.
@@ -35,7 +35,7 @@ type limiter struct {
 	// Calm is what was answered before the loss, and Clean what it has answered since the last was missed.
 	Calm  Calm
 	Clean float32
-	// Doubted is set if a router's loss began at a load that it used to answer. It then needs two tests, as a target does.
+	// Doubted is set if a router's loss began after a calm, or at a load that it used to answer. It then needs two tests, as a target does.
 	Doubted bool
 	// Suspect is set while an address that has passed one test awaits the second.
 	Suspect bool
@@ -84,6 +84,8 @@ const (
 	// The second test measures so much longer than the first that outages of one length cannot end in step with both.
 	// Loss at a rate that used to be answered is far likelier a fault than a new limit, and must first last for lasting.
 	firstMeasure, secondMeasure, lasting = 2, 6, 60
+	// settledAfter so many calm seconds, a router is past the fleet's start.
+	settledAfter = 20
 	// usualBurst is how many replies a limit gives at once.
 	usualBurst = 50
 	growing    = 5 * time.Second
@@ -172,7 +174,7 @@ func (l *limiter) noteCalm(c counts, seconds float32) {
 		l.Calm, l.Doubted = Calm{}, false
 	case l.strained(2):
 		rate := l.Asked / l.Seconds
-		l.Doubted = l.Calm.usual(rate) && l.Calm.belies(rate, 1-l.Answered/l.Asked)
+		l.Doubted = l.Calm.Seconds > settledAfter || l.Calm.usual(rate) && l.Calm.belies(rate, 1-l.Answered/l.Asked)
 	default:
 		l.Calm.add(float32(c.Answered), seconds)
 	}

@@ -237,3 +237,42 @@ func TestARoutersLimitThatComesLaterIsLearnt(t *testing.T) {
 		t.Errorf("the router gets %.0f/s, with limits %+v", h.offered, w.Limits())
 	}
 }
+
+func TestAnOutageAsARoutersLoadRisesIsNoLimit(t *testing.T) {
+	for _, loss := range []float64{0.1, 0.5, 0.9} {
+		for seconds := range time.Duration(30) {
+			w := afterAStampede(7)
+			w.host(hop).loss = loss
+			w.run(seconds*time.Second, nil)
+			w.host(hop).loss = 0
+			if w.run(30*time.Second, nil); w.Limits() != nil {
+				t.Errorf("a loss of %v for %d s taught %+v", loss, seconds, w.Limits())
+			}
+		}
+	}
+}
+
+func TestALimitThatARisingLoadMeetsIsLearnt(t *testing.T) {
+	for _, agents := range []int{7, 50, 1000} {
+		w := afterAStampede(agents)
+		h := w.host(hop)
+		h.limit, h.tokens = 100, 50
+		w.run(40*time.Second, nil)
+		w.run(20*time.Second, func() {
+			if h.offered > 100 || w.Limited(hop) < 80 {
+				t.Fatalf("with %d more agents the router gets %.0f/s, with limits %+v", agents, h.offered, w.Limits())
+			}
+		})
+	}
+}
+
+// afterAStampede has one agent ask a router for 30 s, and then more join it.
+func afterAStampede(more int) *world {
+	w := newWorld(4, 1, 0)
+	w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }
+	w.run(30*time.Second, nil)
+	for i := range more {
+		w.join(fmt.Sprint("site", i%4))
+	}
+	return w
+}
