@@ -8,6 +8,6 @@ Three nulls were misread in silence: `prb_id` became probe 0, `mpls` became a tu
 **Fix.** The retry that took quotes off numbers also rewrites whole ones. A null is absent when the format is picked and in ICMP extensions. A result with no `prb_id` is refused, and a hop with no number is counted as skipped.
 `3.5` packets and a null `timestamp` are still refused, with the line and field.
 
-**Test.** `TestAFileThatWentThroughATableReadsTheSame`. **Cost.** Such a record is decoded twice.
+**Tests.** `TestAFileThatWentThroughATableReadsTheSame`, `TestAHopWithNoNumberIsCountedAsSkipped`. **Cost.** Such a record is decoded twice.
 
 Files saved in other ways (encodings, line ends, quoted numbers) were tried on all four formats. Each gave the same result or was refused with its line.

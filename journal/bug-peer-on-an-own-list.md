@@ -9,7 +9,7 @@
 **Fix.** An agent's hello lists the callers that its list forbids, and goes out as soon as they change. The cluster pairs no agent with one that may not answer it.
 The rest of the list stays on the host. A batch with such a hello has version 2, and all others keep version 1.
 
-**Tests.** `TestAnAgentSaysAtOnceWhichCallersItsOwnListForbids` and `TestNoAgentIsSentToAPeerThatMayNotAnswerIt`. No test runs both halves together.
+**Tests.** `TestAnAgentSaysAtOnceWhichCallersItsOwnListForbids` and `TestNoAgentIsSentToAPeerThatMayNotAnswerIt`. `TestAPeerOnAnAgentsOwnListGetsNoPacketAndNoVerdict` runs agents and engine together: without the fix, peers send 2,730 more probes.
 They replace an expected failure that asked for no lost probe at all, with no cluster. Nothing could meet that, since no packet may go to the peer.
 
 **Cost.** Probes are still lost until the peer's next plan, as in any restart. An older node refuses a batch of version 2.

@@ -52,6 +52,8 @@ type Virtual struct {
 	Down func(second float64) bool
 	// Paused, if set, says whether all agents stand still.
 	Paused func(second float64) bool
+	// Restart, if set, is offered each agent's first settings at every whole second. The agent restarts with them if it returns true.
+	Restart func(second float64, agent int, config *agent.Config) bool
 	// Log, if set, gets progress.
 	Log *slog.Logger
 }
@@ -187,10 +189,23 @@ func (r *virtualRun) drainSpool() error {
 	return nil
 }
 
+func (r *virtualRun) restart(now clock.Time) {
+	for i, h := range r.hosts {
+		if config := h.config; r.Restart(r.result.Seconds, i, &config) {
+			r.result.Fleet.Sent += h.core.Sent()
+			config.Incarnation += uint64(now)
+			h.start(config, now)
+		}
+	}
+}
+
 // step runs the agents side by side, and then all that they share in a fixed order.
 func (r *virtualRun) step(now clock.Time) error {
 	if r.during(r.Paused) {
 		return nil
+	}
+	if r.Restart != nil && now.Sub(VirtualStart)%time.Second == 0 {
+		r.restart(now)
 	}
 	down := r.during(r.Down)
 	parallel.Each(r.Cores, len(r.lanes), func(_, i int) { r.lanes[i].step(now, r.lanes) })

@@ -80,6 +80,7 @@ func (l *lane) step(now clock.Time, all []*lane) {
 
 // virtualHost is an agent's network and uplink in virtual time.
 type virtualHost struct {
+	config  agent.Config
 	core    *agent.Core
 	driver  *agent.Driver
 	lane    *lane
@@ -97,8 +98,8 @@ type virtualHost struct {
 }
 
 func newVirtualHost(config agent.Config, l *lane) *virtualHost {
-	h := &virtualHost{core: agent.NewCore(config, VirtualStart), lane: l, ready: make(chan struct{}, 1)}
-	h.driver = agent.NewDriver(h.core, h, h)
+	h := &virtualHost{config: config, lane: l}
+	h.start(config, VirtualStart)
 	h.deliver = func(at clock.Time, packet []byte) {
 		if slices.Contains(config.Addrs, destination(packet)) {
 			h.inbox.Put(at, packet)
@@ -108,6 +109,11 @@ func newVirtualHost(config agent.Config, l *lane) *virtualHost {
 	}
 	l.hosts = append(l.hosts, h)
 	return h
+}
+
+func (h *virtualHost) start(config agent.Config, now clock.Time) {
+	h.core, h.update, h.ready = agent.NewCore(config, now), plan.Update{}, make(chan struct{}, 1)
+	h.driver = agent.NewDriver(h.core, h, h)
 }
 
 // destination reads the address of a packet that the emulator has checked.

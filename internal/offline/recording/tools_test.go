@@ -167,6 +167,19 @@ func TestAFileThatWentThroughATableReadsTheSame(t *testing.T) {
 	}
 }
 
+func TestAHopWithNoNumberIsCountedAsSkipped(t *testing.T) {
+	for _, number := range []string{`"hop":null,`, ""} {
+		b, summary, err := read(atlasHead + `"type":"traceroute","paris_id":3,"result":[{"hop":1,"result":[{"from":"10.0.0.1","rtt":1}]},` +
+			`{` + number + `"result":[{"from":"10.0.0.2","rtt":1}]}]}`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := fmt.Sprint(describe(b)); got != "[loose=false reached=false 1=10.0.0.1/0]" || summary.Skipped["hop with no number"] != 1 {
+			t.Errorf("with %q it read %s, and skipped %v", number, got, summary.Skipped)
+		}
+	}
+}
+
 func TestScampersOtherRecordsAreSkippedAndCounted(t *testing.T) {
 	b, summary, err := read(`{"type":"tbit","tbit_type":"null","src":"192.0.2.1","start":{"sec":1,"usec":2},"pkts":[]}` + "\n" +
 		`{"type":"host","userid":0,"qname":"example"}` + "\n" + scamperPing)
