@@ -12,6 +12,11 @@ Found by an independent check (model-run).
 
 **Test.** `TestAnAddressStandsForAllThatIsProbedAtIt`.
 
-**Still open.** Nested prefixes with no addresses, whose first host is silent, may both settle on a later one. That has only the more specific prefix's weight, since agents do not report which target a flow is for: `TestKnownNestedPrefixesWhoseFirstHostIsSilent`.
+**A silent first host.** Nested prefixes with no addresses then settled on a later one, which had only the more specific prefix's weight. Agents do not report which target a flow is for, and need not:
+the order of the search is now the plan's (`plan.Candidate`), and its first seven hosts are the same for prefixes that start alike. So the cluster knows that they have settled together.
+For that, an IPv4 prefix wider than /24 tries `.254` of its first /24 second, its own last host eighth, and `.5` no longer among the first eight.
+Two more cases of the test above show it, and `TestALaterHostStandsOnlyForTheSearchesThatMeetThere` has the opposite ones.
+
+**Left.** If all seven are silent, the wider prefix may settle inside any narrower one, and has no weight there.
 
 **Cost.** Verdicts, their search and silences know only the heaviest prefix at an address. If the wider of two nested prefixes settles on another address, its weight can count at both. Unplaced loss at a router that stands for several prefixes can page.

@@ -2,10 +2,10 @@ package agent
 
 import (
 	"math/bits"
-	"net/netip"
 	"time"
 
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
 )
 
 // method is a way to get an answer from a host.
@@ -26,17 +26,9 @@ const (
 	datagramMethod
 )
 
-// likelyHosts are the offsets in a prefix that most often answer. Negative ones
-// count from its end.
-var likelyHosts = [...]int{1, -2, 2, 10, 100, 129, 3, 5}
-
-const (
-	// addressesPerRound are tried in a prefix before the search rests.
-	addressesPerRound = len(likelyHosts)
-	// moveOnAfter is how long every flow must be dead before another address is
-	// sought. An outage on the way is left in view until one is found.
-	moveOnAfter = time.Minute
-)
+// moveOnAfter is how long every flow must be dead before another address is
+// sought. An outage on the way is left in view until one is found.
+const moveOnAfter = time.Minute
 
 // search is the hunt for an address and a method that get answers.
 type search struct {
@@ -62,31 +54,11 @@ func (c *Core) nextAddress(t *target) bool {
 	const attempts = 256
 	for range attempts {
 		t.candidate++
-		if addr := candidate(t.key.prefix, t.candidate-1); c.mayProbe(addr) {
+		if addr := plan.Candidate(t.key.prefix, t.candidate-1); c.mayProbe(addr) {
 			return c.aim(t, addr)
 		}
 	}
 	return false
-}
-
-// candidate is the n'th address to try in a prefix: the likely ones, and then
-// the rest of its first 65,536 in a scattered order.
-func candidate(prefix netip.Prefix, n int) netip.Addr {
-	size := 1 << min(16, prefix.Addr().BitLen()-prefix.Bits())
-	const oddStride = 40503
-	offset := n * oddStride
-	if n < len(likelyHosts) {
-		offset = likelyHosts[n]
-	}
-	offset &= size - 1
-	if prefix.Addr().Is4() && size > 2 {
-		offset = max(1, min(offset, size-2)) // never the network or its broadcast
-	}
-	b := prefix.Addr().AsSlice()
-	b[len(b)-2] |= byte(offset >> 8)
-	b[len(b)-1] |= byte(offset)
-	addr, _ := netip.AddrFromSlice(b)
-	return addr
 }
 
 // searchOn moves to the next method or address, after one got no answer.
@@ -108,7 +80,7 @@ func (c *Core) searchOn(t *target) {
 	}
 	// Aiming again at a fixed address picks up a change of this host's own.
 	aimed := c.nextAddress(t)
-	if aimed && t.key.prefix.IsValid() && !t.key.prefix.IsSingleIP() && t.candidate%addressesPerRound != 1 {
+	if aimed && t.key.prefix.IsValid() && !t.key.prefix.IsSingleIP() && t.candidate%plan.HostsPerRound != 1 {
 		return
 	}
 	rest := 15 * time.Second << min(t.rounds, 6)

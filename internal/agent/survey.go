@@ -31,7 +31,7 @@ func NewSurvey(cfg Config, now clock.Time) *Survey {
 		for n := range surveyAddrs {
 			addr := t.Addr
 			if !addr.IsValid() {
-				addr = candidate(t.Prefix.Masked(), n)
+				addr = plan.Candidate(t.Prefix.Masked(), n)
 			}
 			if !seen[addr] {
 				seen[addr], s.asked = true, append(s.asked, addr)

@@ -95,9 +95,22 @@ func (l Lists) Joined(other *Lists) *Lists {
 	return &l
 }
 
+// probedAt returns the targets that are probed at a destination, heaviest first, or none if its longest match tells them all.
+func (l *Lists) probedAt(dest netip.Addr) []plan.Target {
+	if some, ok := l.shared[dest]; ok || len(l.shared) == 0 {
+		return some
+	}
+	around := plan.Target{Prefix: l.Around(dest)}
+	some := slices.DeleteFunc(slices.Clone(l.shared[around.First()]), func(t plan.Target) bool { return !t.Tries(dest) })
+	if !slices.ContainsFunc(some, func(t plan.Target) bool { return t.Prefix.Masked() == around.Prefix }) {
+		return nil // It is listed with this address, which says nothing of the others' searches.
+	}
+	return some
+}
+
 // Prefix returns the heaviest watched prefix that is probed at a destination, or else the one around it.
 func (l *Lists) Prefix(dest netip.Addr) netip.Prefix {
-	if some := l.shared[dest]; len(some) > 0 {
+	if some := l.probedAt(dest); len(some) > 0 {
 		return some[0].Prefix
 	}
 	return l.Around(dest)
@@ -107,7 +120,7 @@ func (l *Lists) Prefix(dest netip.Addr) netip.Prefix {
 // If none holds it, that is what Prefix returns, with all the weight.
 func (l *Lists) Home(dest netip.Addr) (home netip.Prefix, part float64) {
 	var own, all float64
-	for _, t := range l.shared[dest] {
+	for _, t := range l.probedAt(dest) {
 		if all += t.Weight; t.Prefix.Contains(dest) {
 			if own += t.Weight; t.Prefix.Bits() > home.Bits() {
 				home = t.Prefix
@@ -134,7 +147,7 @@ func (l *Lists) Count(prefixes []netip.Prefix) int {
 
 // within reports whether a prefix holds a destination, or a watched prefix that is probed at it.
 func (l *Lists) within(prefix netip.Prefix, dest netip.Addr) bool {
-	return prefix.Contains(dest) || slices.ContainsFunc(l.shared[dest], func(t plan.Target) bool {
+	return prefix.Contains(dest) || slices.ContainsFunc(l.probedAt(dest), func(t plan.Target) bool {
 		return prefix.Bits() <= t.Prefix.Bits() && prefix.Overlaps(t.Prefix)
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/api"
@@ -30,20 +29,17 @@ type listing struct {
 func TestAnAddressStandsForAllThatIsProbedAtIt(t *testing.T) {
 	t.Parallel()
 	for name, l := range map[string]listing{
-		"outside": {"10.9.N.0/24 10.1.N.1 900", "10.9.4.0/24", 1},
-		"one":     {"10.9.N.0/24 10.1.0.1 900", "10.9.4.0/24", 1},
-		"nested":  {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 1},
+		"outside":                              {"10.9.N.0/24 10.1.N.1 900", "10.9.4.0/24", 1},
+		"one":                                  {"10.9.N.0/24 10.1.0.1 900", "10.9.4.0/24", 1},
+		"nested":                               {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 1},
+		"nested, and the first host is silent": {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 2},
+		"nested, and only the last answers":    {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 254},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			check(t, l.run(t))
 		})
 	}
-}
-
-func TestKnownNestedPrefixesWhoseFirstHostIsSilent(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, listing{"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 2}.run(t))
 }
 
 func (l listing) run(t *testing.T) (wrong error) {

@@ -130,6 +130,9 @@ func (r *Replies) Unanswered() []Unanswered {
 	for _, addr := range r.Answered {
 		if i, ok := listed.Lookup(addr); ok {
 			answers[i] = true
+			for _, other := range byTarget[r.Listed[i].First()] {
+				answers[other] = answers[other] || r.Listed[i].Tries(addr) && r.Listed[other].Tries(addr)
+			}
 		}
 		for _, i := range byTarget[addr] {
 			answers[i] = true

@@ -172,24 +172,36 @@ func (c *cover) bucketFor(m *Flow) bucketID {
 	}
 	// The agent may have found this address inside a prefix that it was given.
 	if c.listed == nil {
-		c.listed = new(bart.Table[float32])
-		for i, t := range c.agent.Targets {
-			c.listed.Insert(t.Prefix, c.agent.Shares[i])
-		}
-		// Where a search starts, it is not the more specific prefix around that address that is probed.
-		for i, t := range c.agent.Targets {
-			if at := t.First(); !t.Addr.IsValid() {
-				c.listed.Insert(netip.PrefixFrom(at, at.BitLen()), c.agent.Shares[i])
-			}
-		}
-		for _, j := range c.agent.Joint {
-			c.listed.Insert(netip.PrefixFrom(j.Addr, j.Addr.BitLen()), j.Share)
-		}
+		c.listed = c.agent.sharesByAddr()
 	}
 	if share, ok := c.listed.Lookup(m.Dst); ok {
 		c.Buckets.All[id].Share = share
 	}
 	return id
+}
+
+// sharesByAddr gives the share of traffic of each address on which the agent's searches may settle.
+func (a *agent) sharesByAddr() prefixes.Table[float32] {
+	shares := new(bart.Table[float32])
+	alone := func(addr netip.Addr) netip.Prefix { return netip.PrefixFrom(addr, addr.BitLen()) }
+	for i, t := range a.Targets {
+		shares.Insert(t.Prefix, a.Shares[i])
+	}
+	// A later host may lie in a prefix that starts elsewhere, and is then that one's.
+	joint := slices.DeleteFunc(slices.Clone(a.Joint), func(j Joint) bool {
+		around, _, _ := shares.LookupPrefixLPM(alone(j.Addr))
+		return j.Addr != j.First && (plan.Target{Prefix: around}).First() != j.First
+	})
+	// Where a search starts, it is not the more specific prefix around that address that is probed.
+	for i, t := range a.Targets {
+		if !t.Addr.IsValid() {
+			shares.Insert(alone(t.First()), a.Shares[i])
+		}
+	}
+	for _, j := range joint {
+		shares.Insert(alone(j.Addr), j.Share)
+	}
+	return shares
 }
 
 // ownShare returns the share of its traffic that the agent's own file gives dst, or 0 if it gives none.

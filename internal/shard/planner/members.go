@@ -136,10 +136,11 @@ func (c *Centre) review(a *member, t *Terms) {
 	}
 }
 
-// Joint is the share of traffic of several targets that are first probed at one address.
+// Joint is the share of traffic of several targets whose searches may settle on one address.
 type Joint struct {
-	Addr  netip.Addr
-	Share float32
+	// First is where they began.
+	Addr, First netip.Addr
+	Share       float32
 }
 
 func (c *Centre) dealOf(a *member) Deal {
@@ -153,7 +154,12 @@ func (c *Centre) dealOf(a *member) Deal {
 			if listed := d.Targets[i]; listed.Addr.IsValid() {
 				d.Shares[i] = target.joint
 			} else if target.joint != target.share {
-				d.Joint = append(d.Joint, Joint{listed.First(), target.joint})
+				d.Joint = append(d.Joint, Joint{listed.First(), listed.First(), target.joint})
+				for host := range listed.Likely() {
+					if host != listed.First() && target.searched != target.share {
+						d.Joint = append(d.Joint, Joint{host, listed.First(), target.searched})
+					}
+				}
 			}
 		}
 	}

@@ -32,7 +32,8 @@ type pool struct {
 type poolTarget struct {
 	hash uint64
 	// share is its fraction of all traffic, and joint that of all targets with the same first address.
-	share, joint float32
+	// searched is the part of joint that moves on if that address is silent.
+	share, joint, searched float32
 	// listed is its index in the list that was set.
 	listed int32
 	is4    bool
@@ -100,17 +101,23 @@ func (c *Centre) fillPool() {
 		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.listed, b.listed))
 	})
 	targets = slices.CompactFunc(targets, func(a, b poolTarget) bool { return a.hash == b.hash })
-	joint := make(map[[16]byte]float32, len(targets))
+	type sums struct{ joint, searched float32 }
+	at := make(map[[16]byte]sums, len(targets))
 	first := func(i int) [16]byte { return c.targets[targets[i].listed].First().As16() }
 	for i := range targets {
 		targets[i].share = 1 / float32(len(targets))
 		if total > 0 {
 			targets[i].share = float32(c.targets[targets[i].listed].Weight / total)
 		}
-		joint[first(i)] += targets[i].share
+		sum := at[first(i)]
+		if sum.joint += targets[i].share; !c.targets[targets[i].listed].Addr.IsValid() {
+			sum.searched += targets[i].share
+		}
+		at[first(i)] = sum
 	}
 	for i := range targets {
-		targets[i].joint = joint[first(i)]
+		sum := at[first(i)]
+		targets[i].joint, targets[i].searched = sum.joint, sum.searched
 	}
 	c.pool = pool{targets: targets, watchers: make([]int32, len(targets)), marks: make([]uint32, len(targets))}
 	c.pool.findHeavy()
