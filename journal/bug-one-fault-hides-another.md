@@ -23,7 +23,8 @@
 - A name that was taken back follows the figures of its worries, and any verdict those of vigils that see under a third of its loss.
 
 **Test.** `TestOneFaultNeitherHidesNorEndsAnother`. Its cases for 1 and 2 fail without the fix.
-The case for 3 passes without it too: that showed only on the wall clock, and four variants in virtual time did not show it.
+The case for 3 passes without it too: that showed only on the wall clock, and 46 variants in virtual time did not show it.
+So `TestOnlyARepairAtTheHostEndsItsVerdict` sets up the state that the code suggests, and fails without the rule for hosts.
 `TestAVerdictShowsTheLossThatIsLeft` covers 4.
 
 **Cost and what is left.** The older verdict stays open but `undetermined`, often for as long as its fault lasts.
