@@ -32,5 +32,7 @@ This is with the two fixes above, and those for [a dropped way back](bug-way-bac
 | before | 70.6% | 60.1% | 56 | 9.4 s | 5 | 11 | 6 |
 | after | 71.2% | 56.3% | 64 | 10.9 s | 6 | 6 | 4 |
 
-The false claims came from 7 runs before and 5 after, so the fall may be chance. Those left are in `chain` 11013 and 11028, `internet` 11030 and 11075, and `mesh` 11041. None is traced.
+The false claims came from 7 runs before and 5 after, so the fall may be chance. Those left were in five runs, each with its own cause:
+[`chain` 11013](bug-other-faults-outweighed-well-flows.md), [`chain` 11028](bug-first-router-outvoted.md), [`internet` 11030](bug-link-cleared-by-flows-the-other-way.md),
+[`internet` 11075](bug-limited-router-proved-too-much.md) and [`mesh` 11041](bug-parallel-link-cleared-too-soon.md).
 The earlier code had 5 false claims on the seeds from 7000 and 11 here: one such table gives the rate only within a factor of two.

@@ -80,3 +80,40 @@ func TestAnOnsetShowsNoFaultBesideHeavyLossThatWasSetAside(t *testing.T) {
 		}
 	}
 }
+
+// ask gives a flow of a site the replies of its third hop.
+func ask(w *witness, site int, replies count) {
+	w.Flow.Site, w.hops = string(rune('a'+site)), []hopCount{{count: replies, arm: &arm{TTL: 3}, ttl: 3, router: w.path[3].ID}}
+}
+
+func TestALimitedRoutersLostRepliesProveNoMoreForComingFromManySites(t *testing.T) {
+	v := lossView(nil)
+	v.Limits = map[netip.Addr]float32{hopAddr('m'): 100}
+	for i := range 24 {
+		ask(v.addFlow("samyz", count{200, 7}, true), i%6, count{40, []float64{1, 1, 1, 1, 1, 8}[i%6]})
+	}
+	v.renewChart()
+	v.fit()
+	all, _ := v.eliminate()
+	if into := first(all, func(r *rival) bool { return r.place == place{Kind: arrival, Far: hopAddr('m')} }); into.hops > v.Witness {
+		t.Errorf("they give %.1f nats for the link into it", into.hops)
+	}
+}
+
+func TestAFirstRouterThatLosesRepliesOnAllItsFlowsIsNotOutvoted(t *testing.T) {
+	// The claim lies past m and n, on the way to y. The link into m has a fault, which the flows to x have met too seldom to show.
+	v := lossView(nil)
+	var ends []bounds
+	for range 20 {
+		for _, hops := range []string{"samyz", "sanyz"} {
+			w := v.addFlow(hops, count{200, 6}, true)
+			ask(w, 0, count{30, oneIf(hops == "samyz")})
+			ends = append(ends, bounds{w, stretch{3, 4}})
+		}
+		ask(v.addFlow("samxw", count{5, 0}, false), len(v.others)%4, count{30, 1})
+	}
+	v.fit()
+	if near, _ := v.bracket(ends); near < v.Witness {
+		t.Errorf("the first routers' replies give %.1f nats", near)
+	}
+}

@@ -238,7 +238,8 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 		v.addLink(c, bounds{w, w.legs[ttl].within})
 	}
 	v.addParallels(c)
-	at, spans := best.on[slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w })].ttl, 0
+	own := best.on[slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w })]
+	at, spans := own.ttl, 0
 	// No one link out of a router explains the harm on its others.
 	if c.Scope = scopeOf(c.Links); best.Kind == router && (best.chance >= surelyRouter || c.along.from == at-1) {
 		v.addRouter(c, best)
@@ -254,6 +255,11 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 			c.partial = c.partial || x.path[x.ttl-1].Kin != w.path[at-1].Kin
 			continue
 		}
+		// An address that flows come to from both sides is a whole router's.
+		if best.Kind == arrival && c.Scope != verdict.ScopeRouter && (x.faces(own) || own.faces(x)) {
+			c.partial = true
+			continue
+		}
 		// A silent last router is seldom the one that other flows go on from, so its own flows must bear the claim out.
 		if last := len(w.path) - 1; c.along.to == last && w.path[last-1].hole() && x.legs[len(x.path)-2].section != w.legs[last-1].section {
 			continue
@@ -266,6 +272,16 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 			spans += len(c.holds) - had
 		}
 	}
+}
+
+// faces reports whether a flow comes to a rival from the side that another leaves by.
+func (c crossing) faces(o crossing) bool {
+	const nearby = 3 // Further off, one-way routes may lead round in a ring.
+	same := func(a, b node) bool {
+		return !a.hole() && (a.Kin == b.Kin || slices.Contains(verdict.Mates(a.addr), b.addr))
+	}
+	before, after := c.path[max(0, c.ttl-nearby):c.ttl], o.path[o.ttl+1:min(len(o.path), o.ttl+1+nearby)]
+	return c.path[c.ttl-1].Kin != o.path[o.ttl-1].Kin && anyPair(before, after, same)
 }
 
 // shifted moves a stretch onto this flow, from one that meets the same rival at the given TTL.
@@ -306,17 +322,19 @@ func (c *claim) list(at *atlas, l verdict.Link) {
 	}
 }
 
-// harmAt is the evidence that the flows suffer which meet a likely router and an address.
-func (v *view) harmAt(kin, addr netip.Addr) float64 { return v.gainsAt(kin, addr)[v.cell] }
-
-func (v *view) gainsAt(kin, addr netip.Addr) (sum gains) {
+// gainsOver sums the evidence of the flows that take a link. Those that meet its routers in another order, or by a longer way, say nothing of it.
+func (v *view) gainsOver(l verdict.Link) (sum gains) {
+	near := v.router(l.Near).Kin
 	for _, w := range slices.Concat(v.panel, v.others) {
-		if w.meet(kin) >= 0 && slices.ContainsFunc(w.path, func(n node) bool { return n.addr == addr }) {
+		if from := w.meet(near); from >= 0 && from+l.HiddenHops+1 < len(w.path) && w.path[from+l.HiddenHops+1].addr == l.Far {
 			sum.add(&w.gain)
 		}
 	}
 	return sum
 }
+
+// isClear reports whether a link's own flows come back.
+func (v *view) isClear(l verdict.Link) bool { return v.gainsOver(l)[v.cell] <= -v.Sure }
 
 // addLink adds one step. A hole in it may be a router that is only short of replies, which other traces then show.
 func (v *view) addLink(c *claim, b bounds) {
@@ -326,7 +344,7 @@ func (v *view) addLink(c *claim, b bounds) {
 	for _, way := range v.waysThrough(b) {
 		for i, l := range way {
 			// Most flows across one link of a way may leave it there, so they clear no other.
-			if v.harmAt(v.router(l.Near).Kin, l.Far) <= -v.Sure {
+			if v.isClear(l) {
 				continue
 			}
 			// What no trace shows may not be there, and cannot be left out either.
@@ -363,12 +381,27 @@ func (v *view) bracket(ends []bounds) (near, far float64) {
 	}
 	v.testify(on, onward, func(_ int, evidence float64) { near += min(0, evidence) })
 	// The flows may come by several routers, and one whose replies suffer must not be outvoted.
-	loudest := 0.0
-	v.testify(on, first, func(_ int, evidence float64) { near, loudest = near+evidence, max(loudest, evidence) })
-	if loudest >= v.Witness {
+	loudest, firsts := 0.0, map[int]bool{}
+	v.testify(on, first, func(router int, evidence float64) {
+		near, loudest, firsts[router] = near+evidence, max(loudest, evidence), true
+	})
+	if loudest = max(loudest, v.loudestOf(firsts)); loudest >= v.Witness {
 		near = loudest
 	}
 	return near, v.repliesOf(on, func(c crossing, ttl int) bool { return ttl == c.within.to })
+}
+
+// loudestOf is the most evidence that one of some routers loses replies on all its flows, as it does behind a fault, wherever they go on to.
+func (v *view) loudestOf(routers map[int]bool) (loudest float64) {
+	var asked []crossing
+	for _, w := range v.asked() {
+		asked = append(asked, crossing{witness: w})
+	}
+	all := func(_ crossing, h *hopCount) (float64, bool) {
+		return oneIf(routers[h.hearing] && h.reach == h.ttl), false
+	}
+	v.testify(asked, all, func(_ int, evidence float64) { loudest = max(loudest, evidence) })
+	return loudest
 }
 
 // latelyWell reports whether the replies of a claim's last router no longer suffer. One fault may have followed another on the same flows.

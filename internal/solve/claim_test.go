@@ -101,3 +101,25 @@ func TestALinkInAHoleStaysListedUntilItsOwnFlowsClearIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFlowsThatTakeALinkClearIt(t *testing.T) {
+	link := verdict.Link{Near: hopAddr('b'), Far: hopAddr('c')}
+	for well, want := range map[string]bool{"xbc": true, "cbx": false, "bxc": false} {
+		if v, _ := viewOf(map[string]float64{well: -40}); v.isClear(link) != want {
+			t.Errorf("flows by %s clear it: %v, want %v", well, !want, want)
+		}
+	}
+}
+
+func TestAHoleIsFilledByARouterThatShowsAnotherAddressOnEachWayIn(t *testing.T) {
+	// The limited router is b from a, and d from x. Traces from a show it only when they miss c.
+	v, flows := viewOf(map[string]float64{"a*c": 20, "ab*": 0, "xdc": 0})
+	v.atlas = newAtlas(&seam.Globals{Routers: map[netip.Addr]seam.Router{hopAddr('b'): {Kin: hopAddr('b')}, hopAddr('d'): {Kin: hopAddr('b')}}})
+	var c claim
+	v.addLink(&c, bounds{flows["a*c"], stretch{1, 3}})
+	for _, want := range []verdict.Link{{Near: hopAddr('a'), Far: hopAddr('b')}, {Near: hopAddr('d'), Far: hopAddr('c')}} {
+		if !slices.Contains(c.Links, want) {
+			t.Errorf("it lists %v, without %v", c.Links, want)
+		}
+	}
+}

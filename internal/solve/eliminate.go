@@ -277,7 +277,7 @@ func (v *view) weigh(r *rival) {
 	for i := range r.parts {
 		r.beside += r.parts[i].in * r.parts[i].others[r.cell%len(rates)]
 	}
-	r.byFlows = v.corroborated(r, max(0, r.fit-fit, v.clearedBySiblings(r))) * v.uneased()
+	r.byFlows = v.corroborated(r, max(0, r.fit-fit, v.clearedBySiblings(r), v.clearedBySpared(r))) * v.uneased()
 	if r.Kind == exit || r.Kind == void {
 		r.byFlows += min(kinWrong, v.clearedByKin(r))
 	}

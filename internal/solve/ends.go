@@ -79,8 +79,24 @@ func (v *view) neighboursWell(end *rival) bool {
 			from, v.Open = including(from, ends), including(v.Open, ends[1])
 		}
 	}
-	beside := total(keep(v.others, func(w *witness) bool { return !w.oneWay && slices.Contains(from, w.ends()) }))
-	return beside[v.cell%len(rates)] <= -v.Witness && unevenBy(end.on) <= 0
+	beside := keep(v.others, func(w *witness) bool { return !w.oneWay && slices.Contains(from, w.ends()) })
+	return total(beside)[v.cell%len(rates)] <= -v.Witness && unevenBy(end.on) <= 0 && !v.picksFlows(beside)
+}
+
+// picksFlows reports whether some flows to one target suffer as the panel does, and others do not. No host does that, but a way back does.
+func (v *view) picksFlows(flows []*witness) bool {
+	sums := map[netip.Addr]gains{}
+	for _, w := range flows {
+		sum := sums[w.Flow.Tuple.Dst]
+		sum.add(&w.gain)
+		sums[w.Flow.Tuple.Dst] = sum
+	}
+	for _, sum := range sums {
+		if sum[v.cell%len(rates)+len(rates)] >= max(0, sum.even())+2*v.Witness {
+			return true
+		}
+	}
+	return false
 }
 
 // lastRouterSuffers reports whether the router before a target loses replies at a rate like the target's. No sick host does that, but a way back does.

@@ -47,9 +47,9 @@ func (s *Solver) listing(in *incident, t *trial) ([]verdict.Link, bool) {
 
 func plain(l verdict.Link) bool { return l.HiddenHops == 0 }
 
-func anyPair(some, others []verdict.Link, related func(a, b verdict.Link) bool) bool {
-	return slices.ContainsFunc(some, func(a verdict.Link) bool {
-		return slices.ContainsFunc(others, func(b verdict.Link) bool { return related(a, b) })
+func anyPair[T any](some, others []T, related func(a, b T) bool) bool {
+	return slices.ContainsFunc(some, func(a T) bool {
+		return slices.ContainsFunc(others, func(b T) bool { return related(a, b) })
 	})
 }
 

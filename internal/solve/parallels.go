@@ -13,16 +13,16 @@ import (
 
 // addParallels adds those whose flows suffer, and waits for the ones in doubt.
 func (v *view) addParallels(c *claim) {
-	// Half of the flows at twice the rate look the same at first.
-	surelyEven := v.sum.evenness() >= v.Witness
 	own := slices.Clone(c.Links)
 	for _, l := range own {
-		answers := v.router(l.Far).Answers
+		// Half of the flows at twice the rate look the same at first.
+		answers, even := v.router(l.Far).Answers, v.evenOver(l)
+		surelyEven := even && v.sum.evenness() >= v.Witness
 		if surelyEven && !v.answersTwoWays(l.Far) {
 			continue
 		}
 		// One hash that picks both the way in and the way back makes a link out pass for a link in.
-		if answers == seam.ByLinkIn && isEven(v.cell) {
+		if answers == seam.ByLinkIn && even {
 			for _, p := range v.parallels(l, false) {
 				if !surelyEven && v.harmAcross(p) >= v.Witness {
 					c.list(v.atlas, p)
@@ -35,20 +35,24 @@ func (v *view) addParallels(c *claim) {
 			v.addParallel(c, l, p)
 		}
 		// Its replies may never leave by the link at fault, which then has no address to be named by.
-		// A traced twin that its own flows clear is a sign that it answers from the link in.
-		byLinkOut := answers == seam.ByLinkOut || answers == seam.Unknown && !isEven(v.cell) && len(parallels) == 0
+		// A traced twin that its own flows clear is a sign that it answers from the link in, unless the panel is just those that suffer.
+		byLinkOut := answers == seam.ByLinkOut || answers == seam.Unknown && !even && (len(parallels) == 0 || isEven(v.cell))
 		c.unfilled = c.unfilled || len(c.Links) == had && !surelyEven && byLinkOut && len(v.kinOf(l.Far)) > 1
 	}
 	more := len(c.akin) + v.addUnaddressed(c, own)
 	c.unfilled = c.unfilled || len(c.awaited) > 0 || more > 0 && v.routers(c.along)+more > v.MaxRouters
 }
 
+// evenOver reports whether a fault on a link would hurt all the flows at its address.
+// The panel may be just those of one parallel link, if one hash picks both that and the next.
+func (v *view) evenOver(l verdict.Link) bool {
+	sum := v.gainsOver(l)
+	return isEven(v.cell) && sum.evenness() > -v.Witness
+}
+
 // addUnaddressed adds the links that may run beside a claim's own without an address, and counts the routers that they seem to lead to.
 func (v *view) addUnaddressed(c *claim, own []verdict.Link) (routers int) {
-	if isEven(v.cell) {
-		return 0
-	}
-	for _, l := range own {
+	for _, l := range slices.DeleteFunc(own, v.evenOver) {
 		for _, p := range v.unaddressed(l) {
 			c.list(v.atlas, p)
 			routers += int(oneIf(v.router(p.Far).Kin != v.router(l.Far).Kin))
@@ -101,10 +105,10 @@ func (v *view) mayBeFar(l verdict.Link, addr netip.Addr) bool {
 		!slices.ContainsFunc(v.panel, both) && !slices.ContainsFunc(v.others, both)
 }
 
-// harmAcross is the evidence that a link's flows suffer. Even if all flows at one address do, only some may at the next.
+// harmAcross is the evidence that a link's flows suffer. Whatever share of them does at one address, half as many may at the next.
 func (v *view) harmAcross(l verdict.Link) float64 {
-	sum := v.gainsAt(v.router(l.Near).Kin, l.Far)
-	return max(sum[v.cell], sum[v.cell%len(rates)+len(rates)])
+	sum, rate := v.gainsOver(l), v.cell%len(rates)
+	return max(sum[v.cell], sum[rate+len(rates)], sum[min(v.cell+len(rates), cells-len(rates)+rate)])
 }
 
 // addParallel adds the link p beside l, unless its flows come back.
@@ -125,20 +129,26 @@ func (v *view) addParallel(c *claim, l, p verdict.Link) {
 
 // parallels returns the traced links from a link's near router to the other addresses of its far one.
 // With lookalikes it takes in the addresses that have not been joined to that, but lead to the same next hops.
-func (c *court) parallels(l verdict.Link, lookalikes bool) (links []verdict.Link) {
+// One hash may pick both the address and the next hop. Then the only sign is that the same share of their flows suffers.
+func (v *view) parallels(l verdict.Link, lookalikes bool) (links []verdict.Link) {
+	suffersAlike := func(p verdict.Link) bool {
+		sum := v.gainsOver(p)
+		return !isEven(v.cell) && sum[v.cell] >= v.Witness && sum.evenness() < 0
+	}
 	leadsAlike := func(far netip.Addr) bool {
-		return slices.ContainsFunc(c.gauges.from[far], func(out *lane) bool {
-			return out.Step.Far.IsValid() && c.gauges.lanes[seam.Step{Near: l.Far, Far: out.Step.Far, Gap: out.Step.Gap}] != nil
+		return slices.ContainsFunc(v.gauges.from[far], func(out *lane) bool {
+			return out.Step.Far.IsValid() && v.gauges.lanes[seam.Step{Near: l.Far, Far: out.Step.Far, Gap: out.Step.Gap}] != nil
 		})
 	}
-	for _, near := range slices.Concat([]netip.Addr{l.Near}, c.kinOf(l.Near)) {
-		for _, out := range c.gauges.from[near] {
+	for _, near := range slices.Concat([]netip.Addr{l.Near}, v.kinOf(l.Near)) {
+		for _, out := range v.gauges.from[near] {
 			far := out.Step.Far
 			if !far.IsValid() || far == l.Far || int(out.Step.Gap) != l.HiddenHops || slices.ContainsFunc(links, func(o verdict.Link) bool { return o.Far == far }) {
 				continue
 			}
-			if c.router(far).Kin == c.router(l.Far).Kin || lookalikes && c.router(far).Answers != seam.ByLinkIn && leadsAlike(far) {
-				links = append(links, verdict.Link{Near: near, Far: far, HiddenHops: l.HiddenHops})
+			p := verdict.Link{Near: near, Far: far, HiddenHops: l.HiddenHops}
+			if v.router(far).Kin == v.router(l.Far).Kin || lookalikes && v.router(far).Answers != seam.ByLinkIn && (leadsAlike(far) || suffersAlike(p)) {
+				links = append(links, p)
 			}
 		}
 	}

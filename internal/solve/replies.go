@@ -91,8 +91,7 @@ func (v *view) listen() {
 		return
 	}
 	v.heard = []hearing{}
-	// A control that suffers may cross the fault unseen, and then its replies would speak for whatever place could excuse them.
-	asked := keep(slices.Concat(v.panel, v.others), func(w *witness) bool { return len(w.hops) > 0 && (w.crosses || w.gain[v.cell%len(rates)] <= 0) })
+	asked := v.asked()
 	v.borrowWaysBack(asked)
 	index := map[netip.Addr]int{}
 	for _, w := range asked {
@@ -116,6 +115,12 @@ func (v *view) listen() {
 		v.excuse(h)
 		h.innocent = v.chanceOf(h)
 	}
+}
+
+// asked returns the flows whose hop replies are heard.
+// A control that suffers may cross the fault unseen, and then its replies would speak for whatever place could excuse them.
+func (v *view) asked() []*witness {
+	return keep(slices.Concat(v.panel, v.others), func(w *witness) bool { return len(w.hops) > 0 && (w.crosses || w.gain[v.cell%len(rates)] <= 0) })
 }
 
 // file adds one flow's replies.
@@ -259,8 +264,8 @@ func (v *view) hear(r *rival) (pro, contra float64) {
 		return c.suffers[p.cell], h.ttl < c.ttl
 	}
 	v.testify(r.on, share, func(router int, evidence float64) {
-		if h := &v.heard[router]; evidence > -h.otherCause && len(h.byAddr) > 1 {
-			evidence = min(evidence, v.unjoined(router, r.on, share))
+		if evidence > -v.heard[router].otherCause {
+			evidence = min(evidence, v.mostProved(router, r.on, share))
 		}
 		// Among many routers some will look well by chance, and must not add up to a clearing.
 		if evidence < -v.Sure {
@@ -272,9 +277,9 @@ func (v *view) hear(r *rival) (pro, contra float64) {
 	return pro, contra
 }
 
-// unjoined is the most that a router's lost replies prove if its addresses are wrongly joined.
-// Replies that come back from another address would then not show that this one has no trouble of its own.
-func (v *view) unjoined(router int, on []crossing, share exposure) float64 {
+// mostProved is the most that a router's lost replies prove: as much as other causes are rare, and as its replies to other flows come back.
+// Those from another address do not count, since it may be wrongly joined.
+func (v *view) mostProved(router int, on []crossing, share exposure) float64 {
 	h := &v.heard[router]
 	var addrs []netip.Addr
 	var rest count
@@ -289,9 +294,6 @@ func (v *view) unjoined(router int, on []crossing, share exposure) float64 {
 				rest.add(hop.count, -1)
 			}
 		}
-	}
-	if len(addrs) == len(h.byAddr) {
-		return math.Inf(1)
 	}
 	for _, addr := range addrs {
 		rest.add(h.byAddr[addr], 1)

@@ -15,3 +15,16 @@ func (v *view) clearedBySiblings(r *rival) float64 {
 	}
 	return -gain - v.Bracket // It is a second try at the same flows.
 }
+
+// clearedBySpared is the evidence of the other flows that surely cross a rival, if it is to hurt them all.
+// One that suffers may have a fault of its own, and so makes up for little of one that is well.
+func (v *view) clearedBySpared(r *rival) float64 {
+	if !isEven(r.cell) || r.isEnd() {
+		return 0
+	}
+	gain := 0.0
+	for _, c := range r.off {
+		gain += min(otherFault, c.gain[r.cell]) * oneIf(c.sure && r.parts[c.part].in > 0.95)
+	}
+	return -gain - v.Bracket
+}

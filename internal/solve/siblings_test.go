@@ -27,3 +27,21 @@ func TestWellSiblingsClearALinkThatOtherFaultsFlowsCross(t *testing.T) {
 		}
 	}
 }
+
+func TestWellFlowsClearALinkThoughAsManyOthersSuffer(t *testing.T) {
+	// The branches b and x each have a fault, and all go on to z.
+	for lost, want := range map[float64]bool{0: true, 6: false} {
+		v := lossView(nil)
+		for range 20 {
+			v.addFlow("sabmz", count{200, 6}, true)
+			v.addFlow("saxmz", count{200, 6}, false)
+			v.addFlow("sacmz", count{200, lost}, false)
+		}
+		v.renewChart()
+		v.fit()
+		all, _ := v.eliminate()
+		if r := first(all, func(r *rival) bool { return r.place == place{Kind: arrival, Far: hopAddr('z')} }); r.cleared > v.Sure != want {
+			t.Errorf("if the flows by c lose %v of 200, the link into z is cleared by %.0f nats", lost, r.cleared)
+		}
+	}
+}

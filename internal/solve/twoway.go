@@ -129,8 +129,9 @@ func evenness(ends []bounds) float64 {
 func (v *view) everywhere(ends []bounds) (evidence float64) {
 	type sum struct {
 		count
-		exposed float64
+		exposed, most float64
 	}
+	v.listen()
 	var sums []sum
 	index := map[[2]int]int{}
 	for _, b := range ends {
@@ -140,7 +141,7 @@ func (v *view) everywhere(ends []bounds) (evidence float64) {
 			}
 			i, known := index[[2]int{h.hearing, h.way}]
 			if !known {
-				i, index[[2]int{h.hearing, h.way}], sums = len(sums), len(sums), append(sums, sum{})
+				i, index[[2]int{h.hearing, h.way}], sums = len(sums), len(sums), append(sums, sum{most: -v.heard[h.hearing].otherCause})
 			}
 			suffers := b.suffers[v.cell]
 			sums[i].add(h.count, suffers)
@@ -151,7 +152,7 @@ func (v *view) everywhere(ends []bounds) (evidence float64) {
 		// One that loses far more than the flows do is short of replies.
 		if s.N > 0 && (s.K < 4 || s.rate() < v.over(3*v.p)) {
 			e := s.versus(v.over(v.least*s.exposed/s.N), v.base)
-			evidence += either(e+math.Log(0.97), math.Log(0.03)) - either(e+math.Log(0.6), math.Log(0.4))
+			evidence += min(s.most, either(e+math.Log(0.97), math.Log(0.03))-either(e+math.Log(0.6), math.Log(0.4)))
 		}
 	}
 	return evidence

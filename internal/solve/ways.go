@@ -47,7 +47,7 @@ func (v *view) waysThrough(b bounds) [][]verdict.Link {
 	if ways := append(v.waysBetween(b.link()), v.finer(b)...); len(ways) > 0 {
 		return ways
 	}
-	ways := slices.DeleteFunc(v.glimpses(b.link()), func(way []verdict.Link) bool { return v.harmAt(b.path[b.to].Kin, way[1].Near) <= -v.Sure })
+	ways := slices.DeleteFunc(v.glimpses(b.link()), func(way []verdict.Link) bool { return v.isClear(way[1]) })
 	return ways[:min(len(ways), 1)]
 }
 
@@ -60,7 +60,7 @@ func (v *view) forgets(c *claim) bool {
 		}
 		around := func(o verdict.Link) bool { return o.HiddenHops > l.HiddenHops && (o.Near == l.Near || o.Far == l.Far) }
 		listed := func(o verdict.Link) bool { return v.sameLink(l, o) }
-		return slices.ContainsFunc(c.Links, around) && !slices.ContainsFunc(c.Links, listed) && v.harmAt(v.router(l.Near).Kin, l.Far) > -v.Sure
+		return slices.ContainsFunc(c.Links, around) && !slices.ContainsFunc(c.Links, listed) && !v.isClear(l)
 	})
 }
 
@@ -146,7 +146,6 @@ func (c *court) waysAcross(l verdict.Link, known map[verdict.Link][][]verdict.Li
 	if searched || l.HiddenHops == 0 {
 		return ways
 	}
-	nears := c.kinOf(l.Near)
 	var ins []*lane
 	for _, far := range including(slices.Clip(c.kinOf(l.Far)), l.Far) {
 		// Which of its addresses a silent router leads to says nothing of the routers before that.
@@ -162,9 +161,8 @@ func (c *court) waysAcross(l verdict.Link, known map[verdict.Link][][]verdict.Li
 			for _, way := range finer[:min(len(finer), maxWays+1)] {
 				ways = append(ways, append(slices.Clip(way), last))
 			}
-		} else if slices.ContainsFunc(nears, func(near netip.Addr) bool {
-			return c.gauges.lanes[seam.Step{Near: near, Far: first.Far, Gap: uint8(first.HiddenHops)}] != nil
-		}) {
+		} else if _, traced := c.asTraced(first); traced {
+			// The router between may show another of its addresses to those who come this way.
 			ways = append(ways, []verdict.Link{first, last})
 		}
 	}

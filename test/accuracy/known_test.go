@@ -51,6 +51,11 @@ func TestMendedClaims(t *testing.T) {
 		"a link that no trace shows":           benched("loop", "plain", "chain", 5013),
 		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
 		"replies leave by the next link":       benched("loop", "plain", "mesh", 7006),
+		"an address entered from both sides":   swept("internet", 42006, "router:r130"),
+		"a gateway joined to another router":   swept("internet", 9065, "link:l107:r48"),
+		"one hash picks a link and the next":   swept("clos", 9027, "link:l122:r31"),
+		"a way back named as a target":         sweptWithNoise("chain", 62003, "link:l20:r14"),
+		"a named fault's echo":                 swept("clos", 9027, "link:l109:r29"),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -65,11 +70,10 @@ func TestMendedClaims(t *testing.T) {
 func TestKnownClaims(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{
-		"a way out named as a way back":     swept("mesh", 9031, "link:l109:r38"),
-		"a way back that fools siblings":    swept("chain", 9206, "link:l34:r20"),
-		"a hole hides a limited router":     played("reroutes-2"),
-		"a way back named as a target":      sweptWithNoise("chain", 62003, "link:l20:r14"),
-		"a segment cut down past its fault": swept("internet", 42006, "router:r130"),
+		"a way out named as a way back":           swept("mesh", 9031, "link:l109:r38"),
+		"a way back that fools siblings":          swept("chain", 9206, "link:l34:r20"),
+		"a hole hides a limited router":           played("reroutes-2"),
+		"a way back named in the other direction": swept("mesh", 9106, "link:l105:r41"),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,58 @@
+package solve
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+// twinView has a router with the addresses m and n.
+func twinView() *view {
+	return lossView(map[netip.Addr]seam.Router{hopAddr('m'): {Kin: hopAddr('m')}, hopAddr('n'): {Kin: hopAddr('m')}})
+}
+
+// claimInto maps the view's flows, and claims the link from a to m.
+func (v *view) claimInto() claim {
+	for _, w := range slices.Concat(v.panel, v.others) {
+		for _, step := range w.Flow.Steps() {
+			if !slices.ContainsFunc(v.gauges.Lanes, func(l *lane) bool { return l.Step == step }) {
+				v.gauges.Lanes = append(v.gauges.Lanes, &lane{Step: step, Rates: []laneRate{{Rate: 1e6}}})
+			}
+		}
+	}
+	v.gauges.link()
+	v.fit()
+	c := claim{along: bounds{v.panel[0], stretch{2, 3}}, Place: verdict.Place{Links: []verdict.Link{{Near: hopAddr('a'), Far: hopAddr('m')}}}}
+	v.addParallels(&c)
+	return c
+}
+
+func TestAParallelLinkIsNotClearedBecauseFewerOfItsFlowsSuffer(t *testing.T) {
+	for hurt, want := range map[int]bool{0: true, 4: false} {
+		v := twinView()
+		for i := range 40 {
+			v.addFlow("samyz", count{200, 6 * oneIf(i%2 == 0)}, true)
+			v.addFlow("sanyz", count{200, 6 * oneIf(i < hurt)}, false)
+		}
+		if c := v.claimInto(); (len(c.Links) == 1 && !c.unfilled) != want {
+			t.Errorf("with %d of its 40 flows hurt, the claim lists %v and waits: %v", hurt, c.Links, c.unfilled)
+		}
+	}
+}
+
+func TestAnAddressThatSparesOtherFlowsMayHideAParallelLink(t *testing.T) {
+	// One hash picks the link from a and the next hop. Replies leave by one link only, so no trace from a shows n.
+	for lost, want := range map[float64]bool{0: true, 6: false} {
+		v := twinView()
+		for range 20 {
+			v.addFlow("samyz", count{200, 6}, true)
+			v.addFlow("samxz", count{200, lost}, false)
+		}
+		if c := v.claimInto(); c.unfilled != want {
+			t.Errorf("if the flows that go on to x lose %v of 200, the claim waits: %v, want %v", lost, c.unfilled, want)
+		}
+	}
+}
