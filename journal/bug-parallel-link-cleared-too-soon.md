@@ -12,6 +12,9 @@
 
 **Tests.** `TestAParallelLinkIsNotClearedBecauseFewerOfItsFlowsSuffer`, `TestAnAddressThatSparesOtherFlowsMayHideAParallelLink`, and that script. It made a false claim on 2 seeds of 10 before, and on none of 16 after.
 
+**What the last fix broke.** In a segment, a fault on the first link hurts the flows to every next router alike, and two claims in 30 runs grew vague.
+Such routers now count toward a claim's width: `TestRoutersThatSufferFromAFaultEarlierInAClaimCountTowardItsWidth`.
+
 **Tried and failed.** All probes may take one link and all replies its twin: `lab sweep --noiseless --family chain --seed 9143 --only link:l63:r35`. The harm is then even.
 Listing the links that traces show only the other way, for even harm too, mended neither that case nor a script of it. In the case, the two links' addresses pass for one /30.
 In the script, nothing joins the far router's addresses. The script "all probes take one parallel link, and all replies its twin" is an expected failure.

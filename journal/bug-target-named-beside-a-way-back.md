@@ -6,8 +6,10 @@
 
 **Cause.** A quarter of the flows to its neighbours suffered just as much. They were tested only for harm to all of them, and so passed for well.
 
-**Fix.** A neighbour is not well if some of its flows suffer as the target's do, and others do not. It takes 7 nats, so one odd flow is not enough. A neighbour that is wholly sick does not count.
+**Fix.** The neighbours are not well if some share of their flows suffers as the target's do. It takes 3.5 nats over all of them. A neighbour that is wholly sick does not count.
 
-**Test.** The case is a row of `TestMendedClaims`. With this fix alone, it names only `return_path`.
+**Test.** The case is a row of `TestMendedClaims`.
+
+**Tried and failed.** Judging each neighbour alone held on one build, and let the claim back on the next.
 
 **Cost.** See [what these fixes cost together](bug-false-claims-on-fresh-seeds.md).

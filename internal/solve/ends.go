@@ -83,16 +83,20 @@ func (v *view) neighboursWell(end *rival) bool {
 	return total(beside)[v.cell%len(rates)] <= -v.Witness && unevenBy(end.on) <= 0 && !v.picksFlows(beside)
 }
 
-// picksFlows reports whether some flows to one target suffer as the panel does, and others do not. No host does that, but a way back does.
+// picksFlows reports whether some flows suffer as the panel does, though others to the same targets do not. No host does that, but a way back does.
 func (v *view) picksFlows(flows []*witness) bool {
-	sums := map[netip.Addr]gains{}
+	rate, byTarget := v.cell%len(rates), map[netip.Addr][]*witness{}
 	for _, w := range flows {
-		sum := sums[w.Flow.Tuple.Dst]
-		sum.add(&w.gain)
-		sums[w.Flow.Tuple.Dst] = sum
+		byTarget[w.Flow.Tuple.Dst] = append(byTarget[w.Flow.Tuple.Dst], w)
 	}
-	for _, sum := range sums {
-		if sum[v.cell%len(rates)+len(rates)] >= max(0, sum.even())+2*v.Witness {
+	sick := map[netip.Addr]bool{}
+	for addr, own := range byTarget {
+		sum := total(own)
+		sick[addr] = sum.evenness() > 0
+	}
+	sum := total(keep(flows, func(w *witness) bool { return !sick[w.Flow.Tuple.Dst] }))
+	for cell := rate + len(rates); cell < cells; cell += len(rates) {
+		if sum[cell] >= v.Witness {
 			return true
 		}
 	}

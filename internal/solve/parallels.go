@@ -117,7 +117,10 @@ func (v *view) addParallel(c *claim, l, p verdict.Link) {
 	switch harm := v.harmAcross(p); {
 	case harm <= -v.Witness:
 	case harm >= v.Bracket:
-		c.list(v.atlas, p)
+		// A fault earlier in the claim hurts the flows to other routers too, which widen it.
+		if c.list(v.atlas, p); l != c.Links[0] && v.router(p.Far).Kin != v.router(l.Far).Kin {
+			c.akin = including(c.akin, flows)
+		}
 	case v.age() < 2*v.Patience:
 		c.awaited = including(c.awaited, flows)
 	default:

@@ -56,3 +56,20 @@ func TestAnAddressThatSparesOtherFlowsMayHideAParallelLink(t *testing.T) {
 		}
 	}
 }
+
+func TestRoutersThatSufferFromAFaultEarlierInAClaimCountTowardItsWidth(t *testing.T) {
+	v := lossView(nil)
+	for i := range 40 {
+		probes := count{200, 6 * oneIf(i%2 == 0)}
+		v.addFlow("samyz", probes, true)
+		v.addFlow("sanxw", probes, true)
+	}
+	v.fit()
+	link := func(near, far rune) verdict.Link { return verdict.Link{Near: hopAddr(near), Far: hopAddr(far)} }
+	for akin, links := range [][]verdict.Link{{link('a', 'm')}, {link('s', 'a'), link('a', 'm')}} {
+		c := claim{Place: verdict.Place{Links: links}}
+		if v.addParallel(&c, link('a', 'm'), link('a', 'n')); len(c.Links) != len(links)+1 || len(c.akin) != akin {
+			t.Errorf("a claim on %v lists %v, with %d more routers", links, c.Links, len(c.akin))
+		}
+	}
+}
