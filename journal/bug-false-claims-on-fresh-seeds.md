@@ -36,3 +36,21 @@ The false claims came from 7 runs before and 5 after, so the fall may be chance.
 [`chain` 11013](bug-other-faults-outweighed-well-flows.md), [`chain` 11028](bug-first-router-outvoted.md), [`internet` 11030](bug-link-cleared-by-flows-the-other-way.md),
 [`internet` 11075](bug-limited-router-proved-too-much.md) and [`mesh` 11041](bug-parallel-link-cleared-too-soon.md).
 The earlier code had 5 false claims on the seeds from 7000 and 11 here: one such table gives the rate only within a factor of two.
+
+## What the fixes for those five cost
+
+They were measured together with those for [a two-sided address](bug-address-entered-from-both-sides.md), [an echo](bug-echo-borne-out-by-excused-replies.md) and [a hole](bug-span-over-a-limited-router.md).
+Two later changes are not in the figures: lookalike routers count toward a claim's width, and a target's neighbours are pooled.
+
+| | faults | named in 90 s; in 15 s | by one link | vague | false |
+| --- | --- | --- | --- | --- | --- |
+| `lab bench --loop --class plain --runs 30 --seed 13000`, before | 112 | 72; 54 | 51 | 1 | 0 |
+| after | 112 | 71; 51 | 52 | 4 | 0 |
+| `lab sweep --noiseless --networks 150 --sample 24 --seed 9000`, before | 2,078 | 816; 438 | 358 | 23 | 4 |
+| after | 2,078 | 812; 432 | 354 | 27 | 0 |
+
+The sweep's rows are the 2,308 cases that both programs finished. Its false claims guided the fixes, and the fresh runs had none to remove, so **a lower rate is not shown on unseen seeds.**
+The earlier program went on to all 3,600 cases, and made 3 more false claims, in `mesh` 9106 and `chain` 9143. Neither case is mended.
+Of the three new vague claims in the closed loop, two went with the first of the later changes.
+
+**A lead.** In `internet` 13005, before and after, a right segment keeps listing a parallel link that 3,214 probes cross with no loss. It is never cut down.
