@@ -79,8 +79,28 @@ func (v *view) neighboursWell(end *rival) bool {
 			from, v.Open = including(from, ends), including(v.Open, ends[1])
 		}
 	}
-	beside := total(keep(v.others, func(w *witness) bool { return !w.oneWay && slices.Contains(from, w.ends()) }))
-	return beside[v.cell%len(rates)] <= -v.Witness && unevenBy(end.on) <= 0
+	beside := keep(v.others, func(w *witness) bool { return !w.oneWay && slices.Contains(from, w.ends()) })
+	return total(beside)[v.cell%len(rates)] <= -v.Witness && unevenBy(end.on) <= 0 && !v.picksFlows(beside)
+}
+
+// picksFlows reports whether some flows suffer as the panel does, though others to the same targets do not. No host does that, but a way back does.
+func (v *view) picksFlows(flows []*witness) bool {
+	rate, byTarget := v.cell%len(rates), map[netip.Addr][]*witness{}
+	for _, w := range flows {
+		byTarget[w.Flow.Tuple.Dst] = append(byTarget[w.Flow.Tuple.Dst], w)
+	}
+	sick := map[netip.Addr]bool{}
+	for addr, own := range byTarget {
+		sum := total(own)
+		sick[addr] = sum.evenness() > 0
+	}
+	sum := total(keep(flows, func(w *witness) bool { return !sick[w.Flow.Tuple.Dst] }))
+	for cell := rate + len(rates); cell < cells; cell += len(rates) {
+		if sum[cell] >= v.Witness {
+			return true
+		}
+	}
+	return false
 }
 
 // lastRouterSuffers reports whether the router before a target loses replies at a rate like the target's. No sick host does that, but a way back does.
