@@ -10,4 +10,6 @@
 
 **Test.** `TestAgentsWithOneAddressAreDifferentPlaces`. The emulator gives each agent an address of its own, so the whole case was run only in namespaces: with 30% or 99% loss at one agent, no verdict opened in one run each.
 
-**Left.** Gateways with one address are still one router. The census of a dark agent, `byHost`, `inside` and the court's list of sick agents still go by address.
+[Gateways with one address](bug-gateways-with-one-address.md) had the same fault.
+
+**Left.** The census of a dark agent, `byHost`, `inside` and the court's list of sick agents still go by address.

@@ -186,6 +186,7 @@ func (h *Hub) post(reports []*shard.Report, d *shard.Directive) {
 func (h *Hub) reviewLimits() {
 	g := *h.Globals
 	g.Listed, g.Limits = h.centre.Limits(), h.centre.Rations()
+	limitGateways(g.Limits, g.Routers)
 	if !slices.Equal(g.Listed, h.Globals.Listed) || !maps.Equal(g.Limits, h.Globals.Limits) {
 		h.Globals = &g
 	}
@@ -195,6 +196,7 @@ func (h *Hub) reviewLimits() {
 func (h *Hub) name(verdicts []verdict.Verdict) []verdict.Verdict {
 	verdicts = slices.Clone(verdicts)
 	for i := range verdicts {
+		showPlainly(&verdicts[i])
 		h.Globals.Owners.Name(&verdicts[i], h.lists.Network)
 		// A host's own trouble hurts none of the prefixes that it stands for.
 		if v := &verdicts[i]; !bringHome(v, h.lists) && v.Impact != nil && v.Evidence != nil {

@@ -60,6 +60,7 @@ func resolve(job *aliasJob, before map[netip.Addr]seam.Router, lists *shard.List
 				views[i] = job.Seen[i].Unpack()
 			}
 			r.Result = alias.Resolve(views, job.Listed, before)
+			partGateways(r.Routers, before, views)
 			r.changed, r.owners = changes(before, r.Routers), owner.Map{}
 			if len(lists.Networks) > 0 {
 				r.owners = owner.Infer(views, r.Routers, lists.Network)

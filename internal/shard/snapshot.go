@@ -99,7 +99,7 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 	shard.chart = chart.New(m, s.Chart, shard.Routers)
 	shard.planner.Restore(s.Planner, lists.Forbidden)
 	prefix := func(dest netip.Addr) netip.Prefix { return shard.lists.Prefix(dest) }
-	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix}, s.Desk)
+	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix, Routers: shard.Routers}, s.Desk)
 	shard.planner.Steady, shard.tally.Leaving, shard.tally.Awaited = shard.desk.Steady, shard.shelve, shard.behind
 	return shard
 }

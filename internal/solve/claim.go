@@ -302,7 +302,7 @@ func (v *view) addRouter(c *claim, r *rival) {
 	var nexts []netip.Addr
 	wider := *c
 	for _, x := range r.on {
-		if far := &x.path[x.within.to]; x.sure && x.within.to < len(x.path)-1 && r.parts[x.part].panel[r.cell] >= v.Witness {
+		if far := &x.path[x.within.to]; x.sure && x.within.to < len(x.path)-1 && r.parts[x.part].panel[r.cell] >= v.Witness && !v.mayBeKnownLink(x) {
 			nexts = including(nexts, far.Kin)
 			wider.list(v.atlas, bounds{x.witness, x.within}.link())
 		}

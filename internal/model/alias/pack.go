@@ -14,6 +14,8 @@ type Packed struct {
 	// Steps is how many the view has.
 	Steps int
 	Bytes []byte
+	// Gateways are the view's, which are few.
+	Gateways []Gateway
 }
 
 // Pack copies the view.
@@ -50,7 +52,7 @@ func (v *View) Pack() *Packed {
 	for _, t := range v.Tests {
 		b = append(fields.AppendAddr(fields.AppendAddr(b, t.Addr), t.Other), byte(t.Finding))
 	}
-	return &Packed{len(v.Steps), b}
+	return &Packed{len(v.Steps), b, v.Gateways}
 }
 
 // Unpack undoes Pack. The zero Packed is an empty view. It panics on bytes that Pack did not write.
@@ -66,6 +68,7 @@ func (p *Packed) Unpack() *View {
 		}
 	}
 	v := &View{Sites: make([]string, count()), Addrs: make([]Address, count()), Tests: make([]evidence.AliasTest, count()), Steps: make([]Step, p.Steps)}
+	v.Gateways = p.Gateways
 	for i := range v.Sites {
 		v.Sites[i] = string(in.Take(count()))
 	}

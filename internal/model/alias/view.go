@@ -17,6 +17,14 @@ type View struct {
 	Addrs []Address
 	Steps []Step
 	Tests []evidence.AliasTest
+	// Gateways are left out of Addrs, since each may be another router at another site.
+	Gateways []Gateway
+}
+
+// Gateway is a private address that is a site's first hop.
+type Gateway struct {
+	Addr netip.Addr
+	Site string
 }
 
 // Address is one that a router has answered from.

@@ -94,6 +94,8 @@ type Setting struct {
 	Planner *planner.Planner
 	// Prefix returns the watched prefix of a destination.
 	Prefix func(netip.Addr) netip.Prefix
+	// Routers is the shard's copy of seam.Globals.Routers.
+	Routers map[netip.Addr]seam.Router
 }
 
 // Desk serves the trials of one shard. It is a deterministic core.

@@ -75,7 +75,7 @@ func (d *Desk) hops(p *topo.Path) []seam.Hop {
 	}
 	for i, l := range p.Links() {
 		h := &hops[p.TTL[i]-1]
-		h.Addr, h.RTT, h.Back = d.Map.Addr(d.Map.Links[l].Far), p.HopRTT(i), p.Back[i]
+		h.Addr, h.RTT, h.Back = d.addr(d.Map.Links[l].Far), p.HopRTT(i), p.Back[i]
 	}
 	return hops
 }

@@ -46,7 +46,7 @@ func (d *Desk) resolve(addrs []netip.Addr) []topo.AddrID {
 	}
 	ids := []topo.AddrID{}
 	for _, addr := range addrs {
-		ids = d.Map.FindAddrs(ids, addr)
+		ids = d.findAddrs(ids, addr)
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)

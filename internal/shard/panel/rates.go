@@ -39,6 +39,8 @@ type Load struct{ Rate, Share float32 }
 type End struct {
 	Near, Far topo.IP
 	Gap       uint8
+	// NearAt and FarAt are set for a gateway that is told apart by its site.
+	NearAt, FarAt seam.Locale
 }
 
 func (l Load) plus(o Load) Load { return Load{l.Rate + o.Rate, l.Share + o.Share} }
@@ -52,7 +54,7 @@ func (l Load) differs(told Load) bool {
 }
 
 func (e End) rate(l Load) seam.Rate {
-	return seam.Rate{Step: seam.Step{Near: e.Near.Addr(), Far: e.Far.Addr(), Gap: e.Gap}, PerSecond: l.Rate, Share: l.Share}
+	return seam.Rate{Step: seam.Step{Near: e.NearAt.Own(e.Near.Addr()), Far: e.FarAt.Own(e.Far.Addr()), Gap: e.Gap}, PerSecond: l.Rate, Share: l.Share}
 }
 
 // lookIsDue has the shards take turns, so that no cut pays for them all.
@@ -112,7 +114,7 @@ func (d *Desk) look() []seam.Rate {
 	starts := make([]start, len(m.Agents))
 	flush := func(s *start) {
 		if l := &m.Links[s.link]; s.link != 0 {
-			add(End{s.src, m.Addrs[l.Far].IP, l.Hidden}, s.load)
+			add(End{Near: s.src, Far: m.Addrs[l.Far].IP, Gap: l.Hidden, FarAt: d.locale(l.Far)}, s.load)
 		}
 	}
 	for id := range topo.FlowID(len(d.Flows)) {
@@ -140,7 +142,7 @@ func (d *Desk) look() []seam.Rate {
 		if f.Path.Tail == 0 {
 			lasts[last] = lasts[last].plus(load)
 		} else {
-			add(End{Near: m.Addrs[last].IP, Gap: f.Path.Tail}, load)
+			add(End{Near: m.Addrs[last].IP, Gap: f.Path.Tail, NearAt: d.locale(last)}, load)
 		}
 	}
 	for i := range starts {
@@ -148,7 +150,7 @@ func (d *Desk) look() []seam.Rate {
 	}
 	for id, load := range lasts {
 		if load.Rate > 0 {
-			add(End{Near: m.Addrs[id].IP}, load)
+			add(End{Near: m.Addrs[id].IP, NearAt: d.locale(topo.AddrID(id))}, load)
 		}
 	}
 	r.Looked, r.Flows = d.Tally.Now, flows
@@ -160,7 +162,7 @@ func (d *Desk) tellLinks(pass func(End, Load)) (rates []seam.Rate) {
 	for id, load := range d.sums {
 		if told := &d.Rates.Links[id]; load.differs(*told) {
 			l := &d.Map.Links[id]
-			step := End{d.Map.Addrs[l.Near].IP, d.Map.Addrs[l.Far].IP, l.Hidden}
+			step := End{Near: d.Map.Addrs[l.Near].IP, Far: d.Map.Addrs[l.Far].IP, Gap: l.Hidden, NearAt: d.locale(l.Near)}
 			if step.Near.Addr().IsPrivate() {
 				pass(step, load)
 			} else {
@@ -186,7 +188,8 @@ func (r *Rates) tellEnds(rates []seam.Rate, ends map[End]Load) []seam.Rate {
 		}
 	}
 	slices.SortFunc(changed, func(a, b End) int {
-		return cmp.Or(bytes.Compare(a.Near[:], b.Near[:]), bytes.Compare(a.Far[:], b.Far[:]), cmp.Compare(a.Gap, b.Gap))
+		return cmp.Or(bytes.Compare(a.Near[:], b.Near[:]), bytes.Compare(a.Far[:], b.Far[:]), cmp.Compare(a.Gap, b.Gap),
+			cmp.Compare(a.NearAt, b.NearAt), cmp.Compare(a.FarAt, b.FarAt))
 	})
 	for _, e := range changed {
 		rates = append(rates, e.rate(ends[e]))

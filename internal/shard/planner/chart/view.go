@@ -155,8 +155,11 @@ func (v *viewer) finish() *alias.View {
 	// index is one more than an address's place in the view.
 	index := make([]uint32, len(v.addrs))
 	for _, s := range v.steps {
-		// A private gateway address may be another router at each site.
-		if far := s.far; s.Flows > 0 && index[far] == 0 && v.m.Addrs[far].Site == 0 {
+		switch far, site := s.far, v.m.Addrs[s.far].Site; {
+		case s.Flows == 0 || index[far] != 0:
+		case site != 0:
+			view.Gateways = append(view.Gateways, alias.Gateway{Addr: v.m.Addr(far), Site: v.m.Sites[site].Name})
+		default:
 			a := v.addrs[far]
 			slices.SortFunc(a.Hosts, netip.Addr.Compare)
 			a.Addr, a.Hosts = v.m.Addr(far), slices.Compact(a.Hosts)
