@@ -98,6 +98,7 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 	for _, g := range vigils {
 		in.Bursts = in.Bursts || g.Harm.Bursts
 		in.Rhythm.add(g.Trial.Rhythm)
+		g.Trial.Rhythm.Spacing = in.Rhythm.Spacing
 		g.Until = in.Rhythm.over(in.Blinked)
 		if hurt, well = max(hurt, g.Hurt), max(well, g.Ended); g.Ended == 0 {
 			doubt, proved = cmp.Or(doubt, g.Doubt), false

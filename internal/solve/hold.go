@@ -52,6 +52,7 @@ func (v *view) review() {
 		f.Doubt = unproven
 	}
 	v.Worst = v.worst()
+	v.patchy = f.spares(v.cell)
 	bursts := f.Bursts || v.recurs
 	stage, since := v.repair(f.Rate*shares[v.cell/len(rates)]*0.8, bursts)
 	v.easing = stage == eased || f.Doubt == unproven
@@ -108,6 +109,9 @@ func (v *view) review() {
 		v.prove(nil, open)
 	}
 }
+
+// spares reports whether a fault inside the network, which fits a cell, seems to spare some of its flows.
+func (f *finding) spares(cell int) bool { return f.Kind == inNetwork && !f.Even && !isEven(cell) }
 
 // worst returns Worst with the present finding counted in.
 func (t *trial) worst() float64 {

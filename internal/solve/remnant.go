@@ -21,9 +21,9 @@ const (
 )
 
 // remnant is lessened if flows to several targets have gone on losing much since a time, and eased while that is still open.
-// Doubt falls from 1 to 0 as the calm lasts, since probes may be scarce. Beside another fault such flows may be its echo.
+// Doubt falls from 1 to 0 as the calm lasts, since probes may be scarce.
 func (v *view) remnant(since clock.Time, doubt float64) recovery {
-	if v.Worst == 0 || slices.ContainsFunc(v.faults, func(t *trial) bool { return t != v.trial && t.Finding.placed() }) {
+	if v.Worst == 0 {
 		return repaired
 	}
 	since = since.Add(time.Second) // The first second may hold the end of the fault.
@@ -32,13 +32,17 @@ func (v *view) remnant(since clock.Time, doubt float64) recovery {
 	var swept, open, live float64
 	need := make(map[*witness]float64, len(v.panel))
 	for _, w := range v.panel {
-		c := w.since(since)
+		all := w.since(since)
+		c := v.lessEcho(w, all)
 		missed, hurt := math.Pow(1-v.Worst, c.N), c.versus(v.over(rate), v.over(rate/8))
 		swept, live, need[w] = swept+1-missed, live+oneIf(c.N > 0), missed
-		if hurt >= v.Margin {
+		switch {
+		case hurt >= v.Margin:
 			targets = including(targets, w.Flow.Tuple.Dst)
-		} else if hurt > 0 {
+		case hurt > 0:
 			open, need[w] = open+hurt, 1+hurt
+		case all.K > c.K:
+			need[w] = max(missed, all.rate()) // Only more of its probes tell an echo on a few flows from light loss on all.
 		}
 	}
 	switch {
@@ -48,8 +52,54 @@ func (v *view) remnant(since clock.Time, doubt float64) recovery {
 		return repaired // So little loss on so few flows is background.
 	}
 	// Probes go to the head of the panel: first the flows that have lost some, then those that have had fewest.
+	// One target that goes on losing may be the first of several, so the sweep then takes in twice as many.
 	slices.SortStableFunc(v.panel, func(a, b *witness) int { return cmp.Compare(need[b], need[a]) })
-	if doubt > 0 && (open >= v.Bracket || swept < min(sweptFlows, live*2/3)*min(1, 2*doubt)) {
+	if doubt > 0 && (open >= v.Bracket || swept < min(sweptFlows*float64(1+len(targets)), live*2/3)*min(1, 2*doubt)) {
+		return eased
+	}
+	return repaired
+}
+
+// lessEcho returns a flow's count without its loss, if that may be its replies' at another fault.
+func (v *view) lessEcho(w *witness, c count) count {
+	if !w.oneWay && slices.ContainsFunc(v.faults, func(t *trial) bool {
+		return t != v.trial && t.Symptom == loss && t.Finding.placed() && within(loss, c.rate(), 0, t.Finding.Rate, 0)
+	}) {
+		c.K = 0
+	}
+	return c
+}
+
+// leastResidue is the least loss over all of a place's flows that is told from their calm.
+const leastResidue = 0.006
+
+// residue weighs light loss on a part of the flows, which the others outvote in a test flow by flow. The sum of the probes must rule it out.
+// After a named fault on all flows it is not asked, since such loss is then likelier on a way back.
+func (v *view) residue(rate float64, since clock.Time, doubt float64) recovery {
+	if v.Symptom != loss || !v.Live || !v.patchy {
+		return repaired
+	}
+	odds := newOdds(calmOf(pastCalm(v.Members), v.base, rate))
+	var all count
+	var sum gains
+	for _, w := range v.panel {
+		c := v.lessEcho(w, w.since(since.Add(time.Second)))
+		if v.limited.any(w.Flow, func(l *limit) bool { return l.Shown > 0 }) {
+			c.K = 0
+		}
+		all.add(c, 1)
+		sum.add(&odds.flow(c, false).gain)
+	}
+	some, more := math.Inf(-1), all.versus(odds.over(leastResidue), odds.base)
+	for cell := len(rates); cell < cells; cell++ {
+		if rates[cell%len(rates)]*shares[cell/len(rates)] >= leastResidue {
+			some = max(some, sum[cell])
+		}
+	}
+	switch {
+	case min(some, more) >= v.Margin:
+		return lessened
+	case min(some, more) >= v.Bracket, doubt > 0 && more > -v.Witness*doubt:
 		return eased
 	}
 	return repaired

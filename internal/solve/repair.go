@@ -37,19 +37,23 @@ func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 	if !over || v.unsureSince(since) {
 		return notEased, 0
 	}
+	since = v.easedAgain(since, bursts)
 	if bursts && v.struckSince(since) {
 		// A small burst is lost in the sum of a long calm.
 		if since = v.Rhythm.Struck; v.watched(since) < quietFor(true) {
 			return eased, since
 		}
 	}
+	if v.watched(since) < v.Rhythm.outlasts(v.Margin) {
+		return eased, since
+	}
 	// Harm that was no news needs no proof, and its finding hides other faults.
 	if !v.Finding.Quiet || v.Incident != 0 {
 		doubt := 1 - v.watched(since).Seconds()/wellFor.Seconds()
-		switch lesser, few := v.lesser(rate, since), v.remnant(since, doubt); {
-		case lesser >= v.Margin, few == lessened:
+		switch lesser, few, light := v.lesser(rate, since), v.remnant(since, doubt), v.residue(rate, since, doubt); {
+		case lesser >= v.Margin, few == lessened, light == lessened:
 			return lessened, since
-		case lesser > -max(v.Bracket*oneIf(v.Live), 1.5*v.Witness*doubt), few == eased:
+		case lesser > -max(v.Bracket*oneIf(v.Live), 1.5*v.Witness*doubt), few == eased, light == eased:
 			return eased, since
 		}
 	}
@@ -57,6 +61,20 @@ func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 		return eased, since
 	}
 	return repaired, since
+}
+
+// easedAgain returns when the loss that was left at some time ended too, or else that time. The sum of all since then would hold it for long.
+func (v *view) easedAgain(since clock.Time, bursts bool) clock.Time {
+	var left count
+	for _, w := range v.panel {
+		left.add(w.since(since), 1)
+	}
+	if v.Symptom == loss && v.patchy && left.versus(v.over(leastResidue), v.base) >= v.Bracket {
+		if later, over := v.healed(max(leastResidue, left.rate()-v.base), bursts); over {
+			return max(since, later)
+		}
+	}
+	return since
 }
 
 // unsureSince reports whether half the flows that were probed since a time may have left the suspect unseen.
@@ -78,10 +96,15 @@ func (v *view) lesser(rate float64, since clock.Time) float64 {
 		// A balancer may make some of a flow's replies late at any time.
 		return math.Copysign(math.Inf(1), float64(lateSince(ws, since)-max(leastLate, v.Excess/10)))
 	}
-	var sum gains
 	odds := newOdds(calmOf(pastCalm(v.Members), v.base, rate))
+	var sum, own gains
 	for _, w := range ws {
 		sum.add(&odds.flow(w.since(since), false).gain)
+		own.add(&odds.flow(v.lessEcho(w, w.since(since)), false).gain)
+	}
+	// Replies pick their ways by another hash, so an echo spares most flows of a fault that spared none.
+	if !v.patchy && sum.evenness() <= -v.Bracket {
+		sum = own
 	}
 	if some := slices.Max(sum[len(rates):]); uneven && some >= v.Bracket {
 		return some

@@ -15,6 +15,8 @@ type rhythm struct {
 	First, Struck clock.Time
 	// Well is when heavy loss was last seen to stop. Another trial may see it come back.
 	Well clock.Time
+	// Spacing is the mean time between clumps of loss that are too short to be timed one by one.
+	Spacing time.Duration
 	// Surged is set once a surge has been forgotten. That may have been a burst, and the next would not be seen to recur.
 	Surged bool
 }
@@ -30,7 +32,7 @@ func (r *rhythm) add(o rhythm) {
 		r.paused(o.Pause)
 		r.paused(o.Least)
 	}
-	r.Surged = r.Surged || o.Surged
+	r.Surged, r.Spacing = r.Surged || o.Surged, max(r.Spacing, o.Spacing)
 	r.First, r.Struck, r.Well = cmp.Or(r.First, o.First), max(r.Struck, o.Struck), max(r.Well, o.Well)
 }
 
@@ -56,12 +58,18 @@ func (r *rhythm) over(blinked clock.Time) clock.Time {
 	return max(r.Struck, blinked).Add(min(max(pauses*r.Pause, quietFor(true)), longestWait))
 }
 
+// outlasts returns how long a calm must be, to give so much evidence that clumps of loss have stopped. A few clumps understate their spacing.
+func (r *rhythm) outlasts(evidence float64) time.Duration {
+	return min(time.Duration(2*evidence)*r.Spacing, quietFor(true))
+}
+
 // timeBursts brings the trial's rhythm up to date. A recording has too few probes to show one.
 func (v *view) timeBursts() {
 	if v.Symptom != loss || !v.Live {
 		return
 	}
 	r := &v.Rhythm
+	r.Spacing = max(r.Spacing, v.spacing())
 	var last moment
 	var between count
 	// The counts may not reach back over a long pause, to the burst before it.
@@ -96,6 +104,29 @@ func (v *view) timeBursts() {
 	if v.p >= 2*heavy && clean(v.p) {
 		r.Well = max(r.Well, slotTime(last.at))
 	}
+}
+
+// spacing is how far apart clumps of loss must be, for neighbouring slots to differ as much more than chance as they do.
+// Probes that one clump takes are a single piece of evidence, so only time can show that such loss is over.
+func (v *view) spacing() time.Duration {
+	const byChance = 0.75 // Steady loss gives no more evidence than this for each pair of slots.
+	var evidence, weights, mean, excess float64
+	for i := 1; i < len(v.course) && v.gain >= v.Margin; i++ {
+		a, b := v.course[i-1], v.course[i]
+		if b.at != a.at+1 || a.at < v.began || b.at > v.ended || min(a.all.N, b.all.N) < 4 {
+			continue
+		}
+		p, off := count{a.all.N + b.all.N, a.all.K + b.all.K}.rate(), a.all.rate()-b.all.rate()
+		weight := 1 / (1/a.all.N + 1/b.all.N)
+		weights, mean, excess = weights+weight, mean+weight*p, excess+weight*off*off-p*(1-p)
+		if p > 0 {
+			evidence += a.all.versus(max(a.all.rate(), 1e-6), p) + b.all.versus(max(b.all.rate(), 1e-6), p) - byChance
+		}
+	}
+	if evidence < v.Hurt || excess <= 0 {
+		return 0
+	}
+	return time.Duration(float64(slotLength) * excess * weights / (2 * mean * mean))
 }
 
 func (v *view) isBurst(c count) bool {

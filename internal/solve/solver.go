@@ -187,9 +187,16 @@ func (s *Solver) conclude() {
 	}
 	tried := map[charge]bool{}
 	var closings []*closing
+	// Of two trials at one place the first goes on, unless only the other has ruled out a limit.
+	proven := map[charge]bool{}
+	for _, t := range s.Trials {
+		if t.testing() && t.Dosed && t.end == notYet && t.Symptom == loss {
+			proven[charge{t.Symptom, t.Suspect}] = true
+		}
+	}
 	for _, t := range s.Trials {
 		key, likeliest := charge{t.Symptom, t.Suspect}, charge{t.Symptom, cmp.Or(t.Likeliest, t.Suspect)}
-		if (tried[key] || tried[likeliest]) && t.testing() && t.end == notYet {
+		if (tried[key] || tried[likeliest] || proven[key] && !t.Dosed && t.Incident == 0) && t.testing() && t.end == notYet {
 			t.end = wasDouble
 		} else if t.end == notYet {
 			tried[key], tried[likeliest] = true, true

@@ -10,7 +10,7 @@ import "slices"
 func (v *view) shedSurge(spells [][]dose, outage float64) bool {
 	doses := slices.Concat(spells...)
 	all := pooled(doses)
-	dead := slices.ContainsFunc(doses, func(d dose) bool { return d.N >= 10 && d.K == d.N })
+	dead := slices.ContainsFunc(doses, dose.dead)
 	if !v.testing() || v.Suspect.isEnd() || outage >= v.Hurt || dead || v.recurs {
 		return false
 	}
@@ -31,3 +31,6 @@ func (v *view) shedSurge(spells [][]dose, outage float64) bool {
 	}
 	return end != 0
 }
+
+// dead reports whether enough probes were all lost to show an outage.
+func (c count) dead() bool { return c.N >= 10 && c.K == c.N }

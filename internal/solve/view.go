@@ -51,8 +51,8 @@ type view struct {
 	course []moment
 	// active holds the slots in which the panel suffered. Probes of other times clear nothing.
 	active map[int64]bool
-	// began is the first of those, and lately the first of their last third.
-	began, lately int64
+	// began is the first of those, lately the first of their last third, and ended the last.
+	began, lately, ended int64
 	// taken counts the members that an earlier finding explains.
 	taken int
 	// bursts is set if there were calm times, and recurs if harm came after one. A repair is a calm with none.
@@ -83,6 +83,8 @@ type view struct {
 	atLast string
 	// easing is set while more probes would show sooner whether a finding is repaired.
 	easing bool
+	// patchy is set if the harm spared some flows or had no place.
+	patchy bool
 	// tested are the flows that the dose test has weighed, and these its evidence.
 	tested               []*witness
 	faultOdds, limitOdds float64
@@ -230,7 +232,9 @@ func (v *view) findActive() {
 		v.began, v.lately = course[0].at, course[end*2/3].at
 	}
 	for _, m := range course[:end] {
-		v.active[m.at] = m.all.N > 0 && (!v.bursts || !calm(m))
+		if v.active[m.at] = m.all.N > 0 && (!v.bursts || !calm(m)); v.active[m.at] {
+			v.ended = m.at
+		}
 	}
 }
 
@@ -247,6 +251,9 @@ func (v *view) start() (start int) {
 			if step := before.versus(max(before.rate(), 1e-4), total.rate()) + after.versus(after.rate(), total.rate()); step > most {
 				most, start = step, i
 			}
+		}
+		if m.all.dead() {
+			break // The harm has begun. The calm between two outages would hide the first.
 		}
 		before.add(m.all, 1)
 	}

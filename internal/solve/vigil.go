@@ -59,8 +59,8 @@ type vigil struct {
 	Hushed bool
 	// Dark are the agents whose flows show nothing meanwhile.
 	Dark []place
-	// Kin is set once it has drawn other flows than the harm's own.
-	Kin bool
+	// Kin is set once it has drawn other flows in place of the harm's own, and Swept once it has beside them.
+	Kin, Swept bool
 }
 
 // vigilWindow is how long a vigil keeps its counts. It has time to gather scarce ones.
@@ -121,7 +121,25 @@ func (g *vigil) draw(c *court) {
 			return
 		}
 	}
+	g.callKin(c)
+}
+
+// sweep adds other flows to those of a loss that has eased, and reports whether it had yet to. What is left may be on them.
+func (g *vigil) sweep(c *court) bool {
+	if g.Swept || g.Kin || g.Harm.Symptom != loss {
+		return false
+	}
+	g.Swept = true
+	if g.callKin(c); !g.Harm.Place.isEnd() {
+		g.Trial.call(c, call{Place: g.Harm.Place}, c.selector(g.Harm.Place), c.Controls, c.ControlRate)
+	}
+	return true
+}
+
+// callKin calls for flows between the same ends as the harm's.
+func (g *vigil) callKin(c *court) {
 	const each = 4
+	t, d := g.Trial, c.selector(g.Harm.Place)
 	for _, f := range g.Harm.Flows {
 		d.Site, d.Dest = f.Site, f.Tuple.Dst
 		t.call(c, call{Place: t.Suspect}, d, each, c.ControlRate/float64(len(g.Harm.Flows)))
@@ -230,7 +248,12 @@ func (g *vigil) weigh(v *view) {
 		rate, v.cell = rate*shares[2], v.cell+2*len(rates)
 	}
 	h.Bursts = h.Bursts || v.recurs || v.gain >= v.Margin && v.start() > 0
+	v.patchy = !h.Placed || !h.Even && !h.Place.isEnd()
 	stage, since := v.repair(rate, h.Bursts)
+	if stage != notEased && g.sweep(v.court) {
+		stage = min(stage, lessened)
+	}
+	v.easing = stage == eased
 	v.why = fmt.Sprintf("vigil %d: %.3f over %.3f", stage, rate, h.Calm)
 	var sum gains
 	for _, w := range v.panel {
@@ -285,13 +308,17 @@ func (g *vigil) prescribe(v *view) {
 	}
 	dose := easingDose
 	// Few probes would miss most bursts of a light loss, and so their rhythm.
-	if g.Doubt != "" || v.now.Sub(g.Hurt) < v.Patience && !(g.Harm.Bursts && g.Harm.Rate < heavy && v.Symptom == loss) {
+	if g.Doubt != "" && !v.easing || v.now.Sub(g.Hurt) < v.Patience && !(g.Harm.Bursts && g.Harm.Rate < heavy && v.Symptom == loss) {
 		dose = holdDose / 2
 	}
 	fresh := keep(v.panel, func(w *witness) bool { return !slices.Contains(heard, w) })
 	slices.Reverse(fresh)
 	want := prescription{}
-	want.share(append(heard, fresh...), v.Controls, v.PanelRate*dose*v.plenty())
+	most := v.Controls
+	if v.patchy && v.Worst < heavy {
+		most *= 2
+	}
+	want.share(append(heard, fresh...), most, v.PanelRate*dose*v.plenty())
 	v.Wants = nil // It takes no part in the sharing out of limits.
 	v.ask(want)
 }

@@ -4,6 +4,7 @@ package accuracy
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
@@ -67,9 +68,74 @@ func TestFlapsThatSlowDownKeepTheirVerdict(t *testing.T) {
 	check(t, slowing(35, 125, 95).run(t))
 }
 
-func TestKnownFlapsHaveNoVerdictAfterAMinute(t *testing.T) {
+// On the first day a trial took its second outage for the onset. On the second, the trial that had ruled out a limit was dropped as a double.
+func TestFlapsHaveAVerdictWithinAMinute(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, slowing(34, 124, 94).run(t))
+	for _, begins := range []float64{34, 38} {
+		e := slowing(begins, begins+90, begins+60)
+		e.to, e.repaired = e.from+10, false
+		check(t, e.run(t))
+	}
+}
+
+// narrowsBeside has a link's loss narrow to a tenth of its flows, while another link loses a part of all.
+func narrowsBeside(loss float64) ending {
+	events := []object{lossy(35, 0, "m3-n3", loss, 0), lossy(40, 90, "m1-n1", 0.5, 0), lossy(90, 0, "m1-n1", 0.5, 0.1)}
+	return ending{links: plain, events: events, from: 70, to: 130, want: func(vs []verdict.Verdict) bool { return len(vs) > 1 && someOpen(vs[:1]) && someOpen(vs[1:]) }}
+}
+
+func TestLossThatNarrowsBesideALighterFaultKeepsItsVerdict(t *testing.T) {
+	t.Parallel()
+	check(t, narrowsBeside(0.05).run(t))
+}
+
+// repairedBeside repairs a link at 90 s, while the replies of some of its flows cross another that is lossy.
+func repairedBeside(more ...object) ending {
+	back := lossy(20, 0, "m3-n3", 0.05, 0)
+	back["from"] = "n3"
+	return ending{links: plain, events: append(more, back, lossy(40, 90, "m1-n1", 0.3, 0)), from: 130, to: 135, want: func(vs []verdict.Verdict) bool {
+		return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State == verdict.Cleared && len(v.Links) > 0 })
+	}}
+}
+
+func TestARepairClearsBesideANamedFault(t *testing.T) {
+	t.Parallel()
+	check(t, repairedBeside(lossy(20, 0, "m3-n3", 0.05, 0)).run(t))
+}
+
+func TestLossWithNoNameThatEasesKeepsItsVerdict(t *testing.T) {
+	t.Parallel()
+	events := []object{lossy(40, 90, "z-e1", 0.3, 0), lossy(90, 160, "z-e1", 0.04, 0.25)}
+	check(t, ending{links: plain, events: events, from: 65, to: 160, want: someOpen, repaired: true}.run(t))
+}
+
+// On these days loss on some flows eased and moved to others, or came in clumps of 20 and 100 ms.
+func TestLightOrClumpedLossIsNoRepair(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{20325, 20061, 20271, 20139} {
+		runDay(t, seed, mustEndWell)
+	}
+}
+
+// TestKnownLossEndings runs the written days on which a verdict of loss is cleared, held or reopened wrongly.
+func TestKnownLossEndings(t *testing.T) {
+	t.Parallel()
+	twice := []object{lossy(30, 40, "m1-n1", 1, 0), lossy(50, 60, "m1-n1", 1, 0)}
+	elsewhere := []object{lossy(40, 70, "m1-n1", 0.3, 0), lossy(82, 0, "a-m1", 0.3, 0)}
+	for name, e := range map[string]ending{
+		"loss narrows beside a fault that is as heavy": narrowsBeside(0.5),
+		"a link is repaired beside a lossy way back":   repairedBeside(),
+		"a first pause follows a long spell":           {links: plain, events: twice, from: 40, to: 60, want: someOpen},
+		"a pause is far longer than those before":      {links: plain, events: append(flaps(70), lossy(120, 122, "m1-n1", 1, 0)), from: 70, to: 122, want: someOpen},
+		"another link fails just after a repair": {links: plain, events: elsewhere, from: 81, to: 110, want: func(vs []verdict.Verdict) bool {
+			return len(vs) > 0 && noneOpen(vs[:1])
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.MayShow(t, e.run(t))
+		})
+	}
 }
 
 // The second fault hurts the same flows as the first, so it passes for a relapse until it is placed.
