@@ -1,6 +1,6 @@
 # Light loss in short clumps was cleared between them
 
-**Found by** random days in virtual time: 20139, 20238 and 20271, three of the 30 days of bursts.
+**Found by** random days in virtual time: 20139, 20238 and 20271, all days of bursts.
 
 **How it showed.** A link lost 3% in bursts of 20 to 100 ms. Its verdict was `cleared` after 4 to 10 s without one.
 

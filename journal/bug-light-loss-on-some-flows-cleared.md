@@ -20,5 +20,11 @@ Neither 5 s of grace for that finding, nor judging the past by the dated onset, 
 
 **Tests.** `TestLightOrClumpedLossIsNoRepair`, `TestLossWithNoNameThatEasesKeepsItsVerdict`, `TestLossThatNarrowsBesideALighterFaultKeepsItsVerdict`, `TestARepairClearsBesideANamedFault`.
 
-**Left.** 5% on an eighth of the flows is at the edge of the background, and can still be cleared (days 7026 and 20281). `TestKnownLossEndings` has the rest.
+**Left.** 5% on an eighth of the flows is at the edge of the background, and can still be cleared (day 20281 did with an earlier form of the fix). `TestKnownLossEndings` has the rest.
 A first pause after a long spell cannot be mended: until the loss is back it is a repair in every probe, and a repair must clear after 4 s.
+
+**Measured** on days 20000 to 20329 with 6 agents, together with the fixes for [clumps](bug-clumped-loss-cleared.md) and [flaps](bug-flaps-with-no-verdict.md). These days also found the causes, so they are no fresh sample.
+False all-clears fell from 7 to 1, and stuck verdicts from 8 to 4. No rule here aims at those four, which may have gone by luck.
+What is left: a policer that probes keep full (20022, 20270), delay that is probably a balancer's (20090), and names that the scorer does not tie to the fault (20239, 20253).
+
+**Cost.** On 27 of those days, the median time from a repair to `cleared` went from 7.6 to 7.8 s for names, and from 13 to 17 s for harm with no name.
