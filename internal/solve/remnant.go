@@ -63,7 +63,7 @@ func (v *view) remnant(since clock.Time, doubt float64) recovery {
 // lessEcho returns a flow's count without its loss, if that may be its replies' at another fault.
 func (v *view) lessEcho(w *witness, c count) count {
 	if !w.oneWay && slices.ContainsFunc(v.faults, func(t *trial) bool {
-		return t != v.trial && t.Symptom == loss && t.Finding.placed() && within(loss, c.rate(), 0, t.Finding.Rate, 0)
+		return !t.is(v.trial) && t.Symptom == loss && t.Finding.placed() && within(loss, c.rate(), 0, t.Finding.Rate, 0)
 	}) {
 		c.K = 0
 	}

@@ -155,12 +155,7 @@ func (s *Solver) weigh(cut *seam.Cut) {
 	for _, in := range s.Incidents {
 		c.listed += int(oneIf(in.InNetwork))
 	}
-	for _, t := range s.Trials {
-		if t.faulty() {
-			c.faults = append(c.faults, t)
-			c.noteFaulty(t)
-		}
-	}
+	c.noteFaults(s.Trials)
 	parallel.Each(runtime.GOMAXPROCS(0), len(s.Trials), func(_, i int) {
 		if t := s.Trials[i]; t.due(c) {
 			t.look(c)
