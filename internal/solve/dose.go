@@ -373,7 +373,7 @@ func (v *view) answered() (sum float64) {
 // A silent flow's first losses are reported late and pass for calm, so new flows show nothing.
 func (v *view) wasWell() bool {
 	now, carried := steady(v.gauges.across(v.selector(v.Suspect)))
-	return carried >= now/3 && slices.ContainsFunc(v.panel, func(w *witness) bool { return w.Flow.Moved || w.Flow.Since < v.Onset.Add(-2*v.Patience) })
+	return carried >= now/3 && (v.longWell() || slices.ContainsFunc(v.panel, func(w *witness) bool { return w.Flow.Moved || w.Flow.Since < v.Onset.Add(-2*v.Patience) }))
 }
 
 // spells returns the doses of each whole slot, parted where the trial changed its load. Of the load that
