@@ -247,7 +247,8 @@ func (s *Solver) fileWorry(w *worry, folders map[int]folder) {
 // causes returns the placed faults that the replies of a worry's flows may cross.
 func (s *Solver) causes(w *worry) (causes []*incident) {
 	for _, in := range s.Incidents {
-		if s.coincide(in, w) && within(w.Symptom, w.Rate, w.Excess, in.Rate, in.Excess) {
+		// Flows that end at a router are no echo. Only a name that stands may speak for them.
+		if (w.Reason != deadEnd || in.Verdict.State == verdict.Named) && s.coincide(in, w) && within(w.Symptom, w.Rate, w.Excess, in.Rate, in.Excess) {
 			causes = append(causes, in)
 		}
 	}

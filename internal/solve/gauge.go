@@ -39,6 +39,10 @@ type lane struct {
 
 const busyGap = 40
 
+func (l *lane) spent(now clock.Time) bool {
+	return len(l.Rates) == 0 && l.Load.Newest < slotOf(now)-loadSlots
+}
+
 type laneRate struct {
 	Shard       int
 	Rate, Share int64
@@ -52,6 +56,8 @@ type gauges struct {
 	Total, Fleet int64
 	// Background counts all probes of the last minutes.
 	Background count
+	// Dark holds the links that have lost their lanes, oldest first. It is replaced, never changed.
+	Dark []darkLink
 
 	lanes      map[seam.Step]*lane
 	byPlace    map[place]*gauge
@@ -80,7 +86,8 @@ func placesOf(at *atlas, s seam.Step) (places [2]place) {
 
 // reindex rebuilds what is derived, and drops the steps and gauges that nothing crosses any more.
 func (gs *gauges) reindex(now clock.Time) {
-	gs.Lanes = slices.DeleteFunc(gs.Lanes, func(l *lane) bool { return len(l.Rates) == 0 && l.Load.Newest < slotOf(now)-loadSlots })
+	gs.darken(now)
+	gs.Lanes = slices.DeleteFunc(gs.Lanes, func(l *lane) bool { return l.spent(now) })
 	gs.All = slices.DeleteFunc(gs.All, func(g *gauge) bool { return g.Rate == 0 })
 	gs.link()
 }

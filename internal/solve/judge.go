@@ -153,6 +153,11 @@ func (v *view) try() {
 		return
 	}
 	v.Rise = max(v.meanRise(), v.p*shares[v.cell/len(rates)]/2)
+	if v.endsAt = v.findDeadEnd(); v.endsAt.IsValid() {
+		v.why = deadEnd
+		v.giveUp(nil)
+		return
+	}
 	if v.turnBack() {
 		return
 	}
@@ -478,7 +483,9 @@ func (v *view) giveUp(open []*rival) {
 	default:
 		w.Reason, w.WayBack, w.Sites, w.Prefixes = mayBeLimit, false, nil, nil
 	}
-	if !w.WayBack {
+	if v.endsAt.IsValid() {
+		w.Candidates = v.waysOn(v.endsAt)
+	} else if !w.WayBack {
 		if w.Candidates = v.candidates(open); len(open) > 0 && open[0].Kind == router && open[0].several {
 			w.Candidates = slices.Insert(w.Candidates, 0, v.shown(open[0]))
 		}

@@ -17,6 +17,7 @@ const (
 	lastRouter   = verdict.LastRouter
 	wholeSite    = verdict.WholeSite
 	oneAgent     = verdict.OneAgent
+	deadEnd      = verdict.DeadEnd
 	drained      = verdict.Drained
 	blind        = verdict.Unwatched
 	unprobed     = verdict.Unprobed

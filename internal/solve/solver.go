@@ -80,7 +80,7 @@ func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	s.calm()
 	s.alarms = s.easing(s.ringing(append(s.alarms[:0], alarms...)))
 	s.open(s.alarms)
-	verdicts := append(s.unmute(s.publish(s.Now.Sub(before))), s.inherit(cut.Inherited)...)
+	verdicts := append(s.sayDeadEnds(s.unmute(s.publish(s.Now.Sub(before)))), s.inherit(cut.Inherited)...)
 	return verdicts, s.orders()
 }
 
@@ -95,7 +95,7 @@ func inBlocks(n int, do func(i int)) {
 }
 
 func (s *Solver) court() *court {
-	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, sick: s.sickAgents(), stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, logger: s.Log}
+	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, sick: s.sickAgents(), stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, wasDeadEnd: s.wasDeadEnd, logger: s.Log}
 }
 
 func (s *Solver) indexFindings() {

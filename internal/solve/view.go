@@ -33,9 +33,10 @@ type court struct {
 	// busy is set while so many trials run that only the promising ones are looked at in every cut.
 	busy bool
 	// echoes reports whether a named fault may be what hurts the replies of a trial's flows.
-	echoes    func(*worry) bool
-	logger    func(string)
-	explained func(symptom, *seam.Flow, *trial) bool
+	echoes     func(*worry) bool
+	wasDeadEnd func(router netip.Addr) bool
+	logger     func(string)
+	explained  func(symptom, *seam.Flow, *trial) bool
 }
 
 // A view is a trial's evidence as it stands at one look.
@@ -79,6 +80,8 @@ type view struct {
 	claim     *claim
 	near, far float64
 	why       string
+	// endsAt is the router past which the paths of the flows that suffer are not known, if there is one.
+	endsAt netip.Addr
 	// atLast is shown in place of why, where that is mayBeEnds.
 	atLast string
 	// easing is set while more probes would show sooner whether a finding is repaired.

@@ -29,6 +29,8 @@ type harm struct {
 	Worst float64
 	// Shared is set if it has no place, and hurt several agents. Its Flows may yet all be one agent's.
 	Shared bool
+	// Adrift is set if its Flows end at a router. No others are known to take their way.
+	Adrift bool
 	// Usual is set if it may be how the flows are from now on, as after a reroute or behind a balancer.
 	Usual bool
 	// Rerouted is when routes changed under a delay that has no place, and Detour what they added to it.
@@ -115,6 +117,10 @@ func (s *Solver) newVigil(h harm) *vigil {
 func (g *vigil) draw(c *court) {
 	t, d := g.Trial, c.selector(g.Harm.Place)
 	t.Calls, t.Drawn, g.Kin = t.Calls[:min(len(t.Calls), 100)], c.now, true
+	if g.Harm.Adrift {
+		g.drawStranded(c)
+		return
+	}
 	if g.Harm.Placed {
 		t.call(c, call{Place: t.Suspect}, d, max(c.Controls, c.Panel*int(oneIf(t.Worst >= heavy))), c.ControlRate)
 		if t.Symptom == loss {
@@ -164,6 +170,9 @@ func (g *vigil) look(c *court) {
 	} else if t.Symptom == delay {
 		g.lendUsual()
 		g.allowDetour()
+	}
+	if g.Harm.Adrift {
+		g.keepStranded()
 	}
 	g.keepPaths()
 	v := t.view(c)

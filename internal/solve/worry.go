@@ -114,6 +114,9 @@ func (v *view) worryOf() *worry {
 		Symptom: v.Symptom, Place: v.Suspect, Flows: w.Sufferers, Rate: v.p, Calm: calmOf(before, v.base, v.p), Excess: v.Excess,
 		Onset: v.Onset, Even: w.Even, Bursts: v.recurs || v.Rhythm.Surged, News: v.wereWell(before), Recorded: !v.Live, Usual: v.Symptom == delay && v.p < rises[delay][0], Size: v.p * min(1, w.Reach.Share),
 	}
+	if v.endsAt.IsValid() {
+		v.strand(w)
+	}
 	return w
 }
 
@@ -271,12 +274,7 @@ func (s *Solver) mostlyAcross(flows []*seam.Flow, p place) bool {
 }
 
 // suspects returns the links of its candidates.
-func (w *worry) suspects() (links []verdict.Link) {
-	for _, p := range w.Candidates {
-		links = append(links, p.Links...)
-	}
-	return links
-}
+func (w *worry) suspects() []verdict.Link { return linksOf(w.Candidates) }
 
 // wide reports whether it is more than one host's trouble. That would spare none of the host's flows.
 func (w *worry) wide() bool { return len(w.Reach.Prefixes) > 1 || w.Spares }

@@ -16,6 +16,7 @@ const (
 	LastRouter   = "all targets behind one router suffer, and a fault in it would look the same as a fault in them"
 	WholeSite    = "all probes from one site suffer, even those to its own gateway"
 	OneAgent     = "only one agent sees the harm, though others probe the same place"
+	DeadEnd      = "flows end at one router, and no trace shows by which of its branches they leave it"
 	Drained      = "no traffic crosses the place any more, so nothing shows whether it has been repaired"
 	Unwatched    = "the agents that watched the place have stopped reporting, so nothing shows whether it has been repaired"
 	Unprobed     = "nothing probes the place any more, so nothing shows whether it has been repaired"

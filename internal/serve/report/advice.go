@@ -21,6 +21,7 @@ var advice = map[string]string{
 	verdict.WholeSite:    "Check the agents' hosts, the switch and the gateway at that site before calling any provider.",
 	verdict.OneAgent:     "Check that agent's host and its program before calling any provider. If they are well, test the place from that host's own address.",
 	verdict.UnlikeALimit: "Treat it as a fault. See whether real traffic on this path retransmits more, and ask the operators of the suspects to check them.",
+	verdict.DeadEnd:      "Check that router's branches, and first any that has just been added or put back.",
 	verdict.Drained:      "Have the link's operator confirm a repair before routes move back onto it.",
 	verdict.Unwatched:    "Bring back the agents that Health shows as silent. Until then take the fault to be still there.",
 	verdict.Unprobed:     "See whether its targets were unlisted or forbidden, or its agents stopped. Take the fault to be still there: with no probes, this ends as unconfirmed in 10 minutes.",

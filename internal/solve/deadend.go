@@ -1,0 +1,300 @@
+package solve
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+// A trace into a black hole stops short, so a flow that moves onto a dead branch keeps the rest of its old path.
+// Hops that its own traces no longer reach are no proof of where it goes.
+
+const (
+	// At least leastAdrift flows must show a dead end, and about mostAdrift are watched.
+	leastAdrift, mostAdrift = 3, 64
+	// So many flows beside them are enough to show that their router has rehashed.
+	besideTraced = 32
+	// An agent traces a dead flow again about once in deadTraced.
+	deadTraced = 90 * time.Second
+	// A link that has lost its flows is remembered for darkFor, among the mostDark latest.
+	darkFor, mostDark = 24 * time.Hour, 4096
+)
+
+// A darkLink is one that no steady probes have crossed since a time.
+type darkLink struct {
+	Step  seam.Step
+	Since clock.Time
+}
+
+// darken remembers the links that are about to be dropped for want of probes.
+func (gs *gauges) darken(now clock.Time) {
+	dark := slices.DeleteFunc(slices.Clone(gs.Dark), func(d darkLink) bool { return now.Sub(d.Since) > darkFor || gs.lanes[d.Step] != nil })
+	for _, l := range gs.Lanes {
+		if l.spent(now) && l.Step.Far.IsValid() && l.Step.Gap == 0 {
+			dark = append(dark, darkLink{l.Step, now})
+		}
+	}
+	gs.Dark = dark[max(0, len(dark)-mostDark):]
+}
+
+// branches returns the links out of a router. Those come first that traces once showed, but to whose routers it now sends no probes.
+func (c *court) branches(router netip.Addr) (links []verdict.Link, dark int) {
+	var lit, unlit []seam.Step
+	near := c.kinOf(router)
+	for _, addr := range near {
+		for _, l := range c.gauges.from[addr] {
+			if l.Step.Far.IsValid() && len(l.Rates) > 0 {
+				lit = append(lit, l.Step)
+			} else if l.Step.Far.IsValid() && l.Step.Gap == 0 {
+				unlit = append(unlit, l.Step)
+			}
+		}
+	}
+	for _, d := range slices.Backward(c.gauges.Dark) {
+		if slices.Contains(near, d.Step.Near) {
+			unlit = append(unlit, d.Step)
+		}
+	}
+	list := func(s seam.Step) {
+		if !slices.ContainsFunc(links, func(l verdict.Link) bool { return l.Far == s.Far }) {
+			links = append(links, verdict.Link{Near: s.Near, Far: s.Far, HiddenHops: int(s.Gap)})
+		}
+	}
+	for _, s := range unlit {
+		if !slices.ContainsFunc(lit, func(o seam.Step) bool { return o.Far == s.Far }) {
+			list(s)
+		}
+	}
+	dark = len(links)
+	for _, s := range lit {
+		list(s)
+	}
+	return links, dark
+}
+
+func (w *witness) dead() bool { return w.N >= 2 && w.K == w.N }
+
+// stop returns the TTL of the last router that a dead flow's own traces reach, or 0 if none has shown that it stops short.
+func (v *view) stop(w *witness) int {
+	f := w.Flow
+	if f.Stranded {
+		return len(f.Hops)
+	}
+	if f.Traced == f.Since || f.Traced < min(v.Onset, v.now.Add(-deadTraced)) {
+		return 0
+	}
+	for ttl := len(f.Hops); ttl > 0; ttl-- {
+		if c := w.hopAt(ttl); f.Hops[ttl-1].Addr.IsValid() && (f.Hops[ttl-1].Fresh || c.K < c.N) {
+			return ttl
+		}
+	}
+	return 0
+}
+
+// findDeadEnd returns the router at which most of the panel's harm ends, if those flows may have left it by a branch that their paths do not show.
+func (v *view) findDeadEnd() (router netip.Addr) {
+	if v.Symptom != loss || !v.Live {
+		return router
+	}
+	ends, stopped := map[netip.Addr]int{}, 0
+	var lost, lostAll float64
+	for _, w := range v.panel {
+		if lost += w.K; !w.dead() {
+			continue
+		}
+		lostAll += w.K
+		if ttl := v.stop(w); ttl > 0 {
+			kin := w.path[ttl].Kin
+			if ends[kin], stopped = ends[kin]+1, stopped+1; ends[kin] > ends[router] {
+				router = kin
+			}
+		}
+	}
+	if 2*lostAll <= lost || ends[router] < leastAdrift || 2*ends[router] <= stopped || !v.adrift(router) {
+		return netip.Addr{}
+	}
+	return router
+}
+
+// An outlet counts the flows whose paths leave a router for one address. Of the dead ones, some are seen to stop at the router, and none to get past.
+type outlet struct{ well, dead, stopped int }
+
+// adrift reports whether the flows that end at a router are not shown to die on the links that their paths have.
+// A link on which all flows die is shown. One that spares some is too, unless there is a sign of a dead branch beside it.
+func (v *view) adrift(router netip.Addr) bool {
+	outlets, stranded := v.outlets(router)
+	var certain, unsure, sick int
+	for _, o := range outlets {
+		if o.well < 2 || 16*o.well < o.dead {
+			certain += o.stopped
+			continue
+		}
+		if unsure += o.stopped; o.dead >= 2 && 16*o.dead >= o.well {
+			sick++
+		}
+	}
+	if stranded+unsure < leastAdrift || certain > stranded+unsure {
+		return false
+	}
+	_, dark := v.branches(router)
+	return stranded >= unsure || sick > 1 || dark > 0 || v.wasDeadEnd(router) || len(v.faultsOut[faultyRouter{loss, router}]) > 0 || v.mayHaveRehashed(router, outlets)
+}
+
+// wasDeadEnd reports whether an open verdict has flows that end at the router. A later trial would not see the moves that they began with.
+func (s *Solver) wasDeadEnd(router netip.Addr) bool {
+	return slices.ContainsFunc(s.Incidents, func(in *incident) bool {
+		return in.open() && slices.ContainsFunc(in.Harms, func(h harm) bool { return h.Adrift && s.kin(h.Place.Far, router) })
+	})
+}
+
+// mayHaveRehashed has the flows on a router's other branches traced again, and reports whether it has yet to be seen that they kept their ways.
+// A new branch may take its flows from just one of the others, but that one then gets some of theirs.
+func (v *view) mayHaveRehashed(router netip.Addr, outlets map[netip.Addr]outlet) bool {
+	through := keep(slices.Concat(v.panel, v.others), func(w *witness) bool {
+		ttl := w.meet(router)
+		return w.Flow.Live && !w.Flow.Peer && ttl > 0 && ttl < len(w.Flow.Hops)
+	})
+	dests, moved := map[netip.Addr]bool{}, 0
+	for _, w := range through {
+		dests[w.Flow.Tuple.Dst] = dests[w.Flow.Tuple.Dst] || w.dead()
+		moved += int(oneIf(w.Flow.Moved && w.Flow.Since >= v.Onset.Add(-v.Patience)))
+	}
+	if moved >= leastAdrift {
+		return true
+	}
+	beside := keep(through, func(w *witness) bool {
+		next, _ := w.after(w.meet(router))
+		return dests[w.Flow.Tuple.Dst] && !w.dead() && outlets[w.path[next].addr].stopped == 0
+	})
+	beside = beside[:min(len(beside), besideTraced)]
+	untraced := keep(beside, func(w *witness) bool { return !v.retraced(w) })
+	for i := 0; i < len(untraced) && v.mayTrace(); i++ {
+		v.trace(untraced[i], 0)
+	}
+	return 4*len(untraced) > len(beside)
+}
+
+func (v *view) outlets(router netip.Addr) (outlets map[netip.Addr]outlet, stranded int) {
+	outlets = map[netip.Addr]outlet{}
+	for _, w := range slices.Concat(v.panel, v.others) {
+		ttl := w.meet(router)
+		if ttl <= 0 || ttl > len(w.Flow.Hops) {
+			continue
+		}
+		next, _ := w.after(ttl)
+		if next > len(w.Flow.Hops) {
+			stranded += int(oneIf(w.Flow.Stranded && w.dead()))
+			continue
+		}
+		o := outlets[w.path[next].addr]
+		if w.N >= 2 && w.K == 0 {
+			o.well++
+		} else if stop := v.stop(w); w.dead() && (stop == 0 || stop == ttl) {
+			o.dead, o.stopped = o.dead+1, o.stopped+int(oneIf(stop == ttl))
+		}
+		outlets[w.path[next].addr] = o
+	}
+	return outlets, stranded
+}
+
+// asDrawn returns the place by which flows are drawn that go on from a router into silence. Stranded ones have no hop past it.
+func (t *trial) asDrawn(at *atlas, p place) place {
+	if p.Kind != exit {
+		return p
+	}
+	end := place{Kind: stub, Near: p.Near}
+	onward, ending, stranded := at.selector(p), at.selector(end), 0
+	for _, m := range t.Members {
+		_, goesOn := locate(&onward, m.Flow)
+		_, ends := locate(&ending, m.Flow)
+		stranded += int(oneIf(ends && m.Flow.Stranded) - oneIf(goesOn))
+	}
+	if stranded > 0 {
+		return end
+	}
+	return p
+}
+
+// strand makes a worry one about flows that end at a router. Any flow across that would pass for proof of a repair, so only its own count.
+func (v *view) strand(w *worry) {
+	w.Stranded, w.Outward, w.Sure, w.WayBack = true, true, true, false
+	var most []*seam.Flow
+	byAddr := map[netip.Addr][]*seam.Flow{}
+	for _, x := range keep(v.panel, (*witness).dead) {
+		// What joins a router's addresses may change while the flows are watched.
+		if n := &x.path[v.stop(x)]; n.Kin == v.endsAt {
+			if byAddr[n.addr] = append(byAddr[n.addr], x.Flow); len(byAddr[n.addr]) > len(most) {
+				most, w.Harm.Place = byAddr[n.addr], place{Kind: arrival, Far: n.addr}
+			}
+		}
+	}
+	w.Harm.Flows, w.Harm.Adrift, w.Harm.Even = most[:min(len(most), keptWitnesses)], true, true
+}
+
+// drawStranded calls for the flows that have come to end at the harm's router, as after their agents restart.
+func (g *vigil) drawStranded(c *court) {
+	d := seam.Draw{Through: []seam.Match{{Near: []netip.Addr{g.Harm.Place.Far}, Far: []netip.Addr{{}}}}}
+	g.Trial.call(c, call{Place: g.Harm.Place}, d, c.Controls, c.ControlRate)
+}
+
+// keepStranded adds those to the harm's own flows, and drops the others that end there, whose targets hang off the router.
+func (g *vigil) keepStranded() {
+	t, h := g.Trial, &g.Harm
+	t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(m *member) bool {
+		switch {
+		case slices.ContainsFunc(h.Flows, func(f *seam.Flow) bool { return f.ID == m.Flow.ID }):
+		case m.Flow.Stranded:
+			h.Flows = append(slices.Clip(h.Flows[max(0, len(h.Flows)-mostAdrift):]), m.Flow)
+		default:
+			t.order.Probes = append(t.order.Probes, seam.Probe{Flow: m.Flow.ID})
+			delete(t.members, m.Flow.ID)
+			return true
+		}
+		return false
+	})
+}
+
+// waysOn lists the branches on from a router as candidates, and then the router, since no trace may have shown the dead one.
+func (v *view) waysOn(router netip.Addr) (places []verdict.Place) {
+	behind := map[netip.Addr]bool{}
+	for _, w := range keep(slices.Concat(v.panel, v.others), func(w *witness) bool { return !w.Flow.Peer }) {
+		if ttl := w.meet(router); ttl > 1 {
+			behind[w.path[ttl-1].Kin] = true
+		}
+	}
+	links, dark := v.branches(router)
+	for i, l := range links {
+		if len(places) < maxOpen-1 && (i < dark || !behind[v.router(l.Far).Kin]) {
+			places = append(places, verdict.Place{Scope: scopeOf([]verdict.Link{l}), Links: []verdict.Link{l}})
+		}
+	}
+	return append(places, verdict.Place{Scope: verdict.ScopeRouter, Routers: v.aliasesOf(router)})
+}
+
+// sayDeadEnds takes back the word that nothing crosses a link, while flows that end at its router may.
+func (s *Solver) sayDeadEnds(verdicts []verdict.Verdict) []verdict.Verdict {
+	for _, in := range s.Incidents {
+		if !in.open() || in.placed() || in.Why != deadEnd {
+			continue
+		}
+		for i := range verdicts {
+			v := &verdicts[i]
+			if v.ID != in.Verdict.ID && v.Symptom == verdict.Loss && (v.Reason == drained || v.Reason == unprobed && !outOfSight(in.Verdict.Reason)) &&
+				anyPair(linksOf(v.Candidates), linksOf(in.Verdict.Candidates), s.alike) {
+				v.Reason = deadEnd
+			}
+		}
+	}
+	return verdicts
+}
+
+func linksOf(places []verdict.Place) (links []verdict.Link) {
+	for _, p := range places {
+		links = append(links, p.Links...)
+	}
+	return links
+}

@@ -1,0 +1,120 @@
+//go:build long
+
+package accuracy
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"hopscope/internal/agent"
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab"
+	"hopscope/internal/model/verdict"
+)
+
+// A blackHole is a day on which the link a-m1 drops what it is given, until its repair.
+type blackHole struct {
+	links  string
+	events []object
+	// restart and paused are as in lab.Virtual.
+	restart func(float64, int, *agent.Config) bool
+	paused  func(float64) bool
+	// From one second until the repair, a verdict must name the link, or list it if it need not be named.
+	from, repair float64
+	named        bool
+	// unmapped is set if no trace has crossed the link, so that no verdict can list it.
+	unmapped bool
+}
+
+const (
+	twoBranches   = uplinks + "a-m0 m0-z a-m1 m1-z " + lastHops
+	threeBranches = twoBranches + "a-m2 m2-z "
+	// In narrow, the link is the first of its branches, which serve a quarter of the targets.
+	narrow = "s0-y s1-y s2-y s3-y s4-y s5-y y-e1 y-e2 y-e3 y-a a-m1 m1-z a-m0 m0-z a-m2 m2-z z-e0 "
+)
+
+func allStop(second float64) bool { return second >= 60 && second < 64 }
+
+func restartAt(seconds ...float64) func(float64, int, *agent.Config) bool {
+	return func(second float64, _ int, _ *agent.Config) bool { return slices.Contains(seconds, second) }
+}
+
+func restartInTurn(second float64, i int, _ *agent.Config) bool { return int(second) == 60+3*i }
+
+func TestFlowsThatEndInABlackHole(t *testing.T) {
+	t.Parallel()
+	dies := func(at, share float64) object { return lossy(at, 0, "a-m1", 1, share) }
+	drained := func(at float64) object { return costed(at, 100, "a-m1", 9, 9) }
+	for name, b := range map[string]blackHole{
+		"one of two is drained and put back":   {links: twoBranches, events: []object{dies(40, 0), drained(60)}, from: 140, repair: 190},
+		"one of three is drained and put back": {links: threeBranches, events: []object{dies(40, 0), drained(60)}, from: 140, repair: 190},
+		"a new branch is dead":                 {links: threeBranches, events: []object{dies(0, 0), drained(0)}, from: 140, repair: 190, unmapped: true},
+		"its router rehashes":                  {links: threeBranches, events: []object{dies(40, 0), rehashed(70, "a")}, from: 60, repair: 160},
+		"agents restart while it is named":     {links: threeBranches, events: []object{dies(40, 0)}, restart: restartInTurn, from: 55, repair: 780},
+		"it dies while agents restart":         {links: threeBranches, events: []object{dies(62, 0)}, paused: allStop, restart: restartAt(64), from: 130, repair: 190},
+		"it is put back, and agents restart":   {links: threeBranches, events: []object{dies(40, 0), drained(60)}, restart: restartAt(130), from: 120, repair: 260},
+		"agents restart twice":                 {links: twoBranches, events: []object{dies(40, 0)}, restart: restartAt(64, 160), from: 55, repair: 280},
+		"a new first branch is dead":           {links: narrow, events: []object{dies(0, 0), drained(0)}, from: 140, repair: 260, unmapped: true},
+		"agents that seldom cross it restart":  {links: narrow, events: []object{dies(40, 0)}, restart: restartInTurn, from: 60, repair: 260},
+		"it dies beside a drained branch":      {links: threeBranches, events: []object{dies(80, 0), costed(20, 0, "a-m0", 9, 9)}, from: 95, repair: 110, named: true},
+		"it only dies":                         {links: threeBranches, events: []object{dies(40, 0)}, from: 55, repair: 160, named: true},
+		"it drops half of its flows":           {links: threeBranches, events: []object{dies(40, 0.5)}, from: 70, repair: 100, named: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check(t, b.run(t))
+		})
+	}
+}
+
+// No probe tells this from a link that drops half of its flows.
+func TestKnownADeadNewBranchBesideTheOnlyLink(t *testing.T) {
+	t.Parallel()
+	events := []object{lossy(0, 0, "a-m1", 1, 0), costed(0, 40, "a-m1", 9, 9)}
+	knownbug.Shows(t, blackHole{links: twoBranches, events: events, from: 70, repair: 70, unmapped: true}.run(t))
+}
+
+// run returns the first answer that is not as wanted.
+func (b blackHole) run(t *testing.T) error {
+	t.Helper()
+	b.events[0]["until_s"] = b.repair
+	sc := ending{links: b.links, events: b.events, to: b.repair + 90}.scenario(t)
+	dead := sc.Links[slices.Index(strings.Fields(b.links), "a-m1")]
+	holds := func(p verdict.Place) bool {
+		return slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return l.Far == dead.BAddr })
+	}
+	var wrong string
+	var when float64
+	seen := false
+	run := lab.Virtual{Scenario: sc, Cores: 1, Restart: b.restart, Paused: b.paused, Answered: func(a verdict.Answer) {
+		at := a.Watermark.Sub(lab.VirtualStart).Seconds()
+		fail := func(failed bool, what string) {
+			if failed && wrong == "" {
+				wrong, when = what, at
+			}
+		}
+		due, told, open := at >= b.from && at <= b.repair, false, 0
+		for _, v := range a.Verdicts {
+			if v.State == verdict.Cleared {
+				continue
+			}
+			open++
+			fail(v.State == verdict.Named && !holds(v.Place), "a healthy place is named")
+			seen = seen || v.Reason == verdict.DeadEnd
+			fail(due && v.Reason == verdict.Drained, "traffic is said not to cross the link")
+			told = told || holds(v.Place) || !b.named && (b.unmapped || slices.ContainsFunc(v.Candidates, holds))
+		}
+		fail(at == b.repair && b.restart != nil && !seen, "the new flows have shown nothing")
+		fail(due && !told, "no verdict tells of the link")
+		fail(due && b.named && open > 1, "it has a second verdict")
+		fail(at >= b.repair+80 && open > 0, "a verdict outlasts the repair")
+	}}
+	story := narrate(&run)
+	_, err := run.Run(t.Context())
+	if check(t, err); wrong != "" {
+		return fmt.Errorf("at %.0f s %s:%s", when, wrong, story)
+	}
+	return nil
+}
