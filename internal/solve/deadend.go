@@ -278,7 +278,7 @@ func (v *view) waysOn(router netip.Addr) (places []verdict.Place) {
 // sayDeadEnds takes back the word that nothing crosses a link, while flows that end at its router may.
 func (s *Solver) sayDeadEnds(verdicts []verdict.Verdict) []verdict.Verdict {
 	for _, in := range s.Incidents {
-		if !in.open() || in.placed() || in.Why != deadEnd {
+		if !in.open() || in.placed() || !slices.ContainsFunc(in.Harms, func(h harm) bool { return h.Adrift }) {
 			continue
 		}
 		for i := range verdicts {

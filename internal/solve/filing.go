@@ -248,7 +248,7 @@ func (s *Solver) fileWorry(w *worry, folders map[int]folder) {
 func (s *Solver) causes(w *worry) (causes []*incident) {
 	for _, in := range s.Incidents {
 		// Flows that end at a router are no echo. Only a name that stands may speak for them.
-		if (w.Reason != deadEnd || in.Verdict.State == verdict.Named) && s.coincide(in, w) && within(w.Symptom, w.Rate, w.Excess, in.Rate, in.Excess) {
+		if (!w.Harm.Adrift || in.Verdict.State == verdict.Named) && s.coincide(in, w) && within(w.Symptom, w.Rate, w.Excess, in.Rate, in.Excess) {
 			causes = append(causes, in)
 		}
 	}

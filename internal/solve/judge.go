@@ -477,7 +477,7 @@ func (v *view) giveUp(open []*rival) {
 	switch {
 	case v.gain < v.enough() || !v.lasting() || w.Reach.Flows == 0:
 		return
-	case v.dosed():
+	case v.dosed(), v.endsAt.IsValid() && v.wasDeadEnd(v.endsAt):
 	case v.Live && !v.overdue(v.now, w.Began):
 		return
 	default:
