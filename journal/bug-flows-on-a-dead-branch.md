@@ -14,7 +14,7 @@ The verdict is then `undetermined`, with the router's branches as candidates. Th
 
 **Test.** `TestFlowsThatEndInABlackHole`, in `test/accuracy`.
 
-**Cost.** A link that drops all probes of some flows is named about a second later, and not at all if its router shows one of those signs. A link on which all flows die is named as before, in 6.5 s in the test. The link that was put back keeps a second verdict.
+**Cost.** A link that drops all probes of some flows is named about a second later, and not at all if its router shows one of those signs. A link on which all flows die is named as before, in 6.5 s in the test. The link that was put back keeps a second verdict. On 16 tiny faults of four heavy classes (`lab bench --loop`, seed 700), 9 were named before and after, with no false blame.
 
 **Wrong guesses.**
 
