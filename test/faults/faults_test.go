@@ -4,6 +4,7 @@ package faults_test
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -23,10 +24,27 @@ func build(t *testing.T, flags ...string) string {
 	return program
 }
 
+// keptIfFailed is t.TempDir, but a test that fails leaves the folder, since its run cannot be made again.
+func keptIfFailed(t *testing.T) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "hopscope-faults-") //nolint:usetesting // It must outlive the test.
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the run's files are kept in %s", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
+}
+
 // run fails the test only if no round was played and nothing was found.
 func run(t *testing.T, program string, flags ...string) (result chaos.Result) {
 	t.Helper()
-	cmd := exec.CommandContext(t.Context(), program, append([]string{"lab", "chaos", "--json", "--dir", t.TempDir()}, flags...)...)
+	cmd := exec.CommandContext(t.Context(), program, append([]string{"lab", "chaos", "--json", "--dir", keptIfFailed(t)}, flags...)...)
 	var progress bytes.Buffer
 	cmd.Stderr = &progress
 	out, err := cmd.Output()

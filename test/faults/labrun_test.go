@@ -21,7 +21,7 @@ import (
 // The other tests draw results without packets. Here real agents map and probe
 // an emulated network, and must get its fault named while each node fails in turn.
 func TestRealAgentsNameAFaultWhileNodesFail(t *testing.T) {
-	program, dir, recorder := build(t), t.TempDir(), new(record.Recorder)
+	program, dir, recorder := build(t), keptIfFailed(t), new(record.Recorder)
 	t.Parallel()
 	cluster := rig.Open(rig.Config{Program: program, Dir: dir, Voters: 3, Recorder: recorder, Failed: func(err error) { t.Error(err) }})
 	defer cluster.Close()

@@ -109,6 +109,27 @@ func TestAVerdictThatEndsBeforeItsFaultIsFound(t *testing.T) {
 	}
 }
 
+func TestAnAnswerThatIsOvertakenIsJudgedInItsPlace(t *testing.T) {
+	sc := gen.Demo(1, 1000)
+	link := sc.Links[0]
+	sc.Events = []scenario.Event{{AtS: 1, UntilS: 50.7, Kind: scenario.LinkLoss, Link: link.ID, From: link.A, Loss: 0.03}}
+	place := verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{{Near: link.AAddr, Far: link.BAddr}}}
+	// The verdict is in every answer from second 30 on, except that of the slow read.
+	for name, c := range map[string]struct {
+		slow  int
+		wrong bool
+	}{"from before the verdict": {29, false}, "without the verdict": {40, true}, "without it, and returned after the repair": {49, true}} {
+		r := sound()
+		for second := 30; second < 55; second++ {
+			r.verdicts(second).Verdicts = []verdict.Verdict{{ID: "v", State: verdict.Named, Symptom: verdict.Loss, Place: place}}
+		}
+		r.verdicts(c.slow).Verdicts, r.verdicts(c.slow).Return = nil, at(float64(c.slow)+1.8)
+		if got := slices.ContainsFunc(r.Check(sc).Findings, func(f Finding) bool { return f.Promise == NoFalseAllClear }); got != c.wrong {
+			t.Errorf("an answer %s: a false all-clear is %v", name, got)
+		}
+	}
+}
+
 func TestEachBreachIsFound(t *testing.T) {
 	sc := gen.Demo(1, 1000)
 	link := verdict.Link{Near: sc.Links[0].AAddr, Far: sc.Links[0].BAddr}
