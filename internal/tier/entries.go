@@ -203,7 +203,7 @@ func (b *Book) obey(c *Command, s *state.State, it *Item) (bool, error) {
 	case c.Restart == b.Generation+1:
 		b.begin(it, b.restart(c, s))
 	case c.Handover == b.Generation+1:
-		b.begin(it, &Birth{Heritage: *s.Heritage(c.Handover), Keeps: everyShard, Overruled: c.Overruled})
+		b.begin(it, &Birth{Heritage: *s.Bequeath(c.Handover), Keeps: everyShard, Overruled: c.Overruled})
 	default:
 		return false, nil
 	}
@@ -213,7 +213,7 @@ func (b *Book) obey(c *Command, s *state.State, it *Item) (bool, error) {
 // restart gives up only the shards that are lost, and the solver, which knows their flows by names that would be used again.
 // If that was tried lately, the cause may lie in what was kept.
 func (b *Book) restart(c *Command, s *state.State) *Birth {
-	birth := &Birth{Heritage: *s.Heritage(c.Restart), BlindUntil: s.Time().Add(blindFor)}
+	birth := &Birth{Heritage: *s.Bequeath(c.Restart), BlindUntil: s.Time().Add(blindFor)}
 	if c.Lost == 0 {
 		return birth
 	}

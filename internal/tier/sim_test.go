@@ -43,6 +43,8 @@ type sim struct {
 	saved      uint64
 	// meanwhile, if set, runs between the snapshots of a checkpoint.
 	meanwhile func()
+	// mayCrash lets a copy report a crash that it outlives.
+	mayCrash bool
 	// rough turns the faults on.
 	rough bool
 	// mayStray is set by an upgrade, or by a test that spoils a copy. Otherwise a copy that goes astray fails the test.
@@ -114,7 +116,7 @@ func (s *sim) deliver() {
 func (s *sim) work(n *simNode, id ID) {
 	c := n.copies[id]
 	for i := range n.queues[id] {
-		if err := c.Take(&n.queues[id][i]); err != nil {
+		if err := c.Take(&n.queues[id][i]); err != nil && !s.mayCrash {
 			s.Fatal(err)
 		}
 		if last := len(c.Outbox) - 1; last >= 0 && c.Outbox[last].Answer != nil {

@@ -48,10 +48,12 @@ type heir struct {
 	// Results is how many were counted before it.
 	Results    uint64
 	BlindUntil clock.Time
+	// Given has the verdicts of its last answer, or else those that it was left.
+	Given []verdict.Verdict
 }
 
 func newHeir(b *Birth) heir {
-	return heir{state.NewEstate(b.Generation, b.Verdicts), b.Results, b.BlindUntil}
+	return heir{state.NewEstate(b.Generation, b.Verdicts), b.Results, b.BlindUntil, b.Verdicts}
 }
 
 // rule makes the solver's output. found is nil while it gets over a crash.
@@ -60,8 +62,12 @@ func (h *heir) rule(cut *state.Cut, found *verdict.Answer, r *ruling, lastProbed
 	if found != nil && h.Results+found.ResultsCounted != cut.Results {
 		panic(fmt.Sprintf("the shards have counted %d results, but the log holds %d", h.Results+found.ResultsCounted, cut.Results))
 	}
+	if r.Directive.Retell {
+		h.Estate = h.Estate.Restart(h.Given)
+	}
 	if found != nil && cut.Time >= h.BlindUntil {
-		offer.Answer = &state.Solved{Cut: *cut, Verdicts: h.Estate.Settle(cut, found.Verdicts, lastProbed)}
+		h.Given = h.Estate.Settle(cut, found.Verdicts, lastProbed)
+		offer.Answer = &state.Solved{Cut: *cut, Verdicts: h.Given}
 		// The evidence is left out, as it is from most answers in the log.
 		r.Answer = xxhash.Sum64(must(json.Marshal(state.Solved{Cut: *cut, Verdicts: offer.Answer.Answer(cut.Time).Brief().Verdicts})))
 	}
@@ -124,7 +130,7 @@ func (s *solverCore) overhear(*Item) error { return nil }
 
 func (s *solverCore) resume(b *Birth) {
 	estate := s.Heir.Estate.HandOver(b.Generation, b.Verdicts, s.hub.Keep)
-	s.solverState = solverState{Heir: heir{estate, b.Results, s.Heir.BlindUntil}, Resuming: true}
+	s.solverState = solverState{Heir: heir{estate, b.Results, s.Heir.BlindUntil, b.Verdicts}, Resuming: true}
 }
 
 // salvage keeps nothing, since the hub has already outlived what it can.

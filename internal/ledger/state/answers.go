@@ -136,8 +136,8 @@ func (s *State) applyAnswer(body []byte) Outcome {
 	if err := json.Unmarshal(body, &a); err != nil {
 		return Outcome{Err: err}
 	}
-	// This is the fence: whoever proposed it and however late, nothing goes backward.
-	if a.Time <= s.Committed.Time || a.Time > s.LastCut {
+	// This is the fence: whoever proposed it and however late, nothing goes backward, or comes from an earlier generation.
+	if a.Time <= max(s.Committed.Time, s.Bequeathed) || a.Time > s.LastCut {
 		return Outcome{}
 	}
 	if a.Disputed {

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"fmt"
 	"slices"
 
 	"hopscope/internal/model/verdict"
@@ -12,11 +11,9 @@ import (
 func (e *Estate) HandOver(generation int, committed []verdict.Verdict, keep func(stands func(*verdict.Verdict) bool)) Estate {
 	left, heirs := byID(committed), map[string]ancestor{}
 	keep(func(v *verdict.Verdict) bool {
-		id := v.ID
+		id := v.ID + e.suffix()
 		if was, isHeir := e.Heirs[id]; isHeir {
 			id = was.ID
-		} else if e.Generation != 0 {
-			id += fmt.Sprint(".", e.Generation)
 		}
 		now := left[id]
 		if now == nil || now.Claim() != v.Claim() {

@@ -34,8 +34,12 @@ type Heritage struct {
 	Results uint64
 }
 
-// Heritage returns what an engine that started now would take over.
-func (s *State) Heritage(generation int) *Heritage {
+// Bequeath returns what an engine that starts now takes over. The last engine's answers are refused from then on,
+// since a verdict that began in one would have no heir. It is part of applying an entry, and changes only what Apply and a checkpoint read.
+func (s *State) Bequeath(generation int) *Heritage {
+	if !s.earlier() {
+		s.Bequeathed = s.LastCut
+	}
 	return &Heritage{s.Committed.Verdicts, maps.Clone(s.Settings), generation, s.Totals.Results}
 }
 
@@ -50,7 +54,9 @@ func generationOf(id string) int {
 // Its slices and maps are replaced and never written to, so that a checkpoint can share them.
 type Estate struct {
 	Generation int
-	Unclaimed  []bequest
+	// Restarts counts the solvers that have started afresh within the generation.
+	Restarts  int
+	Unclaimed []bequest
 	// Heirs gives, for an id of the new engine, the verdict that it carries on.
 	Heirs map[string]ancestor
 }
@@ -79,6 +85,24 @@ func NewEstate(generation int, verdicts []verdict.Verdict) Estate {
 		}
 	}
 	return e
+}
+
+// Restart leaves the verdicts to a solver that starts afresh within the generation.
+func (e *Estate) Restart(verdicts []verdict.Verdict) Estate {
+	next := NewEstate(e.Generation, verdicts)
+	next.Restarts = e.Restarts + 1
+	return next
+}
+
+// suffix keeps a solver's ids apart from those of all before it.
+func (e *Estate) suffix() string {
+	switch {
+	case e.Restarts > 0:
+		return fmt.Sprint(".", e.Generation, ".", e.Restarts)
+	case e.Generation > 0:
+		return fmt.Sprint(".", e.Generation)
+	}
+	return ""
 }
 
 // Links lists those that Settle will ask about.
@@ -110,7 +134,7 @@ func (c *Cut) Retired(silent string) bool {
 
 // Settle returns the engine's verdicts under their lasting ids, and those that it has yet to find again.
 func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near, far netip.Addr) clock.Time) []verdict.Verdict {
-	if e.Generation == 0 {
+	if e.suffix() == "" {
 		return found
 	}
 	all, unclaimed := slices.Clone(found), slices.Clone(e.Unclaimed)
@@ -150,7 +174,7 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 			heirs[v.ID] = was
 			v.ID, v.Since = was.ID, was.Since
 		} else {
-			v.ID += fmt.Sprint(".", e.Generation)
+			v.ID += e.suffix()
 		}
 	}
 	e.Heirs = heirs

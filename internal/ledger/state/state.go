@@ -39,7 +39,9 @@ type data struct {
 	TargetsProbed clock.Time
 
 	Committed Solved
-	Changes   []verdict.Verdict
+	// Bequeathed is the last cut before the present generation of inference.
+	Bequeathed clock.Time
+	Changes    []verdict.Verdict
 	// Past holds the verdicts that have left the answer, oldest first.
 	Past []verdict.Verdict
 
@@ -130,7 +132,7 @@ func (s *State) Apply(entry []byte) Outcome {
 	case version > s.Version && s.upgrading():
 		heritage = s.upgrade()
 	case version > s.Version && s.Version != 0:
-		heritage = s.Heritage(0)
+		heritage = s.Bequeath(0)
 	}
 	upgraded := s.Version > version1 && entry[0] > s.Version
 	s.Version = entry[0]

@@ -39,7 +39,7 @@ func (s *State) upgrade() *Heritage {
 			inc.Unmapped = true
 		}
 	}
-	h := s.Heritage(0)
+	h := s.Bequeath(0)
 	for _, v := range s.Changes {
 		h.Generation = max(h.Generation, generationOf(v.ID)+1)
 	}
