@@ -12,7 +12,7 @@ import (
 )
 
 // IncidentID finds a verdict's id in text.
-var IncidentID = regexp.MustCompile(`\bv-\d+\b`)
+var IncidentID = regexp.MustCompile(`\bv-\d+(\.\d+)*\b`)
 
 // Mentions reports whether a verdict itself names or affects what was asked for. Text that is no address or number may be any of its words.
 func Mentions(v *verdict.Verdict, q api.Query) bool {
