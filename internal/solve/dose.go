@@ -2,6 +2,7 @@ package solve
 
 import (
 	"cmp"
+	"fmt" //DBG
 	"math"
 	"slices"
 	"time"
@@ -146,7 +147,8 @@ func (v *view) testDose() {
 	v.Dosed, v.Unloaded = fault-max(limit, wavers, followsLoad(settled)) >= needed && !trickle, limit < fault+v.Bracket
 	v.Dosed = v.Dosed && !v.shedSurge(spells, outage)
 	v.faultOdds, v.limitOdds = fault, limit
-	if v.isLimit(all, fresh, mapping) || trickle && len(v.Swing.Turns) > 1 {
+	if v.logger != nil { v.logger(fmt.Sprintf("%.2f #%d DOSE gain out %.1f wav %.1f swung %d fresh %v map %v all %v car %.0f", math.Mod(v.now.Seconds(),3600), v.ID, outage, wavers, len(v.Swing.Turns), fresh, mapping, all, carried)) } //DBG
+	if v.isLimit(all, outage, fresh, mapping) || trickle && len(v.Swing.Turns) > 1 {
 		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
 	}
 }
@@ -172,13 +174,17 @@ func (v *view) contrastSpells(spells [][]dose, unseen float64) (fault, limit flo
 func blackout(doses []dose, passes, unseen float64) float64 {
 	// A burst of traces can leave a few percent, and a dead link lets strays through as it goes down.
 	const mostDue, strays = 0.05, 0.001
-	run, most := 0.0, 0.0
+	// Outages that lie apart add up, but for what chance gives to any of many runs.
+	const byChance = 2
+	run, peak, most, sum := 0.0, 0.0, 0.0, 0.0
 	for _, d := range doses {
 		due := max(2*strays, min(mostDue, passes/(2*d.load+unseen)))
 		run = max(0, run+d.K*math.Log((1-strays)/(1-due))+(d.N-d.K)*math.Log(strays/due))
-		most = max(most, run)
+		if most, peak = max(most, run), max(peak, run); run == 0 {
+			sum, peak = sum+max(0, peak-byChance), 0
+		}
 	}
-	return most
+	return sum + max(0, peak-byChance) + min(most, byChance)
 }
 
 // mapping reports whether flows have lately come to a place or left it. Agents then trace, at many times its steady load.
@@ -187,14 +193,15 @@ func (v *view) mapping(load, carried float64) bool {
 }
 
 // isLimit reports whether the dose test is over, and has not shown a fault.
-func (v *view) isLimit(all dose, fresh, mapping bool) bool {
+func (v *view) isLimit(all dose, outage float64, fresh, mapping bool) bool {
 	swung, lean := len(v.Swing.Turns), v.faultOdds-v.limitOdds
 	if swung > 1 && v.limitOdds >= 3*mostContrast+3*v.faultOdds {
 		return true
 	}
 	// Heavy loss may be more than a swing can move. It is then taken for a limit, and tried again once the traces have died down.
 	// Loss that struck a settled place before the trial did gets the whole test, and is shown by its end.
-	struck := fresh && !mapping && v.Alarmed > heavy
+	// So does what looks like an outage. The calm after it would pass for the swing's doing, and the next one settles it.
+	struck := fresh && !mapping && v.Alarmed > heavy || outage >= v.Bracket
 	giveUpAt := v.Bracket
 	if fresh {
 		giveUpAt = -v.Witness // The place was well, and a limit gets no verdict. One unlucky swing must not hide a fault.

@@ -31,7 +31,11 @@ func (v *view) remnant(since clock.Time, doubt float64) recovery {
 	var targets []netip.Addr
 	var swept, open, live float64
 	need := make(map[*witness]float64, len(v.panel))
+	ailing := v.ailing(since, rate)
 	for _, w := range v.panel {
+		if w.Flow.Agent == ailing {
+			continue
+		}
 		all := w.since(since)
 		c := v.lessEcho(w, all)
 		missed, hurt := math.Pow(1-v.Worst, c.N), c.versus(v.over(rate), v.over(rate/8))
@@ -60,14 +64,36 @@ func (v *view) remnant(since clock.Time, doubt float64) recovery {
 	return repaired
 }
 
-// lessEcho returns a flow's count without its loss, if that may be its replies' at another fault.
+// ailing returns the agent, if any, most of whose flows have lost some since a time. It may be sick, so the others must show what the link does.
+func (v *view) ailing(since clock.Time, rate float64) (agent string) {
+	probed := keep(v.panel, func(w *witness) bool { return w.since(since).N > 0 })
+	all, hurt := map[string]int{}, map[string]int{}
+	for _, w := range probed {
+		all[w.Flow.Agent]++
+		hurt[w.Flow.Agent] += int(oneIf(w.since(since).versus(v.over(rate), v.over(rate/8)) > 0))
+	}
+	most := 1
+	for _, w := range probed {
+		if a := w.Flow.Agent; hurt[a] > most && 2*hurt[a] > all[a] && 3*all[a] <= len(probed) {
+			agent, most = a, hurt[a]
+		}
+	}
+	return agent
+}
+
+// lessEcho returns a flow's count without its loss, if that may be its replies' at another fault inside the network. A sick host has no echo.
 func (v *view) lessEcho(w *witness, c count) count {
 	if !w.oneWay && slices.ContainsFunc(v.faults, func(t *trial) bool {
-		return !t.is(v.trial) && t.Symptom == loss && t.Finding.placed() && within(loss, c.rate(), 0, t.Finding.Rate, 0)
+		return !t.is(v.trial) && t.Symptom == loss && t.Finding.Kind == inNetwork && v.mayEcho(c, &t.Finding)
 	}) {
 		c.K = 0
 	}
 	return c
+}
+
+// mayEcho reports whether a flow loses about as much as it would if its replies crossed a fault. Far less is no echo either, unless that comes in bursts.
+func (v *view) mayEcho(c count, f *finding) bool {
+	return within(loss, c.rate(), 0, f.Rate, 0) && (f.Bursts || c.rate() >= f.Rate/3 || c.versus(v.over(c.rate()), v.over(f.Rate*0.8)) < v.Witness)
 }
 
 // leastResidue is the least loss over all of a place's flows that is told from their calm.

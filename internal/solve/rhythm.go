@@ -42,8 +42,12 @@ func (r *rhythm) paused(d time.Duration) {
 
 // regular reports whether several pauses have all been about as long, as when a timer brings a link back. The next may still be a few times longer, if the timer backs off.
 func (r *rhythm) regular() bool {
-	return r.Pause <= r.Least*5/4+slotLength && r.Struck.Sub(r.First) >= 5*r.Pause
+	const misdated = 2 * slotLength // A burst's losses are reported late, so one pause seems shorter and the next longer.
+	return r.Pause <= r.evenPause()+misdated && r.Struck.Sub(r.First) >= 5*r.Pause
 }
+
+// evenPause is the longest pause that is about as long as the shortest.
+func (r *rhythm) evenPause() time.Duration { return r.Least*5/4 + slotLength }
 
 // over returns when a calm has lasted long enough, given when the flows were last out of sight. One short spell may be the first of many.
 func (r *rhythm) over(blinked clock.Time) clock.Time {
@@ -51,16 +55,27 @@ func (r *rhythm) over(blinked clock.Time) clock.Time {
 	if r.Pause == 0 && (r.Well == 0 || r.First == 0 || r.Struck.Sub(r.First) >= short) {
 		return 0
 	}
-	pauses := time.Duration(5)
+	wait := 5 * r.Pause
 	if r.regular() {
-		pauses = 4
+		wait = 4 * min(r.Pause, r.evenPause())
 	}
-	return max(r.Struck, blinked).Add(min(max(pauses*r.Pause, quietFor(true)), longestWait))
+	return max(r.Struck, blinked).Add(min(max(wait, quietFor(true)), longestWait))
 }
 
 // outlasts returns how long a calm must be, to give so much evidence that clumps of loss have stopped. A few clumps understate their spacing.
 func (r *rhythm) outlasts(evidence float64) time.Duration {
 	return min(time.Duration(2*evidence)*r.Spacing, quietFor(true))
+}
+
+// outlasted reports whether the calm since a time shows that clumps of loss, which added a rate, have stopped.
+// Scarce probes miss most clumps, so their time counts for less.
+func (v *view) outlasted(since clock.Time, rate float64) bool {
+	clump, seen := rate*v.Rhythm.Spacing.Seconds(), 0.0
+	for _, m := range v.course {
+		seen += oneIf(m.at >= slotOf(since)) * min(slotLength.Seconds(), m.all.N*clump)
+	}
+	needed, watched := v.Rhythm.outlasts(v.Margin), v.watched(since)
+	return watched >= needed && seen >= needed.Seconds() || watched >= min(2*needed, longestWait)
 }
 
 // timeBursts brings the trial's rhythm up to date. A recording has too few probes to show one.
