@@ -134,7 +134,7 @@ func (l *Ledger) othersHaveQuorum(ctx context.Context) error {
 	l.call(func(c *replica.Core) { census = c.StartCensus(clock.Now()) })
 	err := l.until(ctx, func(c *replica.Core) { others, voters = c.Staying(clock.Now(), census) }, "", func(Status) bool { return 2*others > voters })
 	if err != nil && !errors.Is(err, ErrClosed) {
-		return fmt.Errorf("without this node only %d of %d voters would be up, current and not drained", others, voters)
+		return fmt.Errorf("without this node only %d of %d voters would be up, current and not drained, with room on their disks", others, voters)
 	}
 	return err
 }
@@ -176,7 +176,7 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 func (l *Ledger) reduce(ctx context.Context, by, addr string, role replica.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current, and one must have its raw evidence")
+	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current, and one must have its raw evidence; one whose disk is full does not count")
 }
 
 func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role, hint string) error {

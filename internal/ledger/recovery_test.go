@@ -2,9 +2,11 @@ package ledger_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -277,4 +279,47 @@ func TestARemovedWorkerSaysSoAndJoinsAgainWhenRestarted(t *testing.T) {
 	worker.stop()
 	worker.start()
 	worker.commit("b")
+}
+
+func TestAStraysNameMayBeUsedAgain(t *testing.T) {
+	t.Parallel()
+	fs, n := vfs.NewMem(), newNode(t)
+	n.cfg.FS = fs
+	n.start()
+	folders := map[string]bool{}
+	for range 3 {
+		check(t, fs.MkdirAll(fs.PathJoin(n.cfg.Dir, "stray-1"), 0o700))
+		check(t, n.LeaveInStray("stray-1", "note", nil))
+		folder, err := n.Salvaged("stray-1")
+		if err != nil || folders[folder] {
+			t.Fatalf("it is renamed %s: %v", folder, err)
+		}
+		folders[folder] = true
+	}
+}
+
+func TestAVoterWithAFullDiskCannotStandInForOneThatGoes(t *testing.T) {
+	t.Parallel()
+	fs, nodes := vfs.NewMem(), newCluster(t, 3)
+	full := nodes[0]
+	full.cfg.FS = fs
+	for _, n := range nodes {
+		n.start()
+	}
+	full.commit("a")
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 26})
+	eventually(t, "a full disk, and another leader", func() bool {
+		s := full.Status()
+		return s.Disk.Full && !s.IsLeader && s.Leader != "" && slices.ContainsFunc(nodes[1].Status().Members, func(m ledger.Member) bool { return m.ShortOfDisk })
+	})
+	nodes[1].commit("b")
+	if nodes[1].Leave(briefly(t), func() error { return nil }, func() {}) == nil {
+		t.Fatal("a sound voter was drained")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if nodes[1].Remove(ctx, "", nodes[2].cfg.Listen) == nil {
+		t.Fatal("a sound voter was removed")
+	}
+	check(t, nodes[1].Remove(t.Context(), "", full.cfg.Listen))
 }

@@ -148,6 +148,12 @@ func (l *Ledger) LeaveInStray(name, file string, content []byte) error {
 
 // Salvaged takes a folder off the list of Strays, and leaves it for an operator to delete.
 func (l *Ledger) Salvaged(name string) (folder string, err error) {
-	folder = l.path(salvagedPrefix + strings.TrimPrefix(name, strayPrefix))
-	return folder, l.cfg.FS.Rename(l.path(name), folder)
+	plain := l.path(salvagedPrefix + strings.TrimPrefix(name, strayPrefix))
+	folder = plain
+	for n := 2; ; n++ { // An operator may use a name again.
+		if _, err := l.cfg.FS.Stat(folder); err != nil {
+			return folder, l.cfg.FS.Rename(l.path(name), folder)
+		}
+		folder = fmt.Sprint(plain, "-", n)
+	}
 }

@@ -97,7 +97,7 @@ func (s *Solver) harmsOf(v *verdict.Verdict) (harms []harm) {
 }
 
 // reckonUsual gives each flow a round trip that it would have with the delay gone. This engine may have learnt
-// the usual one during the fault, so that less the delay is taken, or that of the router before the fault if it is more.
+// the usual one during the fault or after it, so as much of the delay is taken off as the flow's trace leaves room for.
 func (g *vigil) reckonUsual(c *court) {
 	across := c.selector(g.Harm.Place)
 	for _, m := range g.Trial.Members {
@@ -110,10 +110,29 @@ func (g *vigil) reckonUsual(c *court) {
 		if m.Usual = nil; m.Flow.Usual == 0 {
 			continue
 		}
-		usual := max(m.Flow.Usual-g.Harm.Excess, time.Microsecond)
-		if at, ok := locate(&across, m.Flow); ok && g.Harm.Placed && at.from > 0 && m.Flow.Hops[at.from-1].RTT < m.Flow.Usual-g.Harm.Excess/2 {
-			usual = max(usual, m.Flow.Hops[at.from-1].RTT)
+		at, ok := locate(&across, m.Flow)
+		if !ok || !g.Harm.Placed {
+			at = stretch{0, len(m.Flow.Hops)}
 		}
-		m.Usual = []time.Duration{usual}
+		m.Usual = []time.Duration{max(m.Flow.Usual-min(g.Harm.Excess, roomFor(m.Flow, at)), time.Microsecond)}
 	}
+}
+
+// roomFor returns the most delay that a flow's usual round trip may hold in a stretch: what the longest step there adds.
+// The step before counts too, since a slow router hides the next one, and so does the last, since the trace may be older than the delay.
+func roomFor(f *seam.Flow, at stretch) (room time.Duration) {
+	later, laterTTL := f.Usual, len(f.Hops)+1
+	for ttl := len(f.Hops); ttl >= 0; ttl-- {
+		var rtt time.Duration
+		if ttl > 0 {
+			if rtt = min(f.Hops[ttl-1].RTT, later); rtt == 0 {
+				continue
+			}
+		}
+		if laterTTL > len(f.Hops) || laterTTL >= at.from && ttl < at.to {
+			room = max(room, later-rtt)
+		}
+		later, laterTTL = rtt, ttl
+	}
+	return room
 }

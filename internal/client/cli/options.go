@@ -10,6 +10,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v3"
+
+	"hopscope/internal/base/oneyaml"
 )
 
 // optionSources lets a flag come from the environment or, failing that, from a
@@ -49,7 +51,7 @@ func readOptionFile(r io.Reader) (kong.Resolver, error) {
 		return nil, err
 	}
 	file := optionFile{}
-	return file, yaml.Unmarshal(text, &file)
+	return file, oneyaml.Unmarshal(text, &file)
 }
 
 // Validate refuses a misspelt option, which would otherwise do nothing.

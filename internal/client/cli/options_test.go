@@ -36,16 +36,17 @@ func parseWithFile(t *testing.T, text string, args ...string) (someFlags, error)
 func TestAConfigFilesValuesAreTakenAsWritten(t *testing.T) {
 	const tagged = "http://a/hook?tags=net,oncall"
 	for text, want := range map[string]someFlags{
-		"site: 010":                           {Site: "010"},
-		"site: 1.10":                          {Site: "1.10"},
-		"site: 1e3":                           {Site: "1e3"},
-		"site: 2027-01-06":                    {Site: "2027-01-06"},
-		"site: True":                          {Site: "True"},
-		"site:\nspool: ~":                     {},
-		"site: &s 0x1f\nserver: [*s, 07]":     {Site: "0x1f", Server: []string{"0x1f", "07"}},
-		"spool: 010\nrate: 1_000":             {Spool: 10, Rate: 1000},
-		"spool: 1e3\nretain: 2h\nquiet: True": {Spool: 1000, Retain: 2 * time.Hour, Quiet: true},
-		"server: a:1,b:1":                     {Server: []string{"a:1", "b:1"}},
+		"site: 010":                                   {Site: "010"},
+		"site: 1.10":                                  {Site: "1.10"},
+		"site: 1e3":                                   {Site: "1e3"},
+		"site: 2027-01-06":                            {Site: "2027-01-06"},
+		"---\nsite: a\n---\n# the end":                {Site: "a"},
+		"site: True":                                  {Site: "True"},
+		"site:\nspool: ~":                             {},
+		"site: &s 0x1f\nserver: [*s, 07]":             {Site: "0x1f", Server: []string{"0x1f", "07"}},
+		"spool: 010\nrate: 1_000":                     {Spool: 10, Rate: 1000},
+		"spool: 1e3\nretain: 2h\nquiet: True":         {Spool: 1000, Retain: 2 * time.Hour, Quiet: true},
+		"server: a:1,b:1":                             {Server: []string{"a:1", "b:1"}},
 		`webhook: ["http://a/x,y", "` + tagged + `"]`: {Webhook: URLs{"http://a/x,y", tagged}},
 		"webhook: " + tagged + ",https://b":           {Webhook: URLs{tagged, "https://b"}},
 	} {
@@ -58,7 +59,7 @@ func TestAConfigFilesValuesAreTakenAsWritten(t *testing.T) {
 	if diff := cmp.Diff(URLs{tagged, "http://b", "http://c"}, got.Webhook); err != nil || diff != "" {
 		t.Errorf("%v\n%s", err, diff)
 	}
-	for _, text := range []string{"site: [a, b]", "site: {a: b}", "server: [[a]]"} {
+	for _, text := range []string{"site: [a, b]", "site: {a: b}", "server: [[a]]", "site: a\n---\nrate: 1", "site: a\n---\n---\n["} {
 		if got, err := parseWithFile(t, text); err == nil {
 			t.Errorf("%q gives %+v", text, got)
 		}

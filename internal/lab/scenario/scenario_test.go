@@ -104,6 +104,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{small, `0.03}]}`, `0.03`, "s:10: the file ends"},
 		{small, `0.03}]}`, `0.03}]} {}`, "s:10: text follows"},
 		{smallYAML, `from: r1`, `from: r7`, `s:18: events[0]: from is "r7"`},
+		{smallYAML, "events:", "---\nevents:", "a second YAML document"},
 		{smallYAML, `3e-2`, `.nan`, "s:19: events: loss: want a number"},
 		{smallYAML, `    link: l1`, "\tlink: l1", "found a tab"},
 		{"a: &a [*a]", "", "", "s:1: values or aliases nest"},

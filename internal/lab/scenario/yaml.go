@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"hopscope/internal/base/oneyaml"
 )
 
 const maxYAMLDepth = 32
@@ -31,7 +33,7 @@ func yamlToJSON(name string, data []byte) ([]byte, error) {
 		return nil, tooLarge(name, MaxYAMLBytes)
 	}
 	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
+	if err := oneyaml.Unmarshal(data, &document); err != nil {
 		return nil, yamlError(name, err)
 	}
 	if len(document.Content) == 0 {

@@ -24,24 +24,27 @@ func (c *Core) Stay() bool {
 // StartCensus begins a count of the voters that are alive from now on.
 func (c *Core) StartCensus(now clock.Time) Census { return Census{now, c.applied} }
 
-// Staying asks again, and counts the other voters that have answered the census, are current, and are not leaving.
+// Staying asks again, and counts the other voters that have answered the census, are current, and will last.
 func (c *Core) Staying(now clock.Time, census Census) (others, voters int) {
 	c.now = now
 	c.askVoters()
 	for _, p := range c.otherVoters() {
-		if h := p.hello; h != nil && p.echo >= census.asked && !h.Rejoining && !h.Leaving && h.Last.Index >= census.commit {
+		if h := p.hello; h != nil && p.echo >= census.asked && !h.Rejoining && h.lasts() && h.Last.Index >= census.commit {
 			others++
 		}
 	}
 	return others, len(c.known.Voters)
 }
 
-func (c *Core) isLeaving(addr string) bool {
+// lasts reports that a voter may be counted on once another has gone. One whose disk is full is about to take no more entries.
+func (h *Hello) lasts() bool { return !h.Leaving && h.Refusing != NoSpace }
+
+func (c *Core) lasts(addr string) bool {
 	if addr == c.addr {
-		return c.leaving > 0
+		return new(c.hello()).lasts()
 	}
 	p := c.peer(addr)
-	return p.hello != nil && p.hello.Leaving
+	return p.hello == nil || p.hello.lasts()
 }
 
 // SetSalvaging says whether the node has a log that it set aside still to hand over, and why it cannot, if that has failed.

@@ -189,7 +189,7 @@ func (c *Core) wouldHaveQuorum(change Change, m Membership) bool {
 	}
 	alive := 0
 	for _, addr := range m.Voters {
-		if c.match(nodeID(addr)) >= call.entry.Index && (change.Role == Voter || !c.isLeaving(addr)) {
+		if c.match(nodeID(addr)) >= call.entry.Index && (change.Role == Voter || c.lasts(addr)) {
 			alive++
 		}
 	}

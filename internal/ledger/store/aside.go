@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -28,17 +30,55 @@ func parseAsideName(name string) (a asideFile, ok bool) {
 	return a, err == nil && a.name() == name
 }
 
+func (g *segment) aside(now clock.Time) asideFile {
+	return asideFile{g.seq, g.first, int64(now / clock.Time(time.Millisecond)), g.size}
+}
+
+func (s *Store) noteAside(a asideFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.aside = append(s.aside, a)
+}
+
+// A remainder is a segment from its first damage on.
+type remainder struct {
+	segment *segment
+	from    int64
+}
+
+// copyAside copies the remainder, since what comes before it stays in the log. On a short disk the copy would not be kept.
+func (s *Store) copyAside(now clock.Time, rest remainder) error {
+	if _, disk := s.room(); rest.segment == nil || rest.from >= rest.segment.size || disk.Short {
+		return nil
+	}
+	f, err := s.opts.FS.Open(s.path(rest.segment.name()))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	a := rest.segment.aside(now)
+	a.size -= rest.from
+	err = s.publish(func(w io.Writer) (string, error) {
+		_, err := io.Copy(w, io.NewSectionReader(f, rest.from, a.size))
+		return a.name(), err
+	})
+	if err == nil {
+		s.noteAside(a)
+	} else if errors.Is(err, ErrNoSpace) {
+		return nil
+	}
+	return err
+}
+
 func (s *Store) setAside(now clock.Time, files []*segment) error {
 	if len(files) == 0 {
 		return nil
 	}
 	for _, g := range files {
-		a := asideFile{g.seq, g.first, int64(now / clock.Time(time.Millisecond)), g.size}
+		a := g.aside(now)
 		err := s.opts.FS.Rename(s.path(g.name()), s.path(a.name()))
 		if err == nil {
-			s.mu.Lock()
-			s.aside = append(s.aside, a)
-			s.mu.Unlock()
+			s.noteAside(a)
 		} else if vfs.IsNoSpaceError(err) {
 			err = s.remove(g.name())
 		}

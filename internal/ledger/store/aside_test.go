@@ -64,3 +64,33 @@ func TestEntriesThatDamageCutsOffAreKeptLikeAnyOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatFollowsDamageInItsOwnFileIsSetAside(t *testing.T) {
+	for _, more := range []bool{false, true} {
+		fs := vfs.NewMem()
+		s := started(t, fs)
+		s.opts.SegmentBytes = 1 << 20
+		write(t, s, 1, 1, 3)
+		damaged, at := s.segments[0].name(), s.log.extents[1].offset
+		if more {
+			check(t, s.Close())
+			s = started(t, fs)
+			write(t, s, 1, 4, 5)
+		}
+		spoil(t, s, damaged, at)
+		check(t, s.Close())
+		s = started(t, fs)
+		check(t, fs.MkdirAll("/stray", 0o700))
+		for _, a := range s.aside {
+			check(t, fs.Rename(s.path(a.name()), "/stray/"+a.name()))
+		}
+		found := false
+		_, err := Scavenge(fs, "/stray", func(e *pb.Entry) error {
+			found = found || e.GetIndex() == 3
+			return nil
+		})
+		if err != nil || !found {
+			t.Errorf("with a later file: %v; the entry after the damage is set aside: %v; %v", more, found, err)
+		}
+	}
+}

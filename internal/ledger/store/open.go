@@ -76,6 +76,9 @@ func (s *Store) Start(now clock.Time, owner Owner) error {
 	// These go first, or a crash could leave them behind a segment that does not void them.
 	err := s.remove(s.voided...)
 	if err == nil {
+		err = s.copyAside(now, s.unread)
+	}
+	if err == nil {
 		err = s.setAside(now, s.asideFirst)
 	}
 	if err == nil {
@@ -228,6 +231,8 @@ func (s *Store) loadSegments(checkpoint uint64) error {
 			s.discardFrom(n)
 			if n == start {
 				s.supersede(g.first - 1)
+			} else {
+				s.unread = remainder{s.segments[n-1], end.offset}
 			}
 			return nil
 		} else if err != nil {
@@ -239,6 +244,7 @@ func (s *Store) loadSegments(checkpoint uint64) error {
 		}
 	}
 	if end.continues || end.seq < mark.seq || end.seq == mark.seq && end.offset < mark.offset {
+		s.unread = remainder{s.segments[len(s.segments)-1], end.offset}
 		s.damage = fmt.Errorf("%s at byte %d: %w: entries after %d were saved but cannot be read",
 			s.path(s.segments[len(s.segments)-1].name()), end.offset, ErrCorrupt, s.log.last.Index)
 	}

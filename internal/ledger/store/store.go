@@ -62,6 +62,7 @@ type Store struct {
 	shelveFirst, shelveAfter superseded
 	// And those that it sets aside.
 	asideFirst, asideAfter []*segment
+	unread                 remainder
 
 	// readBack is set when entries were read that are no longer in memory. The log then stays in the page cache,
 	// since a leader reads for a follower that trails, and commits nothing while it waits for the disk.

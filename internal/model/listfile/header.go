@@ -138,13 +138,17 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 	misplaced := table.findAddress(first) && namesAnAddress(header)
 	comment := strings.HasPrefix(heading, "#")
 	table.remarked, doubt = comment && table.usual(), cmp.Or(doubt, table.missesExtent(first))
-	if table.has(l.value) && (table.has(prefixColumn) || table.has(addressColumn)) && (!comment || table.describes(first, l.value)) {
+	if table.has(l.value) && (table.has(prefixColumn) || table.has(addressColumn)) && (!comment || l.describes(table, first)) {
 		return table, doubt
 	}
 	if comment || misplaced && separator == ' ' || len(header.cells) != len(first.cells) && (separator == ' ' || !namesAnAddress(header)) {
 		return layout{}, nil
 	}
 	if table, err = l.withoutValue(table, first); err != nil {
+		// Earlier releases ended a line at any #, and took the header for what stood before it.
+		if before, _, cut := strings.Cut(entry, "#"); cut && l.stored {
+			return l.layoutOf(heading, before, line)
+		}
 		return table, err
 	}
 	return table, doubt
@@ -163,9 +167,10 @@ func (t layout) missesExtent(first row) error {
 }
 
 // describes reports whether a comment is the header of the first entry, and does not just share its words.
-func (t layout) describes(first row, value column) bool {
-	// An address after a target is the one to probe, whatever a comment calls it.
-	if value == weightColumn && len(first.cells) > 1 && t.meaning[0] <= addressColumn && t.meaning[1] == unknownColumn && addressLike.MatchString(first.cells[1]) {
+func (l *list) describes(t layout, first row) bool {
+	value := l.value
+	// An address after a target is the one to probe, whatever a comment calls it. A longer line is read only by a header.
+	if value == weightColumn && (len(first.cells) <= 3 || !l.stored) && len(first.cells) > 1 && t.meaning[0] <= addressColumn && t.meaning[1] == unknownColumn && addressLike.MatchString(first.cells[1]) {
 		return false
 	}
 	f, fits := t.fieldsOf(first)

@@ -115,7 +115,7 @@ func networkFields(r row) (f fields, doubt error) {
 	if !strings.Contains(f[prefixColumn], "/") && len(rest) > 0 {
 		_, masked := maskBits(rest[0])
 		switch more := len(rest) > 1; {
-		case masked, more && prefixLength.MatchString(rest[0]) && (origins.MatchString(rest[1]) || noAS.MatchString(rest[1])):
+		case masked, more && prefixLength.MatchString(rest[0]) && (origins.MatchString(rest[1]) || noAS.MatchString(rest[1]) && startsBlock(r.cells[0], rest[0])):
 			f[lengthColumn], rest = rest[0], rest[1:]
 		case addressLike.MatchString(rest[0]), whole.MatchString(f[prefixColumn]):
 			f[endColumn], rest = rest[0], rest[1:]
@@ -138,6 +138,12 @@ func networkFields(r row) (f fields, doubt error) {
 	}
 	f[nameColumn] = r.join(rest)
 	return f, doubt
+}
+
+// startsBlock reports whether an address is the first of a prefix of the given length.
+func startsBlock(addr, length string) bool {
+	prefix, err := parseSized(addr, length)
+	return err == nil && prefix == prefix.Masked()
 }
 
 // doubtAS says why the cell that stands in the AS number's place may not be that. The cells after it are given.

@@ -160,7 +160,14 @@ func (f *reading) take(text string, line int) (int, error) {
 		}
 		entry.line = line
 	}
-	return line, f.use(entry)
+	if err = f.use(entry); err != nil && f.stored {
+		// Earlier releases ended a line at any #.
+		before, _, _ := strings.Cut(text, "#")
+		if entry, _ = f.split(before, f.table.header.separator, f.table); before != text && len(entry.cells) > 0 {
+			err = f.use(entry)
+		}
+	}
+	return line, err
 }
 
 // mayBeNumbered reports whether a line starts with a cell such as #101, in a table whose first column is not the address.

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// c4e8eda took each of these.
+// c4e8eda or 14f837d took each of these.
 func TestStoredListsKeepTheirEntries(t *testing.T) {
 	for _, c := range []struct {
 		read       func(string) string
@@ -17,6 +17,11 @@ func TestStoredListsKeepTheirEntries(t *testing.T) {
 		{reader(StoredTargets), "weight,prefix\n10.0.1.9,10.0.1.0/24", "[{10.0.1.0/24 10.0.1.9 1}]"},
 		{reader(StoredTargets), "10.0.0.0 24", "[{10.0.0.0/32 10.0.0.0 24}]"},
 		{reader(StoredNetworks), "Block list\n10/8\n10.0.0.9\t24\t\n10.1.0.0/16 7", "[{10.0.0.9/32 24 } {10.1.0.0/16 7 }]"},
+		{reader(StoredTargets), "prefix,customer,Mbps\n10.0.0.0/24,District #12,5\n10.0.1.0/24,Other,6", "[{10.0.0.0/24 invalid IP 1} {10.0.1.0/24 invalid IP 1}]"},
+		{reader(StoredTargets), "prefix,customer,address\n10.0.0.0/24,C# Host,none", "[{10.0.0.0/24 invalid IP 1}]"},
+		{reader(StoredTargets), "prefix,end,weight\n10.0.0.9,10.0.0.77,", "[{10.0.0.9/32 10.0.0.9 1}]"},
+		{reader(StoredTargets), "# prefix probe share origin\n10.0.0.0/24 10.0.0.9 2 64500", "[{10.0.0.0/24 invalid IP 2}]"},
+		{reader(StoredNetworks), "10.0.0.9 174 NA\n10.0.1.9 24 -", "[{10.0.0.9/32 174 NA} {10.0.1.9/32 24 -}]"},
 		{reader(StoredAliases), "1st draft\n10.0.0.1 10.0.0.2", "[[10.0.0.1 10.0.0.2]]"},
 	} {
 		if got := c.read(c.text); got != c.want {

@@ -39,6 +39,10 @@ func readTargets(name string, r io.Reader, stored bool) ([]plan.Target, error) {
 	}
 	l.byName = func(r row, f fields) error {
 		target, err := parseTarget(f)
+		if err != nil && stored { // Earlier releases passed over these columns.
+			f[endColumn], f[lengthColumn] = "", ""
+			target, err = parseTarget(f)
+		}
 		if _, other := netip.ParseAddr(f[weightColumn]); err == nil && other == nil {
 			err = notWeight(f[weightColumn])
 		}

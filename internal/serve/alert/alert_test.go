@@ -181,6 +181,17 @@ func TestGoingBlindEndsNoFault(t *testing.T) {
 	s.refuse("").expect("NoQuorum/a:1 ended cleared; Blind ended cleared; Fault/v-1 firing")
 }
 
+func TestAnEndedConditionSaysThatItIsOver(t *testing.T) {
+	for _, code := range []api.Code{api.Stale, api.NoQuorum} {
+		s := newStory(t)
+		s.refuse(code).observe()
+		firing := s.wait(patience).observe()[0]
+		if ended := s.refuse("").observe()[0]; ended.Ends == 0 || ended.Summary == firing.Summary {
+			t.Errorf("%s ends with %q", ended.Name, ended.Summary)
+		}
+	}
+}
+
 func TestAnElectionPagesNoOne(t *testing.T) {
 	s := newStory(t)
 	for range 3 {

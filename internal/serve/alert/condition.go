@@ -28,11 +28,11 @@ func (c *condition) observe(holds bool, now clock.Time, a Alert, over string) []
 	case !holds:
 		c.since = 0
 		if c.last.Starts == 0 {
-			a.Starts, a.Summary, a.presumed = now, over, true
+			a.Starts, a.presumed = now, true
 			c.last = a
 		}
 		if c.last.Ends == 0 {
-			c.last.Ends, c.last.Outcome = max(now, c.last.Starts), outcomeCleared
+			c.last.Ends, c.last.Outcome, c.last.Summary = max(now, c.last.Starts), outcomeCleared, over
 		}
 	case c.since == 0:
 		c.since = now
