@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 
@@ -63,8 +64,24 @@ func (s Setting) Parse() (*shard.Lists, error) {
 // Doubt says why a stored list would be refused today, and so may not mean what it meant. It is nil for a sound one.
 func Doubt(name api.Setting, text []byte) error {
 	_, err := CheckSetting(name, string(name), text)
+	return doubt(name, err)
+}
+
+// InheritedDoubt is Doubt for a list that an earlier release took, which may be sound and yet have changed its meaning.
+func InheritedDoubt(name api.Setting, text []byte) error {
+	changed := map[api.Setting]func(string, io.Reader) error{api.Targets: listfile.ChangedTargets, api.Networks: listfile.ChangedNetworks}[name]
+	if changed == nil {
+		return Doubt(name, text)
+	}
+	return doubt(name, changed(string(name), bytes.NewReader(text)))
+}
+
+func doubt(name api.Setting, err error) error {
 	if err == nil {
 		return nil
+	}
+	if _, sound := errors.AsType[*listfile.Change](err); sound {
+		return fmt.Errorf("the stored %s list may be read otherwise than by the release that took it; check it and set it again: %w", name, err)
 	}
 	reading := "as well as it can be"
 	if name == api.Forbidden {

@@ -22,3 +22,22 @@ func TestAListThatWouldNowBeRefusedStillLoadsAndIsPointedOut(t *testing.T) {
 		t.Error("a list that was set again is still doubted")
 	}
 }
+
+func TestASoundListThatChangedItsMeaningIsTold(t *testing.T) {
+	for _, c := range []struct {
+		name api.Setting
+		text string
+		told bool
+	}{
+		{api.Targets, "prefix,customer,weight\n10.0.0.0/24,District #12,5", true},
+		{api.Targets, "prefix,end,weight\n10.0.0.0,10.0.0.255,5", true},
+		{api.Targets, "# prefix probe weight\n10.0.0.0/24 10.0.0.9 5", true},
+		{api.Targets, "prefix,weight\n10.0.0.0/24,5 # busy", false},
+		{api.Networks, "10.0.0.0 24 NA\n10.1.0.0/16 174", true},
+		{api.Networks, "10.0.0.9 174 NA\n10.1.0.0/16 174 # a note", false},
+	} {
+		if err := InheritedDoubt(c.name, []byte(c.text)); (err != nil) != c.told || Doubt(c.name, []byte(c.text)) != nil {
+			t.Errorf("%q: %v", c.text, err)
+		}
+	}
+}

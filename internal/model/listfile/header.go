@@ -171,6 +171,7 @@ func (l *list) describes(t layout, first row) bool {
 	value := l.value
 	// An address after a target is the one to probe, whatever a comment calls it. A longer line is read only by a header.
 	if value == weightColumn && (len(first.cells) <= 3 || !l.stored) && len(first.cells) > 1 && t.meaning[0] <= addressColumn && t.meaning[1] == unknownColumn && addressLike.MatchString(first.cells[1]) {
+		l.noteChange(t.header.line, "the address after each target is now the one to probe")
 		return false
 	}
 	f, fits := t.fieldsOf(first)

@@ -21,12 +21,14 @@ type Network struct {
 
 // Networks reads a prefix or a range of addresses, its AS number and an optional name
 // on each line. Of several origins, on one line or on more, it takes the first.
-func Networks(name string, r io.Reader) ([]Network, error) { return readNetworks(name, r, false) }
+func Networks(name string, r io.Reader) ([]Network, error) { return readNetworks(name, r, &list{}) }
 
 // StoredNetworks reads a list that a cluster has taken. It never fails.
-func StoredNetworks(name string, r io.Reader) ([]Network, error) { return readNetworks(name, r, true) }
+func StoredNetworks(name string, r io.Reader) ([]Network, error) {
+	return readNetworks(name, r, &list{stored: true})
+}
 
-func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
+func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 	var networks []Network
 	// seen has each prefix's place in networks, and pieceOf the range of one that is only a part of its line.
 	seen, pieceOf := map[netip.Prefix]int{}, map[netip.Prefix]netipx.IPRange{}
@@ -47,6 +49,7 @@ func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
 				seen[prefix], networks = len(networks), append(networks, Network{prefix, asn, f[nameColumn]})
 			} else if wider := pieceOf[prefix]; wider != span && wider.Contains(span.From()) && wider.Contains(span.To()) {
 				networks[at] = Network{prefix, asn, f[nameColumn]}
+				l.noteChange(r.line, "this line now wins over the wider range before it")
 			} else {
 				continue
 			}
@@ -59,14 +62,15 @@ func readNetworks(name string, r io.Reader, stored bool) ([]Network, error) {
 		}
 		return err
 	}
-	l := &list{
-		columns: []column{prefixColumn, addressColumn, endColumn, lengthColumn, asnColumn, nameColumn},
-		value:   asnColumn, valueName: "the AS number", valueHeader: "asn", named: true, stored: stored, byName: add,
-	}
+	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, asnColumn, nameColumn}
+	l.value, l.valueName, l.valueHeader, l.named, l.byName = asnColumn, "the AS number", "asn", true, add
 	l.byPosition = func(r row) error {
 		f, doubt := networkFields(r)
 		if l.refuse(doubt) != nil {
 			return doubt
+		}
+		if prefixLength.MatchString(f[lengthColumn]) && noAS.MatchString(f[asnColumn]) {
+			l.noteChange(r.line, "the number is now the length of a prefix that has no AS")
 		}
 		return add(r, f)
 	}

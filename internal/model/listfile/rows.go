@@ -76,6 +76,7 @@ type list struct {
 	named bool
 	// stored lists were taken by a cluster already, perhaps under a release that refused less.
 	stored bool
+	change *Change
 }
 
 // refuse returns its argument, except for a stored list. Nothing refuses that, and the best reading of it stands.
@@ -159,6 +160,9 @@ func (f *reading) take(text string, line int) (int, error) {
 			return line, err
 		}
 		entry.line = line
+	}
+	if strings.Contains(text, "#") && !strings.Contains(text, `"`) && strings.Contains(entry.join(entry.cells), "#") {
+		f.noteChange(line, "the # is now part of a name, and no longer ends the line")
 	}
 	if err = f.use(entry); err != nil && f.stored {
 		// Earlier releases ended a line at any #.

@@ -16,11 +16,11 @@ import (
 // A prefix written with host bits, such as 192.0.2.9/24, names the address to
 // probe in it; so does an address between the prefix and the weight, which may
 // lie outside it, as a router that serves the prefix does.
-func Targets(name string, r io.Reader) ([]plan.Target, error) { return readTargets(name, r, false) }
+func Targets(name string, r io.Reader) ([]plan.Target, error) { return readTargets(name, r, &list{}) }
 
 // StoredTargets reads a list that a cluster has taken. It never fails.
 func StoredTargets(name string, r io.Reader) ([]plan.Target, error) {
-	return readTargets(name, r, true)
+	return readTargets(name, r, &list{stored: true})
 }
 
 // listed is a target whose weight waits for the whole file to show how it writes numbers.
@@ -30,13 +30,12 @@ type listed struct {
 	line   int
 }
 
-func readTargets(name string, r io.Reader, stored bool) ([]plan.Target, error) {
+func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
+	stored := l.stored
 	var entries []listed
 	style := numberStyle{stored: stored}
-	l := &list{
-		columns: []column{prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn}, value: weightColumn, valueName: "the weight", valueHeader: "weight",
-		stored: stored,
-	}
+	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn}
+	l.value, l.valueName, l.valueHeader = weightColumn, "the weight", "weight"
 	l.byName = func(r row, f fields) error {
 		target, err := parseTarget(f)
 		if err != nil && stored { // Earlier releases passed over these columns.
@@ -48,6 +47,9 @@ func readTargets(name string, r io.Reader, stored bool) ([]plan.Target, error) {
 		}
 		if err = cmp.Or(err, l.refuse(doubtAddr(target, f))); err != nil {
 			return err
+		}
+		if f[endColumn] != "" && !strings.Contains(f[prefixColumn], "/") {
+			l.noteChange(r.line, "the end of the range is now read")
 		}
 		style.learn(f[weightColumn], r.separator)
 		entries = append(entries, listed{target, f[weightColumn], r.line})
