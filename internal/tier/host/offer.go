@@ -143,7 +143,11 @@ func (h *Host) offerAnswer(answer *state.Solved) {
 		return
 	}
 	if committed := h.Latest(); answer.Time > committed.Time {
-		entry, err := state.AnswerEntry(*answer, committed)
+		offer := state.AnswerEntry
+		if h.disputed() {
+			offer = state.DisputedAnswerEntry
+		}
+		entry, err := offer(*answer, committed)
 		if err != nil {
 			h.complain(err)
 			return
