@@ -4,9 +4,9 @@ Found by an independent tester of the operator's tools.
 
 **How it showed.** 14f837d named 30 ms, which ended while the nodes were stopped. In 4 of 11 runs the verdict was still open 140 s later.
 
-**Cause.** The new engine cannot know whether it learnt a flow's round trip during the delay or after, and always took the whole delay off. A round trip of 8 ms was then held against 1 µs, and looked like what was left of the fault. It is likely that the runs which cleared had flows whose round trip still held the delay.
+**Cause.** The new engine cannot know whether it learnt a flow's round trip during the delay or after, and always took the whole delay off. A round trip of 8 ms was then held against 1 µs, and looked like what was left of the fault. In six of seven runs with debugging output that code never ran, and those cleared.
 
-**Fix.** Only as much is taken off as the flow's trace has room for: the longest of the step across the place, the step before it and the last step. A round trip is capped by those of later hops, so a slow router hides nothing.
+**Fix.** Only as much is taken off as the flow's trace has room for: the longest of the step across the place, the step before it, the last step and any long one between. A hop that the flow did not time takes its time from another flow of the site; the first attempt lacked that, and 2 of 7 real runs still stayed open. A round trip is capped by those of later hops, so a slow router hides nothing.
 
 **Test.** `TestAnInheritedVerdictClearsOnlyWithItsFault`, with a delay that is repaired beforehand, and one that has only lessened and must not clear.
 

@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -114,22 +115,41 @@ func (g *vigil) reckonUsual(c *court) {
 		if !ok || !g.Harm.Placed {
 			at = stretch{0, len(m.Flow.Hops)}
 		}
-		m.Usual = []time.Duration{max(m.Flow.Usual-min(g.Harm.Excess, roomFor(m.Flow, at)), time.Microsecond)}
+		m.Usual = []time.Duration{max(m.Flow.Usual-min(g.Harm.Excess, roomFor(g.Trial.timedTo(m.Flow, at.from), at, g.Harm.Excess)), time.Microsecond)}
 	}
 }
 
+// timedTo returns the flow with a hop timed as by another member from its site, if its own trace began past that hop.
+func (t *trial) timedTo(f *seam.Flow, ttl int) *seam.Flow {
+	if ttl == 0 || ttl > len(f.Hops) || f.Hops[ttl-1].RTT > 0 {
+		return f
+	}
+	timed := *f
+	timed.Hops = slices.Clone(f.Hops)
+	hop := &timed.Hops[ttl-1]
+	for _, m := range t.Members {
+		if o := m.Flow; o.Site == f.Site && len(o.Hops) >= ttl && o.Hops[ttl-1].Addr == hop.Addr && o.Hops[ttl-1].RTT > 0 {
+			hop.RTT = min(cmp.Or(hop.RTT, o.Hops[ttl-1].RTT), o.Hops[ttl-1].RTT)
+		}
+	}
+	return &timed
+}
+
 // roomFor returns the most delay that a flow's usual round trip may hold in a stretch: what the longest step there adds.
-// The step before counts too, since a slow router hides the next one, and so does the last, since the trace may be older than the delay.
-func roomFor(f *seam.Flow, at stretch) (room time.Duration) {
+// The step before counts too, since a slow router hides the next one, and so do the last and any long one after, since earlier hops may have been timed before the delay.
+func roomFor(f *seam.Flow, at stretch, excess time.Duration) (room time.Duration) {
 	later, laterTTL := f.Usual, len(f.Hops)+1
 	for ttl := len(f.Hops); ttl >= 0; ttl-- {
 		var rtt time.Duration
 		if ttl > 0 {
-			if rtt = min(f.Hops[ttl-1].RTT, later); rtt == 0 {
+			if rtt = f.Hops[ttl-1].RTT; rtt > f.Usual+excess/2 && ttl >= at.to {
+				rtt -= excess // It was traced during the delay, and the usual one learnt after it.
+			}
+			if rtt = min(rtt, later); rtt <= 0 {
 				continue
 			}
 		}
-		if laterTTL > len(f.Hops) || laterTTL >= at.from && ttl < at.to {
+		if laterTTL > len(f.Hops) || laterTTL >= at.from && (ttl < at.to || later-rtt > excess/3) {
 			room = max(room, later-rtt)
 		}
 		later, laterTTL = rtt, ttl
