@@ -155,12 +155,7 @@ func (s *Solver) weigh(cut *seam.Cut) {
 	for _, in := range s.Incidents {
 		c.listed += int(oneIf(in.InNetwork))
 	}
-	for _, t := range s.Trials {
-		if t.faulty() {
-			c.faults = append(c.faults, t)
-			c.noteFaulty(t)
-		}
-	}
+	c.noteFaults(s.Trials)
 	parallel.Each(runtime.GOMAXPROCS(0), len(s.Trials), func(_, i int) {
 		if t := s.Trials[i]; t.due(c) {
 			t.look(c)
@@ -187,9 +182,16 @@ func (s *Solver) conclude() {
 	}
 	tried := map[charge]bool{}
 	var closings []*closing
+	// Of two trials at one place the first goes on, unless only the other has ruled out a limit.
+	proven := map[charge]bool{}
+	for _, t := range s.Trials {
+		if t.testing() && t.Dosed && t.end == notYet && t.Symptom == loss {
+			proven[charge{t.Symptom, t.Suspect}] = true
+		}
+	}
 	for _, t := range s.Trials {
 		key, likeliest := charge{t.Symptom, t.Suspect}, charge{t.Symptom, cmp.Or(t.Likeliest, t.Suspect)}
-		if (tried[key] || tried[likeliest]) && t.testing() && t.end == notYet {
+		if (tried[key] || tried[likeliest] || proven[key] && !t.Dosed && t.Incident == 0) && t.testing() && t.end == notYet {
 			t.end = wasDouble
 		} else if t.end == notYet {
 			tried[key], tried[likeliest] = true, true
