@@ -167,7 +167,7 @@ func (s *State) StrayList(stray *State, name api.Setting) (_ *Command, objection
 		return nil, nil
 	case s.Revoked[author]:
 		objection = errors.New("its author is revoked")
-	case theirsIsEarlier && s.revokedSince(stray):
+	case theirsIsEarlier && s.revokedSince(stray) && !s.onlyForbidsMore(stray, name):
 		objection = errors.New("an earlier version saved it without its author, who may be revoked")
 	case own != nil && !slices.Contains(theirs, own[len(own)-1]) && (!ownIsEarlier || !stray.hadEarlierLists(s)):
 		objection = errors.New("nothing shows that it was set on top of the cluster's list, so either may be the later")

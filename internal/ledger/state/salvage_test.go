@@ -129,11 +129,36 @@ func TestAStrayListHoldsOnlyIfItDescendsFromTheClusters(t *testing.T) {
 	}
 }
 
-func TestAStrayListWithNoAuthorStaysOutIfAnyoneWasRevokedSince(t *testing.T) {
-	own := New()
-	own.Apply(must(ChangeEntry(1, Change{Revoke: "ex"})))
-	if command, objection := own.StrayList(history("e"), api.Forbidden); command != nil || objection == nil {
-		t.Errorf("%+v, %v", command, objection)
+func TestAStrayListWithNoAuthorMayOnlyForbidMoreIfAnyoneWasRevokedSince(t *testing.T) {
+	for _, c := range []struct {
+		name        api.Setting
+		own, theirs string
+		holds       bool
+	}{
+		{api.Forbidden, "", "192.0.2.1", true},
+		{api.Forbidden, "192.0.2.0/24", "192.0.2.0/25 192.0.2.128/25 198.51.100.1", true},
+		{api.Forbidden, "192.0.2.0/24", "192.0.2.0/25 198.51.100.0/24", false},
+		{api.Forbidden, "192.0.2.0/24", "# none", false},
+		{api.Targets, "", "192.0.2.1", false},
+	} {
+		own, stray := New(), New()
+		set := func(s *State, ticket Ticket, text string) {
+			entry := NewUpload(uint64(ticket), c.name, []byte(text)).Entry(ticket, 0)
+			entry[0] = entryVersion - 1
+			s.Apply(entry)
+		}
+		if c.own != "" {
+			set(own, 101, c.own)
+			set(stray, 101, c.own)
+		}
+		set(stray, 102, c.theirs)
+		if command, _ := own.StrayList(stray, c.name); command == nil {
+			t.Fatalf("%+v: it stays out with nobody revoked", c)
+		}
+		own.Apply(must(ChangeEntry(1, Change{Revoke: "ex"})))
+		if command, objection := own.StrayList(stray, c.name); (command != nil) != c.holds || (objection == nil) != c.holds {
+			t.Errorf("%+v: %+v, %v", c, command, objection)
+		}
 	}
 }
 

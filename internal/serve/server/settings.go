@@ -94,7 +94,7 @@ func (n *Node) doubtLists(ctx context.Context) {
 	}
 	for _, setting := range inherited {
 		text, err := setting.Text()
-		if err = cmp.Or(err, state.Doubt(setting.Name, text)); err != nil {
+		if err = cmp.Or(err, state.InheritedDoubt(setting.Name, text)); err != nil {
 			n.log.Warn(err.Error())
 		}
 	}
