@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Test.** `TestAnInheritedVerdictClearsOnlyWithItsFault`, with a delay that is repaired beforehand, and one that has only lessened and must not clear.
 
 **Cost and limits.** If that step adds more than both 4 ms and a tenth of the delay, it cannot be told from a remainder. The verdict then ends as `unconfirmed` after an hour: `TestKnownARepairedInheritedDelayOnALongLinkIsNotCleared`. Taking any step under a third of the delay for the link's length was rejected, since it would clear a delay that had only lessened.
+
+**Not cured.** With the final code the tester's script still failed in 5 of 8 runs, all made at once on two cores beside other tests. Whether that load or a further cause kept them open is not known. Its links are at the very limit: two untimed steps add 4 ms, and a trace's round trips are slightly longer than a probe's. Next, print each member's usual round trip and hops in such a run.
