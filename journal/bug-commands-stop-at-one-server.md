@@ -8,6 +8,6 @@
 
 **Fix.** A command that is answered `no_quorum` goes on to the next server, under the same `Hopscope-After`, so that it still takes effect at most once. `audit` uses the server that answers.
 
-**Cost.** If the first try took effect after all, the second is refused, and the command exits 1 as it did before.
+**Cost.** If the first try took effect after all, the second is refused, and the command exits 1 as it did before. An independent check found that it then blamed "another command", so it now adds that the first try may have taken effect.
 
 **Tests.** `TestACommandGoesOnOnlyFromANodeThatLostItsQuorum`, `TestSurvivorRegrowsTheCluster`.

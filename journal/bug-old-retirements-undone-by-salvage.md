@@ -8,6 +8,8 @@
 
 **Fix.** A site is also retired in a stray history if that history has agents of it and no such site. The author is unknown then, so this holds only if nobody whom that history trusted has since been revoked, as for an old release's lists.
 
+**A wrong first version** counted any agent. An independent check found that a stray log with only an empty batch from a site then retired it, though it was merely dark. The agent must have sent that history results.
+
 **Cost.** None measured.
 
 **Test.** `TestASiteThatAnEarlierReleaseRetiredStaysRetiredAfterASalvage`.

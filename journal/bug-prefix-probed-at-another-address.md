@@ -14,7 +14,7 @@ Found by an independent check (model-run).
 
 **A silent first host.** Nested prefixes with no addresses then settled on a later one, which had only the more specific prefix's weight. Agents do not report which target a flow is for, and need not:
 the order of the search is now the plan's (`plan.Candidate`), and its first seven hosts are the same for prefixes that start alike. So the cluster knows that they have settled together.
-For that, an IPv4 prefix wider than /24 tries `.254` of its first /24 second, its own last host eighth, and `.5` no longer among the first eight.
+For that, an IPv4 prefix wider than /24 tries `.254` of its first /24 second, and has a ninth try in each round, for its own last host. The first version gave up `.5` for that, and an independent check found that wide prefixes whose only live host is `.5` were no longer probed (`TestTheFirstRoundOfASearchTriesTheUsualHosts`).
 Two more cases of the test above show it, and `TestALaterHostStandsOnlyForTheSearchesThatMeetThere` has the opposite ones.
 
 **Left.** If all seven are silent, the wider prefix may settle inside any narrower one, and has no weight there.

@@ -18,3 +18,5 @@ A fast clock did the reverse, and worse: an honest revocation was dropped, and a
 
 **Left.** If that machine has restarted, or another voter of the stray history salvages first, only the times are left. A sound credential is then refused, and must be issued again:
 `TestKnownASlowClockThatARebootPutRightBackdatesAStrayRevocation`. A fast clock can then still drop an honest revocation, with a warning in the log.
+
+**What the fix costs.** An independent check ran every voter 10 minutes slow, and put the clocks right between the cluster's revocation of an admin and the salvage. That admin's earlier, honest revocation was dated on the new time and the cluster's on the old, so it was dropped, with a line in the log. The fix stays: this takes a majority of wrong clocks, and the old bug took only the revoked admin's own.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -57,6 +58,7 @@ func (f *clusterFlags) at(node string) *clusterFlags {
 func (f *clusterFlags) command(ctx context.Context, method, path string, body []byte, out any) error {
 	var errs []error
 	var after string // A repeat keeps it, and so cannot undo a later command.
+	sent := false
 	for _, node := range f.Server {
 		var status api.Status
 		err := f.at(node).get(ctx, api.PathStatus, &status)
@@ -64,7 +66,10 @@ func (f *clusterFlags) command(ctx context.Context, method, path string, body []
 			after = cmp.Or(after, strconv.FormatUint(status.Commands, 10))
 			header := func(h http.Header) { h.Set(api.HeaderAfter, after) }
 			err = f.at(node).send(ctx, client.Request{Method: method, Path: path, Body: body, Header: header, Timeout: time.Hour}, out)
-			if !lacksQuorum(err) {
+			if err != nil && sent {
+				err = fmt.Errorf("%w (an earlier try lost its quorum, and may have taken effect)", err)
+			}
+			if sent = true; !lacksQuorum(err) {
 				return err
 			}
 		}

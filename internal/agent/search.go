@@ -80,7 +80,7 @@ func (c *Core) searchOn(t *target) {
 	}
 	// Aiming again at a fixed address picks up a change of this host's own.
 	aimed := c.nextAddress(t)
-	if aimed && t.key.prefix.IsValid() && !t.key.prefix.IsSingleIP() && t.candidate%plan.HostsPerRound != 1 {
+	if aimed && t.key.prefix.IsValid() && !t.key.prefix.IsSingleIP() && t.candidate%plan.HostsPerRound(t.key.prefix) != 1 {
 		return
 	}
 	rest := 15 * time.Second << min(t.rounds, 6)

@@ -194,7 +194,7 @@ func (s *State) StrayRetirements(stray *State) map[string]Command {
 	manned := map[string]bool{}
 	if !s.revokedSince(stray) {
 		for _, agent := range stray.Agents {
-			manned[agent.Site] = true
+			manned[agent.Site] = manned[agent.Site] || agent.Newest != 0 // Only results make a site active.
 		}
 	}
 	for name, site := range s.Sites {

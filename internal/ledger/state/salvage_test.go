@@ -171,8 +171,14 @@ func TestASiteThatAnEarlierReleaseRetiredStaysRetiredAfterASalvage(t *testing.T)
 		stray.Apply(entry)
 		own.Apply(EvidenceEntry(2, entry))
 	}
+	// The stray log has only a batch with no results from this site, and so never listed it.
+	empty := agentBatch("dark", 2, 0, epoch)
+	empty.Probes = nil
+	own.Apply(batchEntry(agentBatch("dark", 1, 5, epoch), api.Sender{Clock: epoch}, epoch))
+	own.Apply(batchEntry(empty, api.Sender{Clock: epoch}, epoch))
+	stray.Apply(batchEntry(empty, api.Sender{Clock: epoch}, epoch))
 	stray.Apply(must(ChangeEntry(3, Change{RetireSite: "closed"})))
-	if got := own.StrayRetirements(stray); len(own.Sites) != 2 || len(got) != 1 || got["closed"].Subject == "" {
+	if got := own.StrayRetirements(stray); len(own.Sites) != 3 || len(got) != 1 || got["closed"].Subject == "" {
 		t.Errorf("of %v, it retires %v", own.Sites, got)
 	}
 	own.Apply(must(ChangeEntry(4, Change{Revoke: "ex"})))

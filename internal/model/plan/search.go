@@ -10,23 +10,31 @@ import (
 var likelyHosts = [...]int{1, -2, 2, 10, 100, 129, 3}
 
 // HostsPerRound is how many addresses of a prefix are tried before the search rests.
-const HostsPerRound = len(likelyHosts) + 1
+// After the likely hosts come .5 and, in a prefix wider than a /24, its own last host.
+func HostsPerRound(prefix netip.Prefix) int {
+	if isWide(prefix) {
+		return len(likelyHosts) + 2
+	}
+	return len(likelyHosts) + 1
+}
+
+func isWide(prefix netip.Prefix) bool { return prefix.Addr().Is4() && prefix.Bits() < 24 }
 
 // Candidate is the n'th address to try in a masked prefix: the likely ones, and then
 // the rest of its first 65,536 in a scattered order.
 func Candidate(prefix netip.Prefix, n int) netip.Addr {
 	size := 1 << min(16, prefix.Addr().BitLen()-prefix.Bits())
 	const oddStride = 40503
-	offset, wide := n*oddStride, prefix.Addr().Is4() && size > 256
+	offset := n * oddStride
 	switch {
-	case n < len(likelyHosts) && wide:
+	case n < len(likelyHosts) && isWide(prefix):
 		offset = likelyHosts[n] & 255
 	case n < len(likelyHosts):
 		offset = likelyHosts[n]
-	case n < HostsPerRound && wide:
-		offset = -2
-	case n < HostsPerRound:
+	case n == len(likelyHosts):
 		offset = 5
+	case n < HostsPerRound(prefix):
+		offset = -2
 	}
 	offset &= size - 1
 	if prefix.Addr().Is4() && size > 2 {
