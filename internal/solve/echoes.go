@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -43,29 +44,48 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 // echoed returns those of a worry's causes that it may be put down to. Only a site's own
 // replies cross its uplink, so a fault there does not explain what other sites suffer.
 func (s *Solver) echoed(w *worry) []*incident {
-	return slices.DeleteFunc(s.causes(w), func(in *incident) bool {
-		site, beyond := in.uplinkOf(), 0
-		for _, f := range w.Sufferers {
-			if f.Site != site && !f.Peer {
-				beyond++
-			}
+	return slices.DeleteFunc(s.causes(w), func(in *incident) bool { return w.beyond(s.uplinkOf(in)) })
+}
+
+// beyond reports whether most of its flows are from other sites than the one given, if any is.
+func (w *worry) beyond(site string) bool {
+	n := 0
+	for _, f := range w.Sufferers {
+		if f.Site != site && !f.Peer {
+			n++
 		}
-		return site != "" && 2*beyond > len(w.Sufferers)
-	})
+	}
+	return site != "" && 2*n > len(w.Sufferers)
 }
 
 // uplinkOf returns the one site whose probes cross the fault, if that is on links out of its first router.
-func (in *incident) uplinkOf() string {
+func (s *Solver) uplinkOf(in *incident) string {
 	e := in.Verdict.Evidence
-	if e == nil || len(e.Sites) != 1 || len(in.Links) == 0 || len(in.Routers) > 0 {
+	if e == nil || len(in.Links) == 0 || len(in.Routers) > 0 {
 		return ""
 	}
+	out := slices.DeleteFunc(slices.Clone(in.Links), func(l verdict.Link) bool {
+		return !plain(l) || !slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool { return f.Crosses && slices.Index(f.Path, l.Near) == 0 })
+	})
 	for _, l := range in.Links {
-		if l.HiddenHops > 0 || !slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool { return f.Crosses && slices.Index(f.Path, l.Near) == 0 }) {
+		if !slices.Contains(out, l) && !anyPair(out, []verdict.Link{l}, s.opposite) {
 			return ""
 		}
 	}
-	return e.Sites[0]
+	// The census counts the other sites' flows to this one's agents too.
+	sites := e.Sites
+	if t := first(s.Trials, func(t *trial) bool { return t.Incident == in.ID && t.Finding.placed() }); t != nil && len(sites) > 1 {
+		sites = nil
+		for _, m := range t.Members {
+			if !m.Flow.Peer && slices.ContainsFunc(in.Holds, func(p place) bool { return s.mostlyAcross([]*seam.Flow{m.Flow}, p) }) {
+				sites = including(sites, m.Flow.Site)
+			}
+		}
+	}
+	if len(sites) != 1 {
+		return ""
+	}
+	return sites[0]
 }
 
 // severalFaults reports whether two of the incidents lie apart, so that no one router could be behind both.

@@ -272,9 +272,13 @@ func (s *Solver) recount(in *incident, found []*trial) {
 // reach returns the traffic that a finding hurts. Until the census is back, that goes by its gauge and its panel.
 func (s *Solver) reach(t *trial) seam.Reach {
 	reach, f := t.Reach, &t.Finding
-	if g := s.Gauges.nearest(f.Holds[0]); reach.Flows == 0 && f.Evidence != nil {
-		if reach.Sites, reach.Prefixes = f.Evidence.Sites, f.Evidence.Prefixes; g != nil {
-			reach.Share = float64(g.Share) / 1e6
+	if reach.Flows == 0 && f.Evidence != nil {
+		reach.Sites, reach.Prefixes = f.Evidence.Sites, f.Evidence.Prefixes
+		// The first may be a direction that only flows between agents take.
+		for _, p := range f.Holds {
+			if g := s.Gauges.nearest(p); g != nil {
+				reach.Share = max(reach.Share, float64(g.Share)/1e6)
+			}
 		}
 	}
 	if f.Kind == inNetwork && t.Extent > 2*reach.Share {

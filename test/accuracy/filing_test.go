@@ -1,0 +1,53 @@
+//go:build long
+
+package accuracy
+
+import (
+	"slices"
+	"testing"
+
+	"hopscope/internal/model/verdict"
+)
+
+// standing returns a check that one verdict, always the same, is open with no name, large and not muted.
+func standing() func([]verdict.Verdict) bool {
+	id := ""
+	return func(vs []verdict.Verdict) bool {
+		return slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
+			if v.State == verdict.Cleared || len(v.Links) > 0 || v.Reason == verdict.MayBeEcho || v.Impact.TrafficShare < 0.05 {
+				return false
+			}
+			if id == "" {
+				id = v.ID
+			}
+			return v.ID == id
+		})
+	}
+}
+
+func TestASecondFaultHasAVerdictOfItsOwn(t *testing.T) {
+	t.Parallel()
+	for name, e := range map[string]ending{
+		"two uplinks die": {events: []object{bothWays(50, 0, "s1-a", 1), bothWays(55, 0, "s0-a", 1)}, from: 80, to: 90, want: standing()},
+		"after a reroute": {events: []object{bothWays(40, 0, "s1-a", 1), costed(115, 0, "m1-n1", 100, 100), bothWays(120, 0, "s0-a", 1)}, from: 145, to: 155, want: standing()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e.links = plain
+			check(t, e.run(t))
+		})
+	}
+}
+
+func TestAnUplinkHasItsShareFromTheFirstAnswer(t *testing.T) {
+	t.Parallel()
+	slow := object{"at_s": 50, "kind": "link_delay", "link": "s1-a", "added_ms": 50}
+	named := false
+	check(t, ending{links: plain, events: []object{slow}, from: 50, to: 65, want: func(vs []verdict.Verdict) bool {
+		named = named || someNamed(vs)
+		return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State == verdict.Named && v.Impact.TrafficShare < 0.1 })
+	}}.run(t))
+	if !named {
+		t.Error("nothing was named")
+	}
+}
