@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 // echoed returns those of a worry's causes that it may be put down to. Only a site's own
 // replies cross its uplink, so a fault there does not explain what other sites suffer.
 func (s *Solver) echoed(w *worry) []*incident {
-	return slices.DeleteFunc(s.causes(w), func(in *incident) bool { return w.beyond(s.uplinkOf(in)) })
+	return slices.DeleteFunc(s.causes(w), func(in *incident) bool { return w.beyond(s.uplinkOf(in)) || s.singledOut(w, in) })
 }
 
 // beyond reports whether most of its flows are from other sites than the one given, if any is.
@@ -56,6 +57,39 @@ func (w *worry) beyond(site string) bool {
 		}
 	}
 	return site != "" && 2*n > len(w.Sufferers)
+}
+
+// singledOut reports whether a worry takes every flow to a few of the prefixes that a named link serves, by whichever way.
+// That link is one of several between those ends, so its echo would spare most flows, and fall on all its prefixes alike.
+func (s *Solver) singledOut(w *worry, in *incident) bool {
+	e := in.Verdict.Evidence
+	if !w.total() || e == nil || len(in.Routers) > 0 || s.sameWire(w, in) {
+		return false
+	}
+	return 2*len(w.Reach.Prefixes) <= e.PrefixCount && mostlyAmong(w.Reach.Sites, e.Sites) && mostlyAmong(w.Reach.Prefixes, e.Prefixes)
+}
+
+// total reports whether it spares no flow of a place that leads to several prefixes.
+func (w *worry) total() bool { return w.Whole && len(w.Reach.Prefixes) > 1 }
+
+// keepShape keeps what an earlier look has shown of the flows that the harm spares.
+func (w *worry) keepShape(old *worry) {
+	w.Whole, w.Partial = w.Whole || old.Whole && w.Even && old.Harm.Place == w.Harm.Place, max(w.Partial, old.Partial)
+}
+
+// outweighs reports whether a worry is too large to go without a verdict beside its causes. Their figures may count it, so it asks their trials.
+func (s *Solver) outweighs(w *worry, causes []*incident) bool {
+	var sum float64
+	for _, in := range causes {
+		var share float64
+		for _, t := range s.Trials {
+			if t.Incident == in.ID && t.Finding.placed() {
+				share = max(share, t.Reach.Share)
+			}
+		}
+		sum += cmp.Or(share, 1)
+	}
+	return w.total() && w.Own > echoOfOne*sum
 }
 
 // uplinkOf returns the one site whose probes cross the fault, if that is on links out of its first router.

@@ -215,9 +215,13 @@ func (in *incident) holds(f *finding) bool {
 }
 
 func (s *Solver) fileWorry(w *worry, folders map[int]folder) {
+	if w.Incident == 0 && w.total() && w.Partial > w.Began.To && len(s.causes(w)) > 0 {
+		// Its date is that of the echo which it has come on top of.
+		w.Began = period{w.Partial.Add(-s.params.Window / 2), w.Partial, w.Seen}
+	}
 	w.Rerouted = w.Rerouted || s.stirred(w.Began.At) || w.Symptom == delay && !w.Even && s.stirredBefore(w.Began.At)
 	causes, own := s.echoed(w), s.incident(w.Incident)
-	if w.Echo = w.Echo || s.isEcho(w, causes); w.Echo {
+	if w.Echo = w.Echo && !w.total() || s.isEcho(w, causes); w.Echo {
 		if s.absorb(w); len(causes) == 1 && w.wide() {
 			f := folders[causes[0].ID]
 			f.echoShare = max(f.echoShare, w.Reach.Share)
@@ -260,29 +264,43 @@ func (s *Solver) coincide(in *incident, w *worry) bool {
 	if v := &in.Verdict; in.Symptom != w.Symptom || !in.InNetwork || in.Began.From > w.Began.To || v.Ended != 0 && w.Seen > v.Ended.Add(s.params.Window) {
 		return false
 	}
+	if w.Symptom == delay && w.WayBack && !w.Even && in.asLateAs(2*w.Excess) {
+		return true // Its figure may be that of round trips which cross it twice.
+	}
 	// A reroute may bring replies to an old fault, and the pauses between bursts hide when harm began.
-	return in.beganWith(w) || w.Rerouted || in.Bursts
+	return in.beganWith(w) || w.Rerouted || in.Bursts && (!w.total() || w.Harm.Bursts)
 }
 
 // beganWith takes a delay of the same size for the same one, since a delay's onset is known only from a gauge.
 func (in *incident) beganWith(w *worry) bool {
-	return in.Began.meets(w.Began) || w.Symptom == delay && math.Abs(float64(w.Excess)/float64(in.Excess)-1) < 0.25
+	return in.Began.meets(w.Began) || w.Symptom == delay && in.asLateAs(w.Excess)
+}
+
+func (in *incident) asLateAs(excess time.Duration) bool {
+	return math.Abs(float64(excess)/float64(in.Excess)-1) < 0.25
 }
 
 // isEcho reports whether a worry needs no verdict of its own. Harm that fits all flows of a place on its
 // way out may well be one more fault, and so may any that fits a place where several faults have begun.
 func (s *Solver) isEcho(w *worry, causes []*incident) bool {
+	if slices.ContainsFunc(causes, func(in *incident) bool { return s.sameWire(w, in) }) {
+		return true
+	}
+	if s.outweighs(w, causes) {
+		return false
+	}
 	if len(causes) > 0 && !w.Outward && w.WayBack || len(causes) == 1 && !w.Even && !w.Sure {
 		return true
 	}
+	adjoin := func(a, b verdict.Link) bool { return s.kin(a.Far, b.Near) || s.kin(a.Near, b.Far) }
+	return !w.Outward && slices.ContainsFunc(causes, func(in *incident) bool { return anyPair(w.suspects(), in.Links, adjoin) })
+}
+
+// sameWire reports whether a worry's flows may cross the named fault itself, under other addresses.
+func (s *Solver) sameWire(w *worry, in *incident) bool {
 	suspects := w.suspects()
-	return slices.ContainsFunc(causes, func(in *incident) bool {
-		related := func(a, b verdict.Link) bool {
-			// Flows on the next link may cross the fault under other addresses.
-			return s.oneLink(a, b) || s.opposite(a, b) || s.oneSilence(a, b) && in.Began.atOnce(w.Began) ||
-				!w.Outward && (s.kin(a.Far, b.Near) || s.kin(a.Near, b.Far))
-		}
-		return anyPair(suspects, in.Links, related) || s.atRouter(suspects, in.Routers)
+	return s.atRouter(suspects, in.Routers) || anyPair(suspects, in.Links, func(a, b verdict.Link) bool {
+		return s.oneLink(a, b) || s.opposite(a, b) || s.oneSilence(a, b) && in.Began.atOnce(w.Began)
 	})
 }
 

@@ -120,6 +120,7 @@ func (v *view) date(sufferers []*witness) period {
 		// Round trips of the past are not held. Every probe of a slow flow is slow, so gauges are prompt.
 		return period{v.Onset.Add(-v.stretched(2 * v.Patience)), v.Onset, v.Onset.Add(v.Patience)}
 	}
+	sufferers = v.unshadowed(sufferers)
 	past := pastOf(sufferers)
 	if v.relapsed() {
 		for i, b := range past {

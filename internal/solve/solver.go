@@ -151,7 +151,7 @@ func (s *Solver) weigh(cut *seam.Cut) {
 	s.ration()
 	c := s.court()
 	c.limited = s.indexLimits()
-	c.busy = len(s.Trials) > 10
+	c.busy, c.shadows = len(s.Trials) > 10, s.shadows()
 	for _, in := range s.Incidents {
 		c.listed += int(oneIf(in.InNetwork))
 	}

@@ -85,6 +85,8 @@ type trial struct {
 	Behind bool
 	// Unloaded is set if the harm has not been seen to follow the load.
 	Unloaded bool
+	// Guards is set on the vigil of a place that has been named.
+	Guards bool
 	// Retry is set if the suspect has been tried before.
 	Retry bool
 

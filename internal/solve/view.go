@@ -30,6 +30,8 @@ type court struct {
 	listed int
 	// faultsOut lists the links of each finding, by the likely routers that they lead out of.
 	faultsOut map[faultyRouter][][]verdict.Link
+	// shadows are those of the verdicts with no name.
+	shadows []shadow
 	// busy is set while so many trials run that only the promising ones are looked at in every cut.
 	busy bool
 	// echoes reports whether a named fault may be what hurts the replies of a trial's flows.
@@ -150,6 +152,9 @@ func (t *trial) view(c *court) *view {
 			w.anchor = w.at.from + 1
 		}
 		v.panel = append(v.panel, w)
+	}
+	if t.Finding.Kind == inNetwork || t.Guards {
+		v.panel = v.unshadowed(v.panel)
 	}
 	if v.sumAll(); v.outvote() {
 		v.sumAll()

@@ -96,7 +96,7 @@ func (s *Solver) newVigil(h harm) *vigil {
 	s.LastTrial++
 	t := &trial{
 		ID: s.LastTrial, Symptom: h.Symptom, Suspect: h.Place, Tried: []place{h.Place}, Live: !h.Recorded, Base: h.Calm, Excess: h.Excess,
-		Onset: h.Onset, Opened: s.Now, Aimed: s.Now, Dosed: true, Worst: h.Worst,
+		Onset: h.Onset, Opened: s.Now, Aimed: s.Now, Dosed: true, Worst: h.Worst, Guards: h.Placed,
 		Finding: finding{Even: h.Even, Bursts: h.Bursts, At: s.Now}, members: map[seam.FlowID]*member{},
 	}
 	for _, f := range h.Flows {

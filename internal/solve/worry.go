@@ -34,6 +34,10 @@ type worry struct {
 	OneAgent bool
 	// Unsteady is set if only some of each flow's replies are late, as where a balancer sprays them over ways of unequal length.
 	Unsteady bool
+	// Whole is set once it is shown to spare no flow of its suspect.
+	Whole bool
+	// Partial is when it was last shown to spare some.
+	Partial clock.Time
 	// Stranded is set if its flows have moved onto a way that ends short of their targets. They have no calm past there, but they were well.
 	Stranded bool
 	// Traced is set if flows between agents suffer. Their ways back are traced, so the fault is on a known link.
@@ -76,12 +80,15 @@ func (v *view) worryOf() *worry {
 	sufferers := v.hurt(v.panel)
 	w := &worry{
 		Symptom: v.Symptom, Trial: v.ID, Tried: v.Tried, Reason: v.why, AtLast: v.atLast, Outward: v.bearing.outward() >= v.Witness, Rerouted: v.rerouted(),
-		WayBack: v.fitsNoWayOut(), Even: isEven(v.cell), Sure: v.bearing.outward() >= v.Outward,
+		WayBack: v.fitsNoWayOut(), Even: isEven(v.cell), Whole: v.sum.evenness() >= v.Witness, Sure: v.bearing.outward() >= v.Outward,
 		Began: v.date(sufferers), Seen: v.Heard, Rate: v.p, Excess: v.Excess, Reach: reachOf(sufferers), Incident: v.Incident, Stranded: v.stranded(), Rhythm: v.Rhythm,
 	}
 	w.Spares = len(keep(v.panel, func(x *witness) bool {
 		return x.gain[v.cell%len(rates)] < -v.Bracket && !x.Flow.Peer && slices.Contains(w.Reach.Prefixes, x.Flow.Prefix)
 	})) > 2
+	if v.sum.evenness() <= -v.Witness {
+		w.Partial = v.Heard
+	}
 	w.Outward = w.Outward || w.Stranded
 	w.Unsteady = v.Symptom == delay && v.steadilyLate() < 0
 	if len(sufferers) > 0 {
@@ -310,6 +317,7 @@ func (s *Solver) fret(t *trial) {
 			w.Began, w.Rerouted, w.Incident = old.Began, w.Rerouted || old.Rerouted, cmp.Or(old.Incident, w.Incident)
 			// Fewer flows show less of their past. But the target that a trial ends up at may always have been lossy.
 			w.Harm.News = w.Harm.News || old.Harm.News && old.Trial == t.ID && !t.Suspect.isEnd()
+			w.keepShape(old)
 			w.Echo = old.Echo && !w.Sure && old.Trial == t.ID
 			// A trial that moves on starts its tests afresh, but what they have shown of the harm holds.
 			if w.WayBack = w.WayBack || old.WayBack && !w.Outward && !w.Even; len(w.Prefixes) == 0 && w.WayBack {

@@ -1,0 +1,51 @@
+package solve
+
+import (
+	"slices"
+
+	"hopscope/internal/model/seam"
+)
+
+// A named fault takes its flows out of every later panel. Harm with no name cannot, or it would hide its own place.
+// But its flows say nothing of when a fault elsewhere began, or of whether that has ended.
+
+// A shadow is a place all of whose flows suffer under a verdict that has no name.
+type shadow struct {
+	symptom
+	incident int
+	across   seam.Draw
+}
+
+func (s *Solver) shadows() (shadows []shadow) {
+	for _, in := range s.Incidents {
+		if in.placed() || !in.open() || !in.Wide || outOfSight(in.Verdict.Reason) {
+			continue
+		}
+		for _, h := range in.Harms {
+			if h.Even && h.Place.Kind <= stub {
+				shadows = append(shadows, shadow{in.Symptom, in.ID, s.atlas.selector(h.Place)})
+			}
+		}
+	}
+	return shadows
+}
+
+// unshadowed leaves out the flows under another verdict's shadow, unless they are most of them.
+func (v *view) unshadowed(ws []*witness) []*witness {
+	if len(v.shadows) == 0 {
+		return ws
+	}
+	rest := keep(ws, func(w *witness) bool {
+		return !slices.ContainsFunc(v.shadows, func(sh shadow) bool {
+			if sh.symptom != v.Symptom || sh.incident == v.Incident {
+				return false
+			}
+			_, crosses := locate(&sh.across, w.Flow)
+			return crosses
+		})
+	})
+	if 3*len(rest) < len(ws) {
+		return ws
+	}
+	return rest
+}
