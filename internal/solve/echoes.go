@@ -1,9 +1,11 @@
 package solve
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -43,29 +45,81 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 // echoed returns those of a worry's causes that it may be put down to. Only a site's own
 // replies cross its uplink, so a fault there does not explain what other sites suffer.
 func (s *Solver) echoed(w *worry) []*incident {
-	return slices.DeleteFunc(s.causes(w), func(in *incident) bool {
-		site, beyond := in.uplinkOf(), 0
-		for _, f := range w.Sufferers {
-			if f.Site != site && !f.Peer {
-				beyond++
+	return slices.DeleteFunc(s.causes(w), func(in *incident) bool { return w.beyond(s.uplinkOf(in)) || s.singledOut(w, in) })
+}
+
+// beyond reports whether most of its flows are from other sites than the one given, if any is.
+func (w *worry) beyond(site string) bool {
+	n := 0
+	for _, f := range w.Sufferers {
+		if f.Site != site && !f.Peer {
+			n++
+		}
+	}
+	return site != "" && 2*n > len(w.Sufferers)
+}
+
+// singledOut reports whether a worry takes every flow to a few of the prefixes that a named link serves, by whichever way.
+// That link is one of several between those ends, so its echo would spare most flows, and fall on all its prefixes alike.
+func (s *Solver) singledOut(w *worry, in *incident) bool {
+	e := in.Verdict.Evidence
+	if !w.total() || e == nil || len(in.Routers) > 0 || s.sameWire(w, in) {
+		return false
+	}
+	return 2*len(w.Reach.Prefixes) <= e.PrefixCount && mostlyAmong(w.Reach.Sites, e.Sites) && mostlyAmong(w.Reach.Prefixes, e.Prefixes)
+}
+
+// total reports whether it spares no flow of a place that leads to several prefixes.
+func (w *worry) total() bool { return w.Whole && len(w.Reach.Prefixes) > 1 }
+
+// keepShape keeps what an earlier look has shown of the flows that the harm spares.
+func (w *worry) keepShape(old *worry) {
+	w.Whole, w.Partial = w.Whole || old.Whole && w.Even && old.Harm.Place == w.Harm.Place, max(w.Partial, old.Partial)
+}
+
+// outweighs reports whether a worry is too large to go without a verdict beside its causes. Their figures may count it, so it asks their trials.
+func (s *Solver) outweighs(w *worry, causes []*incident) bool {
+	var sum float64
+	for _, in := range causes {
+		var share float64
+		for _, t := range s.Trials {
+			if t.Incident == in.ID && t.Finding.placed() {
+				share = max(share, t.Reach.Share)
 			}
 		}
-		return site != "" && 2*beyond > len(w.Sufferers)
-	})
+		sum += cmp.Or(share, 1)
+	}
+	return w.total() && w.Own > echoOfOne*sum
 }
 
 // uplinkOf returns the one site whose probes cross the fault, if that is on links out of its first router.
-func (in *incident) uplinkOf() string {
+func (s *Solver) uplinkOf(in *incident) string {
 	e := in.Verdict.Evidence
-	if e == nil || len(e.Sites) != 1 || len(in.Links) == 0 || len(in.Routers) > 0 {
+	if e == nil || len(in.Links) == 0 || len(in.Routers) > 0 {
 		return ""
 	}
+	out := slices.DeleteFunc(slices.Clone(in.Links), func(l verdict.Link) bool {
+		return !plain(l) || !slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool { return f.Crosses && slices.Index(f.Path, l.Near) == 0 })
+	})
 	for _, l := range in.Links {
-		if l.HiddenHops > 0 || !slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool { return f.Crosses && slices.Index(f.Path, l.Near) == 0 }) {
+		if !slices.Contains(out, l) && !anyPair(out, []verdict.Link{l}, s.opposite) {
 			return ""
 		}
 	}
-	return e.Sites[0]
+	// The census counts the other sites' flows to this one's agents too.
+	sites := e.Sites
+	if t := first(s.Trials, func(t *trial) bool { return t.Incident == in.ID && t.Finding.placed() }); t != nil && len(sites) > 1 {
+		sites = nil
+		for _, m := range t.Members {
+			if !m.Flow.Peer && slices.ContainsFunc(in.Holds, func(p place) bool { return s.mostlyAcross([]*seam.Flow{m.Flow}, p) }) {
+				sites = including(sites, m.Flow.Site)
+			}
+		}
+	}
+	if len(sites) != 1 {
+		return ""
+	}
+	return sites[0]
 }
 
 // severalFaults reports whether two of the incidents lie apart, so that no one router could be behind both.
