@@ -2,7 +2,6 @@ package solve
 
 import (
 	"cmp"
-	"fmt" //DBG
 	"math"
 	"slices"
 	"time"
@@ -147,7 +146,6 @@ func (v *view) testDose() {
 	v.Dosed, v.Unloaded = fault-max(limit, wavers, followsLoad(settled)) >= needed && !trickle, limit < fault+v.Bracket
 	v.Dosed = v.Dosed && !v.shedSurge(spells, outage)
 	v.faultOdds, v.limitOdds = fault, limit
-	if v.logger != nil { v.logger(fmt.Sprintf("%.2f #%d DOSE gain out %.1f wav %.1f swung %d fresh %v map %v all %v car %.0f", math.Mod(v.now.Seconds(),3600), v.ID, outage, wavers, len(v.Swing.Turns), fresh, mapping, all, carried)) } //DBG
 	if v.isLimit(all, outage, fresh, mapping) || trickle && len(v.Swing.Turns) > 1 {
 		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
 	}
@@ -207,7 +205,7 @@ func (v *view) isLimit(all dose, outage float64, fresh, mapping bool) bool {
 		giveUpAt = -v.Witness // The place was well, and a limit gets no verdict. One unlucky swing must not hide a fault.
 	}
 	hopeless := swung > 8 && lean < 2*v.Witness || swung > 3 && !struck && lean < giveUpAt || v.Chronic && v.Swing.Doubted == nil && v.neverWell(all)
-	return hopeless && all.rate() > heavy && v.Suspect.Kind != target && !v.Dosed
+	return hopeless && outage < v.Margin && all.rate() > heavy && v.Suspect.Kind != target && !v.Dosed
 }
 
 // sinceOnset adds to the evidence of an onset. A sure one shows that no unseen traces were filling the place.

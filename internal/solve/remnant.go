@@ -84,16 +84,19 @@ func (v *view) ailing(since clock.Time, rate float64) (agent string) {
 // lessEcho returns a flow's count without its loss, if that may be its replies' at another fault inside the network. A sick host has no echo.
 func (v *view) lessEcho(w *witness, c count) count {
 	if !w.oneWay && slices.ContainsFunc(v.faults, func(t *trial) bool {
-		return !t.is(v.trial) && t.Symptom == loss && t.Finding.Kind == inNetwork && v.mayEcho(c, &t.Finding)
+		return !t.is(v.trial) && t.Symptom == loss && t.Finding.Kind == inNetwork && v.mayEcho(w, c, &t.Finding)
 	}) {
 		c.K = 0
 	}
 	return c
 }
 
-// mayEcho reports whether a flow loses about as much as it would if its replies crossed a fault. Far less is no echo either, unless that comes in bursts.
-func (v *view) mayEcho(c count, f *finding) bool {
-	return within(loss, c.rate(), 0, f.Rate, 0) && (f.Bursts || c.rate() >= f.Rate/3 || c.versus(v.over(c.rate()), v.over(f.Rate*0.8)) < v.Witness)
+// mayEcho reports whether a flow loses about as much as it would if its replies crossed a fault.
+// They do not if far more of them have come back, lately or ever since that was found, unless it comes in bursts.
+func (v *view) mayEcho(w *witness, lately count, f *finding) bool {
+	least := v.over(1 - math.Sqrt(1-min(f.Rate, 0.99)))
+	spared := func(c count) bool { return c.rate() < least && c.versus(v.over(c.rate()), least) >= v.Witness }
+	return within(loss, lately.rate(), 0, f.Rate, 0) && (f.Bursts || !spared(lately) && !spared(w.since(f.At)))
 }
 
 // leastResidue is the least loss over all of a place's flows that is told from their calm.

@@ -2,7 +2,6 @@ package solve
 
 import (
 	"cmp"
-	"fmt" //DBG
 	"math"
 	"slices"
 	"time"
@@ -35,7 +34,6 @@ const (
 // repair weighs whether a fault that added a rate to the panel is over, and returns since when it has eased.
 func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 	since, over := v.healed(max(rates[0], rate), bursts)
-	if v.logger != nil { var n []float64; for _, m := range v.course { if m.at>=slotOf(since) {n=append(n,m.all.N)} }; var c count; for _, w := range v.panel {c.add(w.since(since),1)}; v.logger(fmt.Sprintf("%.2f #%d REP %v since %.1f w %v b %v base %.4f c %v les %.1f rem %v res %v patchy %v %v", math.Mod(v.now.Seconds(),3600), v.ID, over, math.Mod(since.Seconds(),3600), v.watched(since), bursts, v.base, c, v.lesser(rate,since), v.remnant(since,0), v.residue(rate,since,0), v.patchy, n[:min(len(n),60*int(oneIf(bursts)))])) } //DBG
 	if !over || v.unsureSince(since) {
 		return notEased, 0
 	}
