@@ -205,7 +205,7 @@ func (v *view) isLimit(all dose, outage float64, fresh, mapping bool) bool {
 		giveUpAt = -v.Witness // The place was well, and a limit gets no verdict. One unlucky swing must not hide a fault.
 	}
 	hopeless := swung > 8 && lean < 2*v.Witness || swung > 3 && !struck && lean < giveUpAt || v.Chronic && v.Swing.Doubted == nil && v.neverWell(all)
-	return hopeless && outage < v.Margin && all.rate() > heavy && v.Suspect.Kind != target && !v.Dosed
+	return hopeless && all.rate() > heavy && v.Suspect.Kind != target && !v.Dosed
 }
 
 // sinceOnset adds to the evidence of an onset. A sure one shows that no unseen traces were filling the place.
