@@ -42,7 +42,7 @@ type FlowName struct {
 	Ref         evidence.Ref
 }
 
-// Shelved is what it takes to count a flow's results. It uses no ids, which may be freed meanwhile.
+// Shelved is what it takes to count a flow's results, and to tell which are late. It uses no ids, which may be freed meanwhile.
 type Shelved struct {
 	Tuple                      topo.Tuple
 	Retired, Answered, Reached bool
@@ -52,6 +52,10 @@ type Shelved struct {
 	Scattered uint64
 	// Earlier has the paths that it took before Traced.
 	Earlier []ShelvedPath
+	// Since, Delay and Echoes are what was normal on its path. Learnt anew, that would hold a delay that went on meanwhile.
+	Since  clock.Time
+	Delay  tally.Delay
+	Echoes []topo.Echo
 }
 
 // ShelvedPath is a flow's path from some time on, packed as Shelved.Hops.
@@ -104,6 +108,7 @@ func (s *Shard) shelve(id topo.FlowID) {
 	kept := Shelved{
 		Tuple: f.Tuple, Retired: f.Retired, Answered: s.tally.Flows[id].Answered, Reached: f.Path.Reached,
 		Traced: f.Traced, At: s.tally.Now, Scattered: f.Path.Scattered,
+		Since: f.Since, Delay: s.tally.Flows[id].Delay, Echoes: f.Path.Echoes(),
 	}
 	for _, addr := range s.topo.Hops(&f.Path) {
 		kept.Hops = fields.AppendAddr(kept.Hops, addr)
@@ -169,8 +174,11 @@ func (s *Shard) putBack(agent topo.AgentID, from evidence.BatchID, ref evidence.
 		return
 	}
 	s.tally.Grow()
-	s.tally.Flows[id].Answered = kept.Answered
-	s.tally.AddTrace(id, kept.trace(), kept.Traced)
+	s.tally.Flows[id].Answered, s.tally.Flows[id].Delay = kept.Answered, kept.Delay
+	trace := kept.trace()
+	// The first trace dates the path.
+	s.tally.AddTrace(id, trace, kept.Since)
+	s.tally.AddTrace(id, trace, kept.Traced)
 	// As older traces, these move nothing.
 	for _, path := range kept.Earlier {
 		s.tally.AddTrace(id, &evidence.Trace{Hops: unpackHops(path.Hops, 0)}, path.From)
@@ -184,7 +192,7 @@ func unpackHops(packed []byte, flags evidence.HopFlags) (hops []evidence.Hop) {
 	return hops
 }
 
-// trace gives the path as an agent restates one: every hop is remembered.
+// trace gives the path as one trace. The hops that never answered are remembered, as when an agent restates a path.
 func (f *Shelved) trace() *evidence.Trace {
 	t := &evidence.Trace{Reached: f.Reached, Hops: unpackHops(f.Hops, evidence.Inferred)}
 	for i := range t.Hops {
@@ -192,8 +200,14 @@ func (f *Shelved) trace() *evidence.Trace {
 			t.Hops[i].Flags |= evidence.PerPacket
 		}
 	}
+	// A trace that ends in a remembered hop would not count as a new one.
+	end := evidence.Hop{TTL: uint8(len(t.Hops) + 1)}
 	if f.Reached {
-		t.Hops = append(t.Hops, evidence.Hop{TTL: uint8(len(t.Hops) + 1), Addr: f.Tuple.Dst.Addr(), Flags: evidence.Inferred})
+		end.Addr = f.Tuple.Dst.Addr()
+	}
+	t.Hops = append(t.Hops, end)
+	for _, e := range f.Echoes {
+		e.Answer(&t.Hops[e.TTL-1])
 	}
 	return t
 }

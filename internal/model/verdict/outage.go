@@ -13,14 +13,25 @@ const (
 	together = time.Minute
 	// Those that are repaired together clear within this of the first, whose alert stands for longer.
 	clearTogether = 45 * time.Second
+	// A host that loses this much is down, even if its replies are limited too.
+	deadHost = 0.98
 )
 
 func (v *Verdict) beganWith(o *Verdict) bool {
 	return o.Symptom == v.Symptom && o.Since.Sub(v.Since).Abs() <= together
 }
 
+// hurtsHosts reports whether the harm is at a destination, or may be. The more hosts fail, the fewer are left to show that the way to them is well.
 func (v *Verdict) hurtsHosts() bool {
-	return v.State == Named && v.Scope == ScopeDestination && v.Impact != nil
+	switch {
+	case v.Impact == nil:
+		return false
+	case v.State != Undetermined:
+		return v.State == Named && v.Scope == ScopeDestination
+	case v.Impact.Prefixes > 1, !slices.ContainsFunc(v.Candidates, func(p Place) bool { return p.Scope == ScopeDestination }):
+		return false // Wider harm is graded by itself, after its wait for a name.
+	}
+	return slices.Contains([]string{LoneTarget, MayBeEnds, SilentLast, LastRouter}, v.Reason) || v.Reason == MayBeLimit && v.Loss >= deadHost
 }
 
 // FailedWith returns the verdicts on destinations that failed together with v, which is among them.
@@ -57,7 +68,10 @@ func GradeOutages(all []Verdict) {
 			hosts = append(hosts, &all[i])
 		}
 	}
-	slices.SortStableFunc(hosts, func(a, b *Verdict) int { return cmp.Compare(b.Impact.TrafficShare, a.Impact.TrafficShare) })
+	// One with a name pages if there is one, since it says whom to call.
+	slices.SortStableFunc(hosts, func(a, b *Verdict) int {
+		return cmp.Or(cmp.Compare(b.Scope, a.Scope), cmp.Compare(b.Impact.TrafficShare, a.Impact.TrafficShare))
+	})
 	type onset struct {
 		symptom Symptom
 		since   clock.Time
