@@ -31,7 +31,7 @@ func (v *Verdict) hurtsHosts() bool {
 	case v.Impact.Prefixes > 1, !slices.ContainsFunc(v.Candidates, func(p Place) bool { return p.Scope == ScopeDestination }):
 		return false // Wider harm is graded by itself, after its wait for a name.
 	}
-	return slices.Contains([]string{LoneTarget, MayBeEnds, SilentLast, LastRouter}, v.Reason) || v.Reason == MayBeLimit && v.Loss >= deadHost
+	return slices.Contains([]string{LoneTarget, MayBeEnds, SilentLast, LastRouter, UnlikeALimit}, v.Reason) || v.Reason == MayBeLimit && v.Loss >= deadHost
 }
 
 // FailedWith returns the verdicts on destinations that failed together with v, which is among them.
