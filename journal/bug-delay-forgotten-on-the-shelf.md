@@ -6,7 +6,7 @@
 
 **Fix.** The shelf keeps the flow's `Delay`, the date of its path, and how each hop answered. The reply distances matter too: they show a way back that changed meanwhile. A path that has changed resets all this, as for any flow.
 
-**Test.** `TestADelayIsNamedAgainAfterItsFlowsWereShelved` fails on 4 seeds of 4 without it. On the tester's network in virtual time, 10 runs of 10 are named again within 11 s, and clear within 8 s of the repair.
+**Test.** `TestADelayIsNamedAgainAfterItsFlowsWereShelved` fails on 4 seeds of 4 without it. On the tester's network in virtual time, 10 runs of 10 are named again within 11 s, and clear within 9 s of the repair. The tester's run with real agents is named again 32 s after they return, on busy cores, and clears 5 s after the repair.
 
 **Cost.** About 120 bytes for each shelved flow, and a change to the checkpoint's structure.
 

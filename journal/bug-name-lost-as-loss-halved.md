@@ -1,4 +1,4 @@
-# Named 60% loss lost its name when it halved
+# Named 60% loss loses its name when it halves
 
 **Found by** an independent tester with real agents, in 4 runs of 4. The verdict had no name for 27 s or more. Once it went, and came back under a new id.
 
@@ -6,9 +6,9 @@
 
 **Cause.** A finding whose loss falls is tried anew, on its last 5 s of probes. The dose test started over too, but kept the turns of its first run. It read "many turns, and no proof of a fault", and ended the trial as a limit at its first look. So it took loss that had been slow to name.
 
-**Fix.** `reopen` drops the turns with the probes.
+**A fix that was taken back.** `v.Swing = swing{}` in `reopen`. With it, `TestAVerdictShowsTheLossThatIsLeft` fails: a verdict on the way back of a dead link seems to keep its figure a minute after the repair. Resetting only after a fall fails too. That is likely an older fault that other probing brings out, and must be mended first. The figures below are with the fix.
 
-**Test.** `TestHeavyLossThatHalvesKeepsItsName`. On the tester's network, of 13 seeds that were named at 60%, 10 lost the name for 21 to 64 s before, and none after.
+**Test.** `TestKnownHeavyLossThatHalvesLosesItsName`, an expected failure. Two runs with real agents kept both names with the fix. On the tester's network, of 13 seeds that were named at 60%, 10 lost the name for 21 to 64 s before, and none after.
 
 **Cost.** A policer that is left after a repair gets a whole dose test. The old name stands meanwhile for at most 20 s, as in any second try.
 

@@ -232,7 +232,6 @@ func (t *trial) retrying(now clock.Time) bool {
 // reopen takes a finding back: its flows still suffer, but perhaps for another reason.
 func (v *view) reopen() {
 	v.Finding, v.Peak, v.Aimed, v.Opened = finding{}, 0, v.now, max(v.Opened, v.now.Add(-v.Patience))
-	v.Swing = swing{} // The dose test starts over. Its earlier turns would count as tries that showed nothing.
 }
 
 // redraw calls for new witnesses, less often the longer there have been none.
