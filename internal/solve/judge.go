@@ -153,6 +153,11 @@ func (v *view) try() {
 		return
 	}
 	v.Rise = max(v.meanRise(), v.p*shares[v.cell/len(rates)]/2)
+	if v.endsAt = v.findDeadEnd(); v.endsAt.IsValid() {
+		v.why = deadEnd
+		v.giveUp(nil)
+		return
+	}
 	if v.turnBack() {
 		return
 	}
@@ -472,13 +477,15 @@ func (v *view) giveUp(open []*rival) {
 	switch {
 	case v.gain < v.enough() || !v.lasting() || w.Reach.Flows == 0:
 		return
-	case v.dosed():
+	case v.dosed(), v.endsAt.IsValid() && v.wasDeadEnd(v.endsAt):
 	case v.Live && !v.overdue(v.now, w.Began):
 		return
 	default:
 		w.Reason, w.WayBack, w.Sites, w.Prefixes = mayBeLimit, false, nil, nil
 	}
-	if !w.WayBack {
+	if v.endsAt.IsValid() {
+		w.Candidates = v.waysOn(v.endsAt)
+	} else if !w.WayBack {
 		if w.Candidates = v.candidates(open); len(open) > 0 && open[0].Kind == router && open[0].several {
 			w.Candidates = slices.Insert(w.Candidates, 0, v.shown(open[0]))
 		}

@@ -30,12 +30,15 @@ type court struct {
 	listed int
 	// faultsOut lists the links of each finding, by the likely routers that they lead out of.
 	faultsOut map[faultyRouter][][]verdict.Link
+	// shadows are those of the verdicts with no name.
+	shadows []shadow
 	// busy is set while so many trials run that only the promising ones are looked at in every cut.
 	busy bool
 	// echoes reports whether a named fault may be what hurts the replies of a trial's flows.
-	echoes    func(*worry) bool
-	logger    func(string)
-	explained func(symptom, *seam.Flow, *trial) bool
+	echoes     func(*worry) bool
+	wasDeadEnd func(router netip.Addr) bool
+	logger     func(string)
+	explained  func(symptom, *seam.Flow, *trial) bool
 }
 
 // A view is a trial's evidence as it stands at one look.
@@ -79,6 +82,8 @@ type view struct {
 	claim     *claim
 	near, far float64
 	why       string
+	// endsAt is the router past which the paths of the flows that suffer are not known, if there is one.
+	endsAt netip.Addr
 	// atLast is shown in place of why, where that is mayBeEnds.
 	atLast string
 	// easing is set while more probes would show sooner whether a finding is repaired.
@@ -147,6 +152,9 @@ func (t *trial) view(c *court) *view {
 			w.anchor = w.at.from + 1
 		}
 		v.panel = append(v.panel, w)
+	}
+	if t.Finding.Kind == inNetwork || t.Guards {
+		v.panel = v.unshadowed(v.panel)
 	}
 	if v.sumAll(); v.outvote() {
 		v.sumAll()

@@ -129,11 +129,36 @@ func TestAStrayListHoldsOnlyIfItDescendsFromTheClusters(t *testing.T) {
 	}
 }
 
-func TestAStrayListWithNoAuthorStaysOutIfAnyoneWasRevokedSince(t *testing.T) {
-	own := New()
-	own.Apply(must(ChangeEntry(1, Change{Revoke: "ex"})))
-	if command, objection := own.StrayList(history("e"), api.Forbidden); command != nil || objection == nil {
-		t.Errorf("%+v, %v", command, objection)
+func TestAStrayListWithNoAuthorMayOnlyForbidMoreIfAnyoneWasRevokedSince(t *testing.T) {
+	for _, c := range []struct {
+		name        api.Setting
+		own, theirs string
+		holds       bool
+	}{
+		{api.Forbidden, "", "192.0.2.1", true},
+		{api.Forbidden, "192.0.2.0/24", "192.0.2.0/25 192.0.2.128/25 198.51.100.1", true},
+		{api.Forbidden, "192.0.2.0/24", "192.0.2.0/25 198.51.100.0/24", false},
+		{api.Forbidden, "192.0.2.0/24", "# none", false},
+		{api.Targets, "", "192.0.2.1", false},
+	} {
+		own, stray := New(), New()
+		set := func(s *State, ticket Ticket, text string) {
+			entry := NewUpload(uint64(ticket), c.name, []byte(text)).Entry(ticket, 0)
+			entry[0] = entryVersion - 1
+			s.Apply(entry)
+		}
+		if c.own != "" {
+			set(own, 101, c.own)
+			set(stray, 101, c.own)
+		}
+		set(stray, 102, c.theirs)
+		if command, _ := own.StrayList(stray, c.name); command == nil {
+			t.Fatalf("%+v: it stays out with nobody revoked", c)
+		}
+		own.Apply(must(ChangeEntry(1, Change{Revoke: "ex"})))
+		if command, objection := own.StrayList(stray, c.name); (command != nil) != c.holds || (objection == nil) != c.holds {
+			t.Errorf("%+v: %+v, %v", c, command, objection)
+		}
 	}
 }
 
@@ -146,8 +171,14 @@ func TestASiteThatAnEarlierReleaseRetiredStaysRetiredAfterASalvage(t *testing.T)
 		stray.Apply(entry)
 		own.Apply(EvidenceEntry(2, entry))
 	}
+	// The stray log has only a batch with no results from this site, and so never listed it.
+	empty := agentBatch("dark", 2, 0, epoch)
+	empty.Probes = nil
+	own.Apply(batchEntry(agentBatch("dark", 1, 5, epoch), api.Sender{Clock: epoch}, epoch))
+	own.Apply(batchEntry(empty, api.Sender{Clock: epoch}, epoch))
+	stray.Apply(batchEntry(empty, api.Sender{Clock: epoch}, epoch))
 	stray.Apply(must(ChangeEntry(3, Change{RetireSite: "closed"})))
-	if got := own.StrayRetirements(stray); len(own.Sites) != 2 || len(got) != 1 || got["closed"].Subject == "" {
+	if got := own.StrayRetirements(stray); len(own.Sites) != 3 || len(got) != 1 || got["closed"].Subject == "" {
 		t.Errorf("of %v, it retires %v", own.Sites, got)
 	}
 	own.Apply(must(ChangeEntry(4, Change{Revoke: "ex"})))

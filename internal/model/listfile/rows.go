@@ -76,6 +76,7 @@ type list struct {
 	named bool
 	// stored lists were taken by a cluster already, perhaps under a release that refused less.
 	stored bool
+	change *Change
 }
 
 // refuse returns its argument, except for a stored list. Nothing refuses that, and the best reading of it stands.
@@ -160,7 +161,17 @@ func (f *reading) take(text string, line int) (int, error) {
 		}
 		entry.line = line
 	}
-	return line, f.use(entry)
+	if strings.Contains(text, "#") && !strings.Contains(text, `"`) && strings.Contains(entry.join(entry.cells), "#") {
+		f.noteChange(line, "the # is now part of a name, and no longer ends the line")
+	}
+	if err = f.use(entry); err != nil && f.stored {
+		// Earlier releases ended a line at any #.
+		before, _, _ := strings.Cut(text, "#")
+		if entry, _ = f.split(before, f.table.header.separator, f.table); before != text && len(entry.cells) > 0 {
+			err = f.use(entry)
+		}
+	}
+	return line, err
 }
 
 // mayBeNumbered reports whether a line starts with a cell such as #101, in a table whose first column is not the address.
