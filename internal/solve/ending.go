@@ -75,9 +75,10 @@ func (s *Solver) mend(in *incident, well, hurt clock.Time) {
 // neglected reports whether no trial has lately seen the harm of any of the worries. Their gauges cannot show that it is over.
 func (s *Solver) neglected(worries []*worry) bool {
 	return !slices.ContainsFunc(worries, func(w *worry) bool {
-		wait := s.params.Patience
-		if slices.ContainsFunc(s.Trials, func(t *trial) bool { return t.ID == w.Trial }) {
-			wait *= 2 // One that has ended will not see it again.
+		// A trial that has ended will not see it again. Heavy loss may be a limit's, which needs its rest from probes.
+		wait := 2 * s.params.Patience
+		if w.Symptom == loss && w.Rate < heavy && !slices.ContainsFunc(s.Trials, func(t *trial) bool { return t.ID == w.Trial }) {
+			wait /= 2
 		}
 		return w.Harm.Recorded || w.Harm.Usual || w.Rerouted && w.Symptom == delay || s.Now.Sub(w.Seen) < wait
 	})
