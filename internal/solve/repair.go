@@ -44,7 +44,7 @@ func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 			return eased, since
 		}
 	}
-	if v.watched(since) < v.Rhythm.outlasts(v.Margin) {
+	if !v.outlasted(since, rate) {
 		return eased, since
 	}
 	// Harm that was no news needs no proof, and its finding hides other faults.
