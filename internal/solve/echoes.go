@@ -2,6 +2,7 @@ package solve
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -42,21 +43,70 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 	return s.doubtLimits(verdicts)
 }
 
-// echoed returns those of a worry's causes that it may be put down to. Only a site's own
-// replies cross its uplink, so a fault there does not explain what other sites suffer.
+// echoed returns those of a worry's causes that it may be put down to.
 func (s *Solver) echoed(w *worry) []*incident {
-	return slices.DeleteFunc(s.causes(w), func(in *incident) bool { return w.beyond(s.uplinkOf(in)) || s.singledOut(w, in) })
+	return slices.DeleteFunc(s.causes(w), func(in *incident) bool { return s.beyond(w, in) || s.singledOut(w, in) })
 }
 
-// beyond reports whether most of its flows are from other sites than the one given, if any is.
-func (w *worry) beyond(site string) bool {
-	n := 0
-	for _, f := range w.Sufferers {
-		if f.Site != site && !f.Peer {
-			n++
+// beyond reports whether the fault is on an uplink that most of a worry's replies avoid. Only those to its site and from it cross there.
+func (s *Solver) beyond(w *worry, in *incident) bool {
+	site := s.uplinkOf(in)
+	if site == "" {
+		return false
+	}
+	enters := s.entersBy(in, site)
+	return w.mostly(func(f *seam.Flow) bool { return f.Site != site && !f.Peer && !enters(f) })
+}
+
+// hostedBehind reports whether the fault is on an uplink, and most of a worry's flows go to its site. All their replies leave by it.
+func (s *Solver) hostedBehind(w *worry, in *incident) bool {
+	site := s.uplinkOf(in)
+	return site != "" && w.mostly(s.entersBy(in, site))
+}
+
+func (w *worry) mostly(is func(*seam.Flow) bool) bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(w.Sufferers), is)) < len(w.Sufferers)
+}
+
+// entersBy returns a test for the flows that come into a site against the direction of its faulty uplink.
+// Where no address shows that, they pass the last router before the site's agents.
+func (s *Solver) entersBy(in *incident, site string) func(*seam.Flow) bool {
+	var agents, doors []netip.Addr
+	t := s.finder(in)
+	for i := 0; t != nil && i < len(t.Members); i++ {
+		if f := t.Members[i].Flow; f.Site == site {
+			agents = including(agents, f.Tuple.Src)
 		}
 	}
-	return site != "" && 2*n > len(w.Sufferers)
+	for i := 0; t != nil && i < len(t.Members); i++ {
+		if f := t.Members[i].Flow; f.Site != site && f.Reached && len(f.Hops) > 0 && slices.Contains(agents, f.Tuple.Dst) {
+			doors = including(doors, f.Hops[len(f.Hops)-1].Addr)
+		}
+	}
+	out := linksOut(in.Links, in.Verdict.Evidence)
+	return func(f *seam.Flow) bool {
+		for _, step := range f.Steps() {
+			back := []verdict.Link{{Near: step.Near, Far: step.Far}}
+			// The far end of the uplink passes for that last router if the site's own is silent.
+			door := slices.Contains(doors, step.Far) && slices.ContainsFunc(out, func(l verdict.Link) bool { return !s.kin(l.Far, step.Far) })
+			if f.Site != site && step.Far.IsValid() && (door || anyPair(out, back, s.opposite)) {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+// finder returns a trial that has placed the incident, if any has.
+func (s *Solver) finder(in *incident) *trial {
+	return first(s.Trials, func(t *trial) bool { return t.Incident == in.ID && t.Finding.placed() })
+}
+
+// linksOut returns those of the links that lead out of the first router of a flow in the evidence.
+func linksOut(links []verdict.Link, e *verdict.Evidence) []verdict.Link {
+	return slices.DeleteFunc(slices.Clone(links), func(l verdict.Link) bool {
+		return e == nil || !plain(l) || !slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool { return f.Crosses && slices.Index(f.Path, l.Near) == 0 })
+	})
 }
 
 // singledOut reports whether a worry takes every flow to a few of the prefixes that a named link serves, by whichever way.
@@ -98,9 +148,7 @@ func (s *Solver) uplinkOf(in *incident) string {
 	if e == nil || len(in.Links) == 0 || len(in.Routers) > 0 {
 		return ""
 	}
-	out := slices.DeleteFunc(slices.Clone(in.Links), func(l verdict.Link) bool {
-		return !plain(l) || !slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool { return f.Crosses && slices.Index(f.Path, l.Near) == 0 })
-	})
+	out := linksOut(in.Links, e)
 	for _, l := range in.Links {
 		if !slices.Contains(out, l) && !anyPair(out, []verdict.Link{l}, s.opposite) {
 			return ""
@@ -108,7 +156,7 @@ func (s *Solver) uplinkOf(in *incident) string {
 	}
 	// The census counts the other sites' flows to this one's agents too.
 	sites := e.Sites
-	if t := first(s.Trials, func(t *trial) bool { return t.Incident == in.ID && t.Finding.placed() }); t != nil && len(sites) > 1 {
+	if t := s.finder(in); t != nil && len(sites) > 1 {
 		sites = nil
 		for _, m := range t.Members {
 			if !m.Flow.Peer && slices.ContainsFunc(in.Holds, func(p place) bool { return s.mostlyAcross([]*seam.Flow{m.Flow}, p) }) {

@@ -197,7 +197,7 @@ func within(sym symptom, rate float64, excess time.Duration, faultRate float64, 
 // the same link, router or silence that began with it.
 func (s *Solver) touches(in *incident, t *trial) bool {
 	f := &t.Finding
-	if in.Symptom != t.Symptom {
+	if in.Symptom != t.Symptom || s.laterWayIn(in, t) {
 		return false
 	}
 	if in.holds(f) || anyPair(f.Links, in.Links, s.atlas.sameLink) {
@@ -283,7 +283,7 @@ func (in *incident) asLateAs(excess time.Duration) bool {
 // isEcho reports whether a worry needs no verdict of its own. Harm that fits all flows of a place on its
 // way out may well be one more fault, and so may any that fits a place where several faults have begun.
 func (s *Solver) isEcho(w *worry, causes []*incident) bool {
-	if slices.ContainsFunc(causes, func(in *incident) bool { return s.sameWire(w, in) }) {
+	if slices.ContainsFunc(causes, func(in *incident) bool { return s.sameWire(w, in) || !w.Outward && s.hostedBehind(w, in) }) {
 		return true
 	}
 	if s.outweighs(w, causes) {

@@ -26,6 +26,8 @@ func (s *Solver) listing(in *incident, t *trial) ([]verdict.Link, bool) {
 		return both, true
 	}
 	switch {
+	case narrow && s.twoUplinks(in, f):
+		return both, true
 	case anyPair(f.Links, in.Links, s.oneLink):
 		return in.Links, true
 	case narrow && (anyPair(f.Links, in.Links, s.opposite) && !f.TwoWay || anyPair(f.Links, in.Links, s.fork) && in.Began.atOnce(t.Began)):
