@@ -39,6 +39,11 @@ type ending struct {
 	want     func([]verdict.Verdict) bool
 	// repaired adds 70 s to the day, in the last 10 of which nothing may be open.
 	repaired bool
+	// oneAddress is a router that answers from 100.65.0.1 alone, and hosted is how many more prefixes lie at s0.
+	oneAddress string
+	hosted     int
+	// later is added to the seed, for what shows only on some days.
+	later uint64
 }
 
 func someNamed(vs []verdict.Verdict) bool {
@@ -210,6 +215,9 @@ func (e ending) scenario(t *testing.T) *scenario.Scenario {
 		for _, r := range []string{a, b} {
 			if !seen[r] {
 				seen[r], routers = true, append(routers, object{"id": r, "transit": r[0] != 's'})
+				if r == e.oneAddress {
+					routers[len(routers)-1]["reply_addr"] = "100.65.0.1"
+				}
 			}
 		}
 	}
@@ -220,11 +228,14 @@ func (e ending) scenario(t *testing.T) *scenario.Scenario {
 	for i := range 40 {
 		prefixes = append(prefixes, object{"prefix": fmt.Sprintf("10.1.%d.0/24", i), "router": fmt.Sprint("e", i/10), "target": fmt.Sprintf("10.1.%d.1", i)})
 	}
+	for i := range e.hosted {
+		prefixes = append(prefixes, object{"prefix": fmt.Sprintf("10.2.%d.0/24", i), "router": "s0", "target": fmt.Sprintf("10.2.%d.1", i)})
+	}
 	if e.repaired {
 		e.to += 70
 	}
 	text, err := json.Marshal(object{
-		"seed": *firstDay, "duration_s": e.to, "probes_per_agent_per_s": 100, "routers": routers, "links": links, "sites": sites, "prefixes": prefixes, "events": e.events,
+		"seed": *firstDay + e.later, "duration_s": e.to, "probes_per_agent_per_s": 100, "routers": routers, "links": links, "sites": sites, "prefixes": prefixes, "events": e.events,
 	})
 	check(t, err)
 	sc, err := scenario.Parse("ending.json", text)

@@ -1,0 +1,92 @@
+//go:build long
+
+package accuracy
+
+import (
+	"slices"
+	"testing"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab"
+	"hopscope/internal/model/verdict"
+)
+
+// The gateways of s0 and s1, and the addresses that n0 and n1 answer from.
+const gateway0, gateway1, atN0, atN1 = "198.18.0.254", "198.18.1.254", "100.64.7.1", "100.64.10.1"
+
+// namedFrom returns the id of a verdict that names a link out of the address, and no router.
+func namedFrom(vs []verdict.Verdict, near string) string {
+	for _, v := range vs {
+		if v.State == verdict.Named && len(v.Routers) == 0 && slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return l.Near.String() == near }) {
+			return v.ID
+		}
+	}
+	return ""
+}
+
+func namedApart(one, other string) func([]verdict.Verdict) bool {
+	return func(vs []verdict.Verdict) bool {
+		a, b := namedFrom(vs, one), namedFrom(vs, other)
+		return len(vs) == 2 && a != "" && b != "" && a != b
+	}
+}
+
+func TestTwoLinksIntoOneAddressAreBothNamed(t *testing.T) {
+	t.Parallel()
+	first := lossy(35, 0, "s0-a", 0.1, 0)
+	for name, e := range map[string]ending{
+		"one after the other": {events: []object{first, lossy(45, 0, "s1-a", 0.1, 0)}, want: namedApart(gateway0, gateway1)},
+		"at once": {events: []object{first, lossy(35, 0, "s1-a", 0.1, 0)}, want: func(vs []verdict.Verdict) bool {
+			return namedFrom(vs, gateway0) != "" && namedFrom(vs, gateway1) != ""
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e.links, e.oneAddress, e.later, e.from, e.to = plain, "a", 3, 80, 90
+			check(t, e.run(t))
+		})
+	}
+}
+
+func TestTheFirstOfTwoUplinksIntoOneAddressEndsAlone(t *testing.T) {
+	t.Parallel()
+	events := []object{lossy(35, 80, "s0-a", 0.1, 0), lossy(45, 0, "s1-a", 0.1, 0)}
+	check(t, ending{links: plain, oneAddress: "a", later: 3, events: events, from: 115, to: 120, want: func(vs []verdict.Verdict) bool {
+		return namedFrom(vs, gateway1) != "" && slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State == verdict.Cleared })
+	}}.run(t))
+}
+
+func TestRepliesFromASitesOwnPrefixesAreItsUplinksEcho(t *testing.T) {
+	t.Parallel()
+	for name, router := range map[string]string{"an address for each link": "", "one address upstream": "a"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := ending{links: plain, oneAddress: router, hosted: 16, events: []object{lossy(50, 0, "s0-a", 0.05, 0)}, from: 75, to: 100}
+			e.want = func(vs []verdict.Verdict) bool { return len(vs) == 1 && namedFrom(vs, gateway0) != "" }
+			check(t, e.run(t))
+		})
+	}
+}
+
+func TestKnownSecondFaultsAreFiledWrongly(t *testing.T) {
+	t.Parallel()
+	bursts := object{"at_s": 40, "kind": "link_loss", "link": "n1-z", "loss": 0.2, "burst_ms": 500}
+	for name, e := range map[string]ending{
+		"dated from an earlier echo": {events: []object{bursts, bothWays(120, 0, "z-e0", 0.1)}, from: 160, to: 162, want: func(vs []verdict.Verdict) bool {
+			return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.Since.Sub(lab.VirtualStart).Seconds() >= 105 })
+		}},
+		"uplinks that die at once share a verdict": {
+			oneAddress: "a", events: []object{bothWays(50, 0, "s0-a", 1), bothWays(50, 0, "s1-a", 1)}, from: 85, to: 90,
+			want: func(vs []verdict.Verdict) bool { return len(vs) > 1 },
+		},
+		"transit links into one address share a name": {
+			oneAddress: "z", events: []object{lossy(35, 0, "n0-z", 0.1, 0), lossy(70, 0, "n1-z", 0.1, 0)}, from: 130, to: 140, want: namedApart(atN0, atN1),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e.links, e.later = plain, 5
+			knownbug.MayShow(t, e.run(t))
+		})
+	}
+}
