@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Test.** `TestAVoterWithAFullDiskCannotStandInForOneThatGoes`.
 
 **Cost and limits.** Make room, or remove the full voter, before taking out another.
+
+**A regression, found by an independent check.** With all three disks full, `cluster replace` stopped halfway, since no majority of the rest had room. That is just when an operator needs it. Full voters now count when the one that goes is full too (`TestAVoterWithAFullDiskCanGoThoughAnotherIsFull`).

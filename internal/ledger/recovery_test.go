@@ -323,3 +323,24 @@ func TestAVoterWithAFullDiskCannotStandInForOneThatGoes(t *testing.T) {
 	}
 	check(t, nodes[1].Remove(t.Context(), "", full.cfg.Listen))
 }
+
+func TestAVoterWithAFullDiskCanGoThoughAnotherIsFull(t *testing.T) {
+	t.Parallel()
+	nodes, disks := newCluster(t, 3), []*vfs.MemFS{vfs.NewMem(), vfs.NewMem()}
+	for i, n := range nodes {
+		if i < len(disks) {
+			n.cfg.FS = disks[i]
+		}
+		n.start()
+	}
+	sound := nodes[2]
+	sound.commit("a")
+	for _, fs := range disks {
+		fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 26})
+	}
+	eventually(t, "two full disks, and a sound leader", func() bool {
+		s := sound.Status()
+		return s.IsLeader && len(slices.DeleteFunc(slices.Clone(s.Members), func(m ledger.Member) bool { return !m.ShortOfDisk })) == 2
+	})
+	check(t, sound.Remove(t.Context(), "", nodes[0].cfg.Listen))
+}

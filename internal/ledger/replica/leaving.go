@@ -1,6 +1,10 @@
 package replica
 
-import "hopscope/internal/model/clock"
+import (
+	"cmp"
+
+	"hopscope/internal/model/clock"
+)
 
 // A node that is to be stopped first says so, and then asks who stays. Of two that
 // do this at once, at least one therefore hears of the other.
@@ -39,12 +43,17 @@ func (c *Core) Staying(now clock.Time, census Census) (others, voters int) {
 // lasts reports that a voter may be counted on once another has gone. One whose disk is full is about to take no more entries.
 func (h *Hello) lasts() bool { return !h.Leaving && h.Refusing != NoSpace }
 
-func (c *Core) lasts(addr string) bool {
+// standsIn reports whether a voter counts once another has gone. A full one may take a full one's place, or they could not all be replaced.
+func (c *Core) standsIn(addr, goes string) bool {
+	h := c.helloOf(addr)
+	return h.lasts() || !h.Leaving && c.helloOf(goes).Refusing == NoSpace
+}
+
+func (c *Core) helloOf(addr string) *Hello {
 	if addr == c.addr {
-		return new(c.hello()).lasts()
+		return new(c.hello())
 	}
-	p := c.peer(addr)
-	return p.hello == nil || p.hello.lasts()
+	return cmp.Or(c.peer(addr).hello, &Hello{})
 }
 
 // SetSalvaging says whether the node has a log that it set aside still to hand over, and why it cannot, if that has failed.

@@ -189,7 +189,7 @@ func (c *Core) wouldHaveQuorum(change Change, m Membership) bool {
 	}
 	alive := 0
 	for _, addr := range m.Voters {
-		if c.match(nodeID(addr)) >= call.entry.Index && (change.Role == Voter || c.lasts(addr)) {
+		if c.match(nodeID(addr)) >= call.entry.Index && (change.Role == Voter || c.standsIn(addr, change.Addr)) {
 			alive++
 		}
 	}
