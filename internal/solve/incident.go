@@ -274,10 +274,10 @@ func (s *Solver) reach(t *trial) seam.Reach {
 	reach, f := t.Reach, &t.Finding
 	if reach.Flows == 0 && f.Evidence != nil {
 		reach.Sites, reach.Prefixes = f.Evidence.Sites, f.Evidence.Prefixes
-		// The first may be a direction that only flows between agents take.
+		// The first may be a direction that only flows between agents take. A later one may have no gauge but that of all links into its far end.
 		for _, p := range f.Holds {
 			if g := s.Gauges.nearest(p); g != nil {
-				reach.Share = max(reach.Share, float64(g.Share)/1e6)
+				reach.Share = cmp.Or(reach.Share, float64(g.Share)/1e6)
 			}
 		}
 	}
