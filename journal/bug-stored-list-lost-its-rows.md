@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Test.** `TestStoredListsKeepTheirEntries`, `TestASoundListThatChangedItsMeaningIsTold`. 40,000 random tables were also read by 14f837d's reader and by this one. That found three more ways to lose rows, and none now differs without a warning.
 
 **Cost and limits.** About 1 in 2,000 of those tables still loses a target, with a warning: mostly a comment for a header, over rows with a second address and an empty weight. `10.0.0.0 24 NA` is now a prefix with no AS, also with a warning. `targets show` warns only of lists that would be refused.
+
+**A regression, found by an independent check.** A new list with a comment for a header and an empty cell passed as three cells when it was set, and as four once stored, so its addresses to probe were lost. Only cells that hold something are now counted.

@@ -168,9 +168,9 @@ func (t layout) missesExtent(first row) error {
 
 // describes reports whether a comment is the header of the first entry, and does not just share its words.
 func (l *list) describes(t layout, first row) bool {
-	value := l.value
+	value, filled := l.value, len(slices.DeleteFunc(slices.Clone(first.cells), func(cell string) bool { return cell == "" }))
 	// An address after a target is the one to probe, whatever a comment calls it. A longer line is read only by a header.
-	if value == weightColumn && (len(first.cells) <= 3 || !l.stored) && len(first.cells) > 1 && t.meaning[0] <= addressColumn && t.meaning[1] == unknownColumn && addressLike.MatchString(first.cells[1]) {
+	if value == weightColumn && (filled <= 3 || !l.stored) && len(first.cells) > 1 && t.meaning[0] <= addressColumn && t.meaning[1] == unknownColumn && addressLike.MatchString(first.cells[1]) {
 		l.noteChange(t.header.line, "the address after each target is now the one to probe")
 		return false
 	}

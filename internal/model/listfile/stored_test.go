@@ -21,6 +21,7 @@ func TestStoredListsKeepTheirEntries(t *testing.T) {
 		{reader(StoredTargets), "prefix,customer,address\n10.0.0.0/24,C# Host,none", "[{10.0.0.0/24 invalid IP 1}]"},
 		{reader(StoredTargets), "prefix,end,weight\n10.0.0.9,10.0.0.77,", "[{10.0.0.9/32 10.0.0.9 1}]"},
 		{reader(StoredTargets), "# prefix probe share origin\n10.0.0.0/24 10.0.0.9 2 64500", "[{10.0.0.0/24 invalid IP 2}]"},
+		{reader(StoredTargets), "# prefix\tprobe\tnote\tweight\n10.0.0.0/24\t10.0.0.9\t\t5", "[{10.0.0.0/24 10.0.0.9 5}]"},
 		{reader(StoredNetworks), "10.0.0.9 174 NA\n10.0.1.9 24 -", "[{10.0.0.9/32 174 NA} {10.0.1.9/32 24 -}]"},
 		{reader(StoredAliases), "1st draft\n10.0.0.1 10.0.0.2", "[[10.0.0.1 10.0.0.2]]"},
 	} {
