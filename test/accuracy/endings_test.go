@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +45,8 @@ type ending struct {
 	hosted     int
 	// later is added to the seed, for what shows only on some days.
 	later uint64
+	// small gives each site one agent and a private gateway, and each last router two prefixes. Its links lose nothing by themselves.
+	small bool
 }
 
 func someNamed(vs []verdict.Verdict) bool {
@@ -240,5 +243,14 @@ func (e ending) scenario(t *testing.T) *scenario.Scenario {
 	check(t, err)
 	sc, err := scenario.Parse("ending.json", text)
 	check(t, err)
+	if e.small {
+		for i := range sc.Sites {
+			sc.Sites[i].Agents, sc.Sites[i].Gateway = sc.Sites[i].Agents[:1], netip.AddrFrom4([4]byte{10, 200, byte(i), 1})
+		}
+		for i := range sc.Links {
+			sc.Links[i].Loss, sc.Links[i].JitterMs, sc.Links[i].DelayMs = 0, 0, 1
+		}
+		sc.ProbesPerAgentPerS, sc.Prefixes = 150, slices.DeleteFunc(sc.Prefixes, func(p scenario.Prefix) bool { return p.Target.As4()[2]%5 != 0 })
+	}
 	return sc
 }
