@@ -13,6 +13,10 @@ Two uplinks that began at once share one that lists both, since their gateways m
 
 **Figures.** Both are named apart on 20 seeds of 20, and no gateway is named. Two that begin together were both listed on 0 of 10, and now on 10.
 
+**A first try** paged twice in 1 of 24 runs with two gateways on one router: a finding that was tested anew got a later date. It now stays with its verdict.
+
+**Cost.** One fault behind two such gateways is shown as a segment with both their links, not as one of them.
+
 **Tests.** `TestTwoLinksIntoOneAddressAreBothNamed`, `TestTheFirstOfTwoUplinksIntoOneAddressEndsAlone`.
 
 **What is left** (`TestKnownSecondFaultsAreFiledWrongly`).

@@ -31,7 +31,8 @@ func (s *Solver) twoUplinks(in *incident, f *finding) bool {
 // laterWayIn reports whether a finding is a second fault beside a named one, on another link into the same address.
 // Onsets must tell, since the two near addresses may be one router's. An uplink's is loose: its site's replies suffered before.
 func (s *Solver) laterWayIn(in *incident, t *trial) bool {
-	if in.Verdict.State != verdict.Named || in.Began.atOnce(t.Began) {
+	refound := t.Incident == in.ID && t.Filed != 0 // It is dated anew, from a past that may not reach its onset.
+	if in.Verdict.State != verdict.Named || in.Began.atOnce(t.Began) || refound {
 		return false
 	}
 	return s.twoUplinks(in, &t.Finding) || s.twoWaysIn(in, &t.Finding) && t.Began.From > in.Began.To
