@@ -5,6 +5,7 @@ import (
 
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
+	"hopscope/internal/lab/score"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/verdict"
 )
@@ -60,5 +61,46 @@ func TestARepairBeyondAGapClearsThoughPathsAreNeverRestated(t *testing.T) {
 	t.Parallel()
 	if clearedBeyondAGap(t, true, 200, 200) == 0 {
 		t.Error("it never cleared")
+	}
+}
+
+// Traffic moves from one branch to another at 30 s, and that one loses 30% from 40 s. Batches go missing, and no path is reported until 65 s.
+func TestResultsFromBeyondAGapNameNothingUntilPathsAreRestated(t *testing.T) {
+	t.Parallel()
+	const gapAt, pathsAt = 30, 65
+	sc := faulty(t, 150)
+	sc.Events = []scenario.Event{
+		{Kind: scenario.LinkCost, Link: "in-w3", CostAB: 50, CostBA: 50, UntilS: gapAt},
+		{Kind: scenario.LinkCost, Link: "in-w2", CostAB: 50, CostBA: 50, AtS: gapAt},
+		{Kind: scenario.LinkLoss, Link: "in-w3", From: "in", Loss: 0.3, AtS: 40},
+	}
+	now, shown, early := 0.0, false, false
+	result, err := lab.Virtual{
+		Scenario: sc, Cores: 1,
+		Tap: func(b *evidence.Batch) error {
+			if now >= gapAt {
+				if b.ID.Seq += 100; now < pathsAt {
+					b.Traces = nil
+				}
+			}
+			return nil
+		},
+		Answered: func(a verdict.Answer) {
+			if now = a.Watermark.Sub(lab.VirtualStart).Seconds(); now < pathsAt {
+				shown, early = shown || len(a.Verdicts) > 0, early || named(a)
+			}
+		},
+	}.Run(t.Context())
+	if err != nil || !shown || early {
+		t.Fatalf("while paths were in doubt: shown %v, named %v, %v", shown, early, err)
+	}
+	report := score.NewJudge(sc).Score(result.History.Lines)
+	if len(report.Claims) == 0 {
+		t.Error("it was never named")
+	}
+	for _, c := range report.Claims {
+		if c.Outcome != score.Right {
+			t.Errorf("%s: %s", c.Outcome, c.Names)
+		}
 	}
 }

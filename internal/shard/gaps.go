@@ -11,7 +11,7 @@ import (
 )
 
 // An agent reports a change of path only once. So while a batch of its is missing, in a backlog or with a log
-// that was given up, the map may be out of date. Its results count, but as unsure ones, which prove no repair.
+// that was given up, the map may be out of date. Its results count, but as unsure ones, which name no place and prove no repair.
 const (
 	// doubtFor is a time in which the planner asks an agent to restate its paths once.
 	doubtFor = 30 * time.Second
@@ -108,14 +108,19 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) {
 	s.Shelf.Starts[who] = run
 }
 
-// tidyStarts keeps a start while it has flows on the map, or may have some on the shelf or in a missing batch.
-func (s *Shard) tidyStarts() {
-	now := s.tally.Now
+// noteMissing takes the agents whose batches are missing to be behind.
+func (s *Shard) noteMissing() {
 	for who, run := range s.Shelf.Starts {
-		if s.topo.FindAgent(who.Agent) != 0 && run.Missing > 0 && now.Sub(run.Changed) < lostAfter {
+		if s.topo.FindAgent(who.Agent) != 0 && run.Missing > 0 && s.tally.Now.Sub(run.Changed) < lostAfter {
 			s.setBehind(who.Agent)
 		}
 	}
+}
+
+// tidyStarts keeps a start while it has flows on the map, or may have some on the shelf or in a missing batch.
+func (s *Shard) tidyStarts() {
+	now := s.tally.Now
+	s.noteMissing()
 	maps.DeleteFunc(s.Shelf.Starts, func(who start, run Run) bool {
 		shelved := s.Shelf.Behind[who.Agent] != 0 && now.Sub(run.Heard) <= keepShelved
 		awaited := run.lacks() && now.Sub(run.Heard) <= backlogWait

@@ -166,3 +166,56 @@ func TestAShelvedFlowsBacklogCountsOnEachOfItsPaths(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageJustAfterAGapKeepsTheOldPaths(t *testing.T) {
+	a, reply := newAbsence(t), []time.Duration{time.Millisecond}
+	a.send(1, evidence.Batch{Probes: []evidence.Probes{{Time: a.now, Sent: 1, RTTs: reply}}})
+	late := evidence.Batch{Probes: []evidence.Probes{{Time: a.now.Add(time.Second), Sent: 10}}}
+	old := a.first.Traces[0].Hops
+	hops := slices.Clone(old)
+	hops[1].Addr = netip.MustParseAddr("100.64.2.1")
+	a.wait(5*time.Second, 5*time.Second, func() {
+		a.send(3, evidence.Batch{Traces: []evidence.Trace{{Time: a.now, Hops: hops, Reached: true}}})
+	})
+	a.wait(130*time.Second, 130*time.Second, func() {})
+	a.wait(time.Second, time.Second, func() { a.send(2, late) })
+	if wrong := a.totals(old[1].Addr, 11, 10); wrong != nil {
+		t.Error(wrong)
+	}
+}
+
+// The flow's second hop is 100.64.1.1 at first. A trace that has none stops at the gateway, as at a dead link.
+func TestAnOvertakenTraceMovesItsFlowUnlessALaterOneShowsThoseHops(t *testing.T) {
+	const first, other = "100.64.1.1", "100.64.2.1"
+	type trace struct {
+		second int
+		hop    string
+	}
+	for _, c := range []struct {
+		traces []trace
+		want   string
+	}{
+		{[]trace{{50, ""}, {20, other}}, other},
+		{[]trace{{40, ""}, {50, ""}, {20, other}}, other},
+		{[]trace{{50, ""}, {20, other}, {30, first}}, first},
+		{[]trace{{50, ""}, {30, first}, {20, other}}, first},
+		{[]trace{{30, first}, {50, ""}, {20, other}}, first},
+		{[]trace{{40, ""}, {50, first}, {20, other}}, first},
+	} {
+		a := newAbsence(t)
+		a.wait(time.Minute, time.Second, func() {})
+		for i, next := range c.traces {
+			trace := evidence.Trace{Time: boundsEpoch.Add(time.Duration(next.second) * time.Second), Hops: slices.Clone(a.first.Traces[0].Hops)}
+			if trace.Reached = next.hop != ""; trace.Reached {
+				trace.Hops[1].Addr = netip.MustParseAddr(next.hop)
+			} else {
+				trace.Hops = trace.Hops[:1]
+			}
+			a.wait(time.Second, time.Second, func() { a.send(uint64(i+1), evidence.Batch{Traces: []evidence.Trace{trace}}) })
+			a.restore()
+		}
+		if got := a.topo.Addrs[a.topo.LastRouter(&a.topo.Flows[1].Path)].IP.Addr(); got.String() != c.want {
+			t.Errorf("after %v it goes by %v, not %v", c.traces, got, c.want)
+		}
+	}
+}

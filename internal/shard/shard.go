@@ -106,6 +106,9 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	before := s.tally.Now
 	overdue := s.settleOrphans(now)
 	s.Traced = s.Traced || len(s.tally.Queue.Traces) > 0
+	if now-before >= pruneEvery {
+		s.noteMissing() // After an outage, this cut would drop what a backlog needs before the next tidying.
+	}
 	s.tally.Cut(now)
 	overdue = append(overdue, s.markUnsure()...)
 	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)

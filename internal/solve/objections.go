@@ -12,6 +12,9 @@ import (
 
 // objection returns what still stands against a claim's place, if anything.
 func (v *view) objection(c *claim, all []*rival, best *rival) string {
+	if mostlyUnsure(v.hurt(v.panel)) {
+		return pathsUnsure
+	}
 	// Lost replies are the weaker evidence, and must not overrule flows that point elsewhere.
 	if c.doubt > v.allowed() || best.outdone > v.Margin*2/3 {
 		return tooWide
@@ -54,6 +57,12 @@ func (v *view) objection(c *claim, all []*rival, best *rival) string {
 		return pathsUnsure
 	}
 	return ""
+}
+
+// mostlyUnsure reports whether half of some flows may have left their paths unseen.
+func mostlyUnsure(ws []*witness) bool {
+	unsure := keep(ws, func(w *witness) bool { return w.Unsure })
+	return len(unsure) > 0 && 2*len(unsure) >= len(ws)
 }
 
 // runsOn reports whether the fault may lie just past a claim.

@@ -134,6 +134,9 @@ type Flow struct {
 
 	// Since is when the path was first traced, and Traced when it last was.
 	Since, Traced clock.Time
+	// Carried has bit t-1 set if no trace after Stated has given an address for TTL t, so that the path has an earlier one's.
+	Carried uint64
+	Stated  clock.Time
 	// Edited is the map's Edits when a trace was last applied.
 	Edited uint64
 	Tuple  Tuple

@@ -13,7 +13,7 @@ type Change uint8
 
 // The changes.
 const (
-	// Ignored traces are loose, or older than the flow's last.
+	// Ignored traces are loose, or outdated by later ones.
 	Ignored Change = iota
 	// Kept means that the trace agrees with the path, and may have filled gaps in it.
 	Kept
@@ -47,19 +47,28 @@ type route struct {
 // black hole stops short. So a trace that contradicts no known hop keeps the
 // path, and only a different address or length makes a new one. A trace
 // that did not probe its own last hop amends the path, and leaves it as old as it was.
+// One from a backlog moves the flow if it differs only at hops that no later trace has shown.
 func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 	f := m.edit(id)
 	if t.Reached {
 		m.Answered(f.Dest)
 	}
-	if f.Loose || at < f.Traced {
+	overtaken := at < f.Traced
+	if f.Loose || overtaken && (f.Carried == 0 || at < max(f.Stated, f.Since)) {
 		return Ignored
 	}
 	old, next := m.routeOf(&f.Path), m.readTrace(f.Site, t, at)
 	change, first, answered := Kept, f.Traced == 0, next.measured()
 	differs, resized := old.compare(&next)
+	stated := next.addressed()
+	if overtaken && (differs == 0 || differs&^f.Carried != 0) {
+		if differs == 0 && stated&f.Carried != 0 {
+			f.Stated = at
+		}
+		return Ignored
+	}
 	switch {
-	case first:
+	case first, overtaken:
 		change = Moved
 	case differs == 0 && !resized:
 		if old.destBack != 0 && next.destBack != 0 && old.destBack != next.destBack {
@@ -89,7 +98,9 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 			m.noteMove(&f.Path, &path, at)
 		}
 	}
-	if path.Fresh = f.Path.Fresh; first || !amends(t) {
+	if path.Fresh = f.Path.Fresh; overtaken {
+		f.Stated = at
+	} else if f.carry(next.addressed() &^ stated); first || !amends(t) {
 		if f.Moves <<= 1; change == Moved && !first {
 			f.Moves |= 1
 		}
@@ -97,6 +108,14 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 	}
 	m.setPath(id, &path)
 	return change
+}
+
+// carry notes the hops that the newest trace took over from earlier ones. It must come before Traced is set.
+func (f *Flow) carry(hops uint64) {
+	// One date serves them all. A reply that was missed earlier must not hide the tail of a trace that stops short.
+	if f.Carried &= hops; 2*bits.OnesCount64(f.Carried) <= bits.OnesCount64(hops) && !f.Recorded {
+		f.Carried, f.Stated = hops, f.Traced
+	}
 }
 
 func amends(t *evidence.Trace) bool {
