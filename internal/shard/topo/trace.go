@@ -61,10 +61,7 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 	change, first, answered := Kept, f.Traced == 0, next.measured()
 	differs, resized := old.compare(&next)
 	stated := next.addressed()
-	if overtaken && (differs == 0 || differs&^f.Carried != 0) {
-		if differs == 0 && stated&f.Carried != 0 {
-			f.Stated = at
-		}
+	if overtaken && !f.takeOvertaken(stated, differs, at) {
 		return Ignored
 	}
 	switch {
@@ -98,9 +95,10 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 			m.noteMove(&f.Path, &path, at)
 		}
 	}
-	if path.Fresh = f.Path.Fresh; overtaken {
-		f.Stated = at
-	} else if f.carry(next.addressed() &^ stated); first || !amends(t) {
+	if path.Fresh = f.Path.Fresh; !overtaken {
+		f.carry(next.addressed() &^ stated)
+	}
+	if first || !overtaken && !amends(t) {
 		if f.Moves <<= 1; change == Moved && !first {
 			f.Moves |= 1
 		}
@@ -108,6 +106,15 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 	}
 	m.setPath(id, &path)
 	return change
+}
+
+// takeOvertaken notes a trace that is the latest to show carried hops, and reports whether it moves the flow.
+func (f *Flow) takeOvertaken(stated, differs uint64, at clock.Time) bool {
+	if stated&f.Carried == 0 || differs&^f.Carried != 0 {
+		return false
+	}
+	f.Stated = at
+	return differs != 0
 }
 
 // carry notes the hops that the newest trace took over from earlier ones. It must come before Traced is set.
