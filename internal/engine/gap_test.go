@@ -1,8 +1,10 @@
 package engine_test
 
 import (
+	"errors"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
@@ -64,43 +66,60 @@ func TestARepairBeyondAGapClearsThoughPathsAreNeverRestated(t *testing.T) {
 	}
 }
 
-// Traffic moves from one branch to another at 30 s, and that one loses 30% from 40 s. Batches go missing, and no path is reported until 65 s.
-func TestResultsFromBeyondAGapNameNothingUntilPathsAreRestated(t *testing.T) {
-	t.Parallel()
-	const gapAt, pathsAt = 30, 65
-	sc := faulty(t, 150)
+// namedBeyondAGap moves traffic to another branch at 30 s, which has some loss from 45 s. No path is reported from 30 s until pathsAt,
+// and batches go missing at gapAt. It reports whether the fault was named in the end.
+func namedBeyondAGap(t *testing.T, loss, gapAt, pathsAt, end float64) bool {
+	const moveAt = 30
+	sc := faulty(t, end)
 	sc.Events = []scenario.Event{
-		{Kind: scenario.LinkCost, Link: "in-w3", CostAB: 50, CostBA: 50, UntilS: gapAt},
-		{Kind: scenario.LinkCost, Link: "in-w2", CostAB: 50, CostBA: 50, AtS: gapAt},
-		{Kind: scenario.LinkLoss, Link: "in-w3", From: "in", Loss: 0.3, AtS: 40},
+		{Kind: scenario.LinkCost, Link: "in-w3", CostAB: 50, CostBA: 50, UntilS: moveAt},
+		{Kind: scenario.LinkCost, Link: "in-w2", CostAB: 50, CostBA: 50, AtS: moveAt},
+		{Kind: scenario.LinkLoss, Link: "in-w3", From: "in", Loss: loss, AtS: 45},
 	}
 	now, shown, early := 0.0, false, false
 	result, err := lab.Virtual{
 		Scenario: sc, Cores: 1,
 		Tap: func(b *evidence.Batch) error {
 			if now >= gapAt {
-				if b.ID.Seq += 100; now < pathsAt {
-					b.Traces = nil
-				}
+				b.ID.Seq += 100
+			}
+			if now >= moveAt && now < pathsAt {
+				b.Traces = nil
 			}
 			return nil
 		},
 		Answered: func(a verdict.Answer) {
-			if now = a.Watermark.Sub(lab.VirtualStart).Seconds(); now < pathsAt {
-				shown, early = shown || len(a.Verdicts) > 0, early || named(a)
+			if now = a.Watermark.Sub(lab.VirtualStart).Seconds(); now < 65 {
+				shown = shown || len(a.Verdicts) > 0
 			}
+			early = early || now < pathsAt && named(a)
 		},
 	}.Run(t.Context())
 	if err != nil || !shown || early {
-		t.Fatalf("while paths were in doubt: shown %v, named %v, %v", shown, early, err)
+		t.Fatalf("shown in 20 s: %v; named while paths were in doubt: %v; %v", shown, early, err)
 	}
 	report := score.NewJudge(sc).Score(result.History.Lines)
-	if len(report.Claims) == 0 {
-		t.Error("it was never named")
-	}
 	for _, c := range report.Claims {
 		if c.Outcome != score.Right {
 			t.Errorf("%s: %s", c.Outcome, c.Names)
 		}
 	}
+	return len(report.Claims) > 0
+}
+
+func TestResultsFromBeyondAGapNameNothingUntilPathsAreRestated(t *testing.T) {
+	t.Parallel()
+	if !namedBeyondAGap(t, 0.3, 30, 65, 150) {
+		t.Error("it was never named")
+	}
+}
+
+// Restated hops count as guesses until they answer, which those past a dead link never do.
+func TestADeadLinkIsNamedOnRestatedPaths(t *testing.T) {
+	t.Parallel()
+	var missed error
+	if !namedBeyondAGap(t, 1, 45, 45, 110) {
+		missed = errors.New("it was never named")
+	}
+	knownbug.Shows(t, missed)
 }
