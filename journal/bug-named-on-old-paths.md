@@ -20,5 +20,5 @@ A flow notes which hops its latest traces only took over, and since when. An ove
 **Wrong guess.** That the doubt alone would do. It ends when the backlog has come, and the ignored traces left the map wrong after that.
 
 **Left.** One date serves all the hops that were taken over. An overtaken trace from before it is still ignored.
-After a restore, a link that died before the paths were restated stays undetermined, with the right suspects. Restated hops count as guesses until they answer,
+After a restore, a link that dies before its restated hops have been traced again stays undetermined, with the right suspects. Restated hops count as guesses until they answer,
 and those past a dead link never do. Trusting them would let an agent's own guesses name a link, so that was not tried. `TestADeadLinkIsNamedOnRestatedPaths` is the expected failure.
