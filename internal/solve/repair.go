@@ -79,9 +79,7 @@ func (v *view) easedAgain(since clock.Time, bursts bool) clock.Time {
 
 // unsureSince reports whether half the flows that were probed since a time may have left the suspect unseen.
 func (v *view) unsureSince(since clock.Time) bool {
-	heard := keep(v.panel, func(w *witness) bool { return w.since(since).N > 0 })
-	unsure := keep(heard, func(w *witness) bool { return w.Unsure })
-	return len(unsure) > 0 && 2*len(unsure) >= len(heard)
+	return mostlyUnsure(keep(v.panel, func(w *witness) bool { return w.since(since).N > 0 }))
 }
 
 // lesser is the evidence that the flows have been worse since a time than before a fault of the given rate.
