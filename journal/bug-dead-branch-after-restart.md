@@ -13,3 +13,7 @@
 **Wrong guesses.** The new harm was first filed as an echo of the verdict that was out of sight. Trials also moved to "the link into silence", by which no flow can be drawn whose path simply ends, and came out clean.
 
 **Left.** If the dead link is the only way to its targets, nothing tells it from dead targets after a restart.
+
+## The fix was undone
+
+A tester (model-run) showed on real processes that it was worse than the bug: see [bug-firewall-taken-for-a-dead-branch](bug-firewall-taken-for-a-dead-branch.md). The bug is open again, and the days with restarts are expected failures. They still fail outright if a healthy place is named.

@@ -96,11 +96,7 @@ func (c *Core) finishNewFlow(j *job, path graph.Path) {
 		f.usualRTT, f.slowest = end.rtt, end.rtt
 		c.tracer.skew = j.end - hopsBack(end.replyTTL)
 	} else if !c.surveying && t.role != mirrored {
-		if c.strands(f, path) {
-			c.keepStranded(j, path)
-			return
-		}
-		// Any other flow that never worked would say nothing about a new fault.
+		// A flow that never worked would say nothing about a new fault.
 		if j.kind == first {
 			t.retryAt = c.now.Add(time.Second << min(t.failures, 8))
 			t.failures++

@@ -14,8 +14,8 @@ import (
 // Hops that its own traces no longer reach are no proof of where it goes.
 
 const (
-	// At least leastAdrift flows must show a dead end, and about mostAdrift are watched.
-	leastAdrift, mostAdrift = 3, 64
+	// At least leastAdrift flows must show a dead end.
+	leastAdrift = 3
 	// So many flows beside them are enough to show that their router has rehashed.
 	besideTraced = 32
 	// An agent traces a dead flow again about once in deadTraced.
@@ -81,9 +81,6 @@ func (w *witness) dead() bool { return w.N >= 2 && w.K == w.N }
 // stop returns the TTL of the last router that a dead flow's own traces reach, or 0 if none has shown that it stops short.
 func (v *view) stop(w *witness) int {
 	f := w.Flow
-	if f.Stranded {
-		return len(f.Hops)
-	}
 	if f.Traced == f.Since || f.Traced < min(v.Onset, v.now.Add(-deadTraced)) {
 		return 0
 	}
@@ -126,7 +123,7 @@ type outlet struct{ well, dead, stopped int }
 // adrift reports whether the flows that end at a router are not shown to die on the links that their paths have.
 // A link on which all flows die is shown. One that spares some is too, unless there is a sign of a dead branch beside it.
 func (v *view) adrift(router netip.Addr) bool {
-	outlets, stranded := v.outlets(router)
+	outlets := v.outlets(router)
 	var certain, unsure, sick int
 	for _, o := range outlets {
 		if o.well < 2 || 16*o.well < o.dead {
@@ -137,11 +134,11 @@ func (v *view) adrift(router netip.Addr) bool {
 			sick++
 		}
 	}
-	if stranded+unsure < leastAdrift || certain > stranded+unsure {
+	if unsure < leastAdrift || certain > unsure {
 		return false
 	}
 	_, dark := v.branches(router)
-	return stranded >= unsure || sick > 1 || dark > 0 || v.wasDeadEnd(router) || len(v.faultsOut[faultyRouter{loss, router}]) > 0 || v.mayHaveRehashed(router, outlets)
+	return sick > 1 || dark > 0 || v.wasDeadEnd(router) || len(v.faultsOut[faultyRouter{loss, router}]) > 0 || v.mayHaveRehashed(router, outlets)
 }
 
 // wasDeadEnd reports whether an open verdict has flows that end at the router. A later trial would not see the moves that they began with.
@@ -178,8 +175,8 @@ func (v *view) mayHaveRehashed(router netip.Addr, outlets map[netip.Addr]outlet)
 	return 4*len(untraced) > len(beside)
 }
 
-func (v *view) outlets(router netip.Addr) (outlets map[netip.Addr]outlet, stranded int) {
-	outlets = map[netip.Addr]outlet{}
+func (v *view) outlets(router netip.Addr) map[netip.Addr]outlet {
+	outlets := map[netip.Addr]outlet{}
 	for _, w := range slices.Concat(v.panel, v.others) {
 		ttl := w.meet(router)
 		if ttl <= 0 || ttl > len(w.Flow.Hops) {
@@ -187,7 +184,6 @@ func (v *view) outlets(router netip.Addr) (outlets map[netip.Addr]outlet, strand
 		}
 		next, _ := w.after(ttl)
 		if next > len(w.Flow.Hops) {
-			stranded += int(oneIf(w.Flow.Stranded && w.dead()))
 			continue
 		}
 		o := outlets[w.path[next].addr]
@@ -198,30 +194,14 @@ func (v *view) outlets(router netip.Addr) (outlets map[netip.Addr]outlet, strand
 		}
 		outlets[w.path[next].addr] = o
 	}
-	return outlets, stranded
-}
-
-// asDrawn returns the place by which flows are drawn that go on from a router into silence. Stranded ones have no hop past it.
-func (t *trial) asDrawn(at *atlas, p place) place {
-	if p.Kind != exit {
-		return p
-	}
-	end := place{Kind: stub, Near: p.Near}
-	onward, ending, stranded := at.selector(p), at.selector(end), 0
-	for _, m := range t.Members {
-		_, goesOn := locate(&onward, m.Flow)
-		_, ends := locate(&ending, m.Flow)
-		stranded += int(oneIf(ends && m.Flow.Stranded) - oneIf(goesOn))
-	}
-	if stranded > 0 {
-		return end
-	}
-	return p
+	return outlets
 }
 
 // strand makes a worry one about flows that end at a router. Any flow across that would pass for proof of a repair, so only its own count.
 func (v *view) strand(w *worry) {
 	w.Stranded, w.Outward, w.Sure, w.WayBack = true, true, true, false
+	// They lose every probe. The panel's loss rises and falls only with the turns that they get among the living.
+	w.Harm.Bursts, w.Rhythm = false, rhythm{}
 	var most []*seam.Flow
 	byAddr := map[netip.Addr][]*seam.Flow{}
 	for _, x := range keep(v.panel, (*witness).dead) {
@@ -233,29 +213,6 @@ func (v *view) strand(w *worry) {
 		}
 	}
 	w.Harm.Flows, w.Harm.Adrift, w.Harm.Even = most[:min(len(most), keptWitnesses)], true, true
-}
-
-// drawStranded calls for the flows that have come to end at the harm's router, as after their agents restart.
-func (g *vigil) drawStranded(c *court) {
-	d := seam.Draw{Through: []seam.Match{{Near: []netip.Addr{g.Harm.Place.Far}, Far: []netip.Addr{{}}}}}
-	g.Trial.call(c, call{Place: g.Harm.Place}, d, c.Controls, c.ControlRate)
-}
-
-// keepStranded adds those to the harm's own flows, and drops the others that end there, whose targets hang off the router.
-func (g *vigil) keepStranded() {
-	t, h := g.Trial, &g.Harm
-	t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(m *member) bool {
-		switch {
-		case slices.ContainsFunc(h.Flows, func(f *seam.Flow) bool { return f.ID == m.Flow.ID }):
-		case m.Flow.Stranded:
-			h.Flows = append(slices.Clip(h.Flows[max(0, len(h.Flows)-mostAdrift):]), m.Flow)
-		default:
-			t.order.Probes = append(t.order.Probes, seam.Probe{Flow: m.Flow.ID})
-			delete(t.members, m.Flow.ID)
-			return true
-		}
-		return false
-	})
 }
 
 // waysOn lists the branches on from a router as candidates, and then the router, since no trace may have shown the dead one.

@@ -32,7 +32,6 @@ const (
 
 // aim makes a place the suspect, and calls for its flows.
 func (t *trial) aim(c *court, p place) {
-	p = t.asDrawn(c.atlas, p)
 	t.Dosed = t.Dosed && t.Finding.placed() && (t.Suspect.Kind != site || t.Finding.Kind == inNetwork)
 	t.Suspect, t.Aimed, t.Tried = p, c.now, append(t.Tried, p)
 	t.Open, t.Calls, t.Likeliest = nil, slices.Clone(t.Calls), place{}

@@ -118,7 +118,6 @@ func (g *vigil) draw(c *court) {
 	t, d := g.Trial, c.selector(g.Harm.Place)
 	t.Calls, t.Drawn, g.Kin = t.Calls[:min(len(t.Calls), 100)], c.now, true
 	if g.Harm.Adrift {
-		g.drawStranded(c)
 		return
 	}
 	if g.Harm.Placed {
@@ -132,7 +131,7 @@ func (g *vigil) draw(c *court) {
 
 // sweep adds other flows to those of a loss that has eased, and reports whether it had yet to. What is left may be on them.
 func (g *vigil) sweep(c *court) bool {
-	if g.Swept || g.Kin || g.Harm.Symptom != loss {
+	if g.Swept || g.Kin || g.Harm.Adrift || g.Harm.Symptom != loss {
 		return false
 	}
 	g.Swept = true
@@ -170,9 +169,6 @@ func (g *vigil) look(c *court) {
 	} else if t.Symptom == delay {
 		g.lendUsual()
 		g.allowDetour()
-	}
-	if g.Harm.Adrift {
-		g.keepStranded()
 	}
 	g.keepPaths()
 	v := t.view(c)

@@ -64,7 +64,11 @@ func TestFlowsThatEndInABlackHole(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			check(t, b.run(t))
+			if err := b.run(t); b.restart != nil {
+				knownbug.Shows(t, err) // Restarted agents keep no flow that never worked.
+			} else {
+				check(t, err)
+			}
 		})
 	}
 }
@@ -87,7 +91,7 @@ func (b blackHole) run(t *testing.T) error {
 	}
 	var wrong string
 	var when float64
-	seen := false
+	seen, blamed := false, false
 	run := lab.Virtual{Scenario: sc, Cores: 1, Restart: b.restart, Paused: b.paused, Answered: func(a verdict.Answer) {
 		at := a.Watermark.Sub(lab.VirtualStart).Seconds()
 		fail := func(failed bool, what string) {
@@ -101,7 +105,9 @@ func (b blackHole) run(t *testing.T) error {
 				continue
 			}
 			open++
-			fail(v.State == verdict.Named && !holds(v.Place), "a healthy place is named")
+			blames := v.State == verdict.Named && !holds(v.Place)
+			blamed = blamed || blames
+			fail(blames, "a healthy place is named")
 			seen = seen || v.Reason == verdict.DeadEnd
 			fail(due && v.Reason == verdict.Drained, "traffic is said not to cross the link")
 			told = told || holds(v.Place) || !b.named && (b.unmapped || slices.ContainsFunc(v.Candidates, holds))
@@ -113,8 +119,43 @@ func (b blackHole) run(t *testing.T) error {
 	}}
 	story := narrate(&run)
 	_, err := run.Run(t.Context())
+	if blamed && b.restart != nil {
+		t.Errorf("a healthy place is named, which is no part of the known bug:%s", story)
+	}
 	if check(t, err); wrong != "" {
 		return fmt.Errorf("at %.0f s %s:%s", when, wrong, story)
 	}
 	return nil
+}
+
+// A filter that has always dropped a few flows is no fault, and hides none.
+func TestAFirewallThatAlwaysDroppedSomeFlows(t *testing.T) {
+	t.Parallel()
+	const breaks = 90
+	for name, day := range map[string]struct {
+		filtered, broken string
+		share            float64
+	}{
+		"a sibling drops half of its flows": {"a-m0", "a-m1", 0.5},
+		"the filtered link dies":            {"a-m0", "a-m0", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			events := []object{lossy(0, 0, day.filtered, 1, 0.1), lossy(breaks, 0, day.broken, 1, day.share)}
+			sc := ending{links: narrow, events: events, to: breaks + 30}.scenario(t)
+			far := sc.Links[slices.Index(strings.Fields(narrow), day.broken)].BAddr
+			early, named := false, false
+			run := lab.Virtual{Scenario: sc, Cores: 1, Answered: func(a verdict.Answer) {
+				early = early || len(a.Verdicts) > 0 && a.Watermark.Sub(lab.VirtualStart).Seconds() < breaks
+				named = slices.ContainsFunc(a.Verdicts, func(v verdict.Verdict) bool {
+					return v.State == verdict.Named && slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return l.Far == far })
+				})
+			}}
+			story := narrate(&run)
+			_, err := run.Run(t.Context())
+			if check(t, err); early || !named {
+				t.Errorf("a verdict while it was calm: %t, the fault is named: %t%s", early, named, story)
+			}
+		})
+	}
 }

@@ -15,7 +15,7 @@ type FlowID uint64
 // Shard returns the shard that owns the flow.
 func (id FlowID) Shard() int { return int(id >> 56) }
 
-// Flow is a traced flow that has been answered at least once, or is stranded. Loose flows never cross the seam.
+// Flow is a traced flow that has been answered at least once. Loose flows never cross the seam.
 type Flow struct {
 	ID          FlowID
 	Agent, Site string
@@ -38,8 +38,6 @@ type Flow struct {
 	Hops []Hop
 	// Reached is set if the destination comes right after Hops.
 	Reached bool
-	// Stranded is set if its traces have always stopped at a router from which other flows go on to the destination.
-	Stranded bool
 	// Back is how many hops the destination's replies travel, or 0 if unknown.
 	Back uint8
 	// Since is when the flow was first seen on this path. Filling a hole leaves it alone.

@@ -28,7 +28,7 @@ func (d *Desk) find(name seam.FlowID) topo.FlowID {
 func (d *Desk) shown(id topo.FlowID) bool {
 	f, counts := &d.Map.Flows[id], &d.Tally.Flows[id]
 	// A trace may get through where probes never do, as to an agent that does not know the sender behind its NAT.
-	return f.Traced != 0 && !f.Loose && (counts.Answered || counts.Stranded || f.Path.Reached && (f.Recorded || counts.Tried == 0))
+	return f.Traced != 0 && !f.Loose && (counts.Answered || f.Path.Reached && (f.Recorded || counts.Tried == 0))
 }
 
 func (d *Desk) live(id topo.FlowID) bool {
@@ -58,7 +58,7 @@ func (d *Desk) view(id topo.FlowID) *seam.Flow {
 		Prefix: d.Prefix(f.Tuple.Dst.Addr()), Share: d.share(id), Rate: d.steady(id),
 		Peer: d.Tally.Flows[id].Peer, Echo: d.Tally.Flows[id].Echo, Live: d.live(id),
 		Hops: d.hops(&f.Path), Reached: f.Path.Reached, Back: f.Path.DestBack,
-		Since: f.Since, Traced: f.Traced, Moved: f.Rerouted, Stranded: d.Tally.Flows[id].Stranded && !f.Path.Reached,
+		Since: f.Since, Traced: f.Traced, Moved: f.Rerouted,
 	}
 	if timing.Known() {
 		v.Usual, v.Jitter = duration(timing.Calm()), duration(timing.Spread)

@@ -98,7 +98,6 @@ func (t *Tally) owe(r *Result, when clock.Time, c Cell) {
 		if f.Answered = c.Lost-c.Back < c.Sent; f.Answered {
 			t.m.Answered(flow.Dest)
 		}
-		t.noteStranded(r.Flow, SecondOf(when))
 		// Its first trace decides for the results that overtake it, as the later chunks of an import can.
 		usable := t.Usable(r.Flow) || flow.Traced == 0
 		if f.Tried = uint8(min(int(f.Tried)+int(c.Sent), deadAfter)); !usable {

@@ -50,8 +50,6 @@ type Flow struct {
 	// Tried counts its probes until one is Answered.
 	Tried    uint8
 	Answered bool
-	// Stranded is set if it has ended, from the first, at a router from which others go on to its target.
-	Stranded bool
 	// Followed flows have all their results in the news.
 	Followed bool
 	// Peer is set by the first one-way result, and Echo if that was of the flow whose replies this one carries.
