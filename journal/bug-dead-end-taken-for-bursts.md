@@ -6,6 +6,6 @@
 
 **Fix.** A worry about flows that end at a router carries no bursts and no rhythm (`strand` in `solve/deadend.go`): those flows lose every probe.
 
-**Test.** That day. On the commit where it failed, this change alone clears the verdict 31 s after the repair.
+**Test.** Days with no restart must now clear within 40 s. The two with a new branch take 48 s without the fix. On the commit where the first day failed, this change alone clears the verdict 31 s after the repair.
 
 **Cost.** Bursts that only such a worry saw no longer lengthen its verdict. Runs with no dead end are unchanged.

@@ -115,6 +115,7 @@ func (b blackHole) run(t *testing.T) error {
 		fail(at == b.repair && b.restart != nil && !seen, "the new flows have shown nothing")
 		fail(due && !told, "no verdict tells of the link")
 		fail(due && b.named && open > 1, "it has a second verdict")
+		fail(b.restart == nil && at >= b.repair+40 && open > 0, "a verdict waits for bursts")
 		fail(at >= b.repair+80 && open > 0, "a verdict outlasts the repair")
 	}}
 	story := narrate(&run)
