@@ -24,3 +24,7 @@ The verdict is then `undetermined`, with the router's branches as candidates. Th
 - Cutting the path in the map was not tried: agents restate the old hops, and link totals would move on a guess.
 
 **Left.** A new dead branch beside a router's only link onward looks just like that link dropping half of its flows: `TestKnownADeadNewBranchBesideTheOnlyLink`.
+
+## The dead link spoke for its sibling
+
+A tester's scenario still named the sibling on 1 seed of 12. Flows that had never left the dead link outnumbered those that had moved onto it, and a link on which all flows die ruled out a dead end. It now does so only if the suspect's own flows cross it. None of the 12 names the sibling, and 12 runs with other dead or lossy branches name the same links at the same times. **Test.** `TestADeadLinkSpeaksForNoSibling`.

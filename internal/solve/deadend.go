@@ -118,23 +118,25 @@ func (v *view) findDeadEnd() (router netip.Addr) {
 }
 
 // An outlet counts the flows whose paths leave a router for one address. Of the dead ones, some are seen to stop at the router, and none to get past.
-type outlet struct{ well, dead, stopped int }
+// Own counts those of the stopped that are on the panel.
+type outlet struct{ well, dead, stopped, own int }
 
 // adrift reports whether the flows that end at a router are not shown to die on the links that their paths have.
 // A link on which all flows die is shown. One that spares some is too, unless there is a sign of a dead branch beside it.
 func (v *view) adrift(router netip.Addr) bool {
 	outlets := v.outlets(router)
-	var certain, unsure, sick int
+	var certain, ownCertain, unsure, sick int
 	for _, o := range outlets {
 		if o.well < 2 || 16*o.well < o.dead {
-			certain += o.stopped
+			certain, ownCertain = certain+o.stopped, ownCertain+o.own
 			continue
 		}
 		if unsure += o.stopped; o.dead >= 2 && 16*o.dead >= o.well {
 			sick++
 		}
 	}
-	if unsure < leastAdrift || certain > unsure {
+	// A dead link speaks only for a suspect whose flows cross it. Beside any other it is where they may have gone.
+	if unsure < leastAdrift || certain > unsure && ownCertain > 0 {
 		return false
 	}
 	_, dark := v.branches(router)
@@ -177,7 +179,7 @@ func (v *view) mayHaveRehashed(router netip.Addr, outlets map[netip.Addr]outlet)
 
 func (v *view) outlets(router netip.Addr) map[netip.Addr]outlet {
 	outlets := map[netip.Addr]outlet{}
-	for _, w := range slices.Concat(v.panel, v.others) {
+	for i, w := range slices.Concat(v.panel, v.others) {
 		ttl := w.meet(router)
 		if ttl <= 0 || ttl > len(w.Flow.Hops) {
 			continue
@@ -191,6 +193,7 @@ func (v *view) outlets(router netip.Addr) map[netip.Addr]outlet {
 			o.well++
 		} else if stop := v.stop(w); w.dead() && (stop == 0 || stop == ttl) {
 			o.dead, o.stopped = o.dead+1, o.stopped+int(oneIf(stop == ttl))
+			o.own += int(oneIf(stop == ttl && i < len(v.panel)))
 		}
 		outlets[w.path[next].addr] = o
 	}

@@ -11,6 +11,8 @@ import (
 	"hopscope/internal/agent"
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/scenario"
+	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
 )
 
@@ -158,5 +160,20 @@ func TestAFirewallThatAlwaysDroppedSomeFlows(t *testing.T) {
 				t.Errorf("a verdict while it was calm: %t, the fault is named: %t%s", early, named, story)
 			}
 		})
+	}
+}
+
+// More dead flows are drawn on the link that is put back than on its sibling, whose flows move onto it.
+func TestADeadLinkSpeaksForNoSibling(t *testing.T) {
+	t.Parallel()
+	sc, err := scenario.Load("testdata/dead-link-put-back.json")
+	check(t, err)
+	run := lab.Virtual{Scenario: sc, Cores: 1}
+	story := narrate(&run)
+	result, err := run.Run(t.Context())
+	check(t, err)
+	report := score.NewJudge(sc).Score(result.History.Lines)
+	if len(report.Problems()) > 0 || !strings.Contains(story.String(), verdict.DeadEnd) {
+		t.Errorf("a healthy place is named, or no verdict tells of the dead end:%s", story)
 	}
 }
