@@ -42,7 +42,14 @@ func (v *view) diedUnseen(end *rival) bool {
 			}
 		}
 	}
-	return v.Live && counted(v.panel).rate() == 1 && masked.N > 0 && seen.K <= heavy*seen.N
+	return v.Live && counted(v.panel).rate() == 1 && (masked.N > 0 || v.maskedWithNoPast(end)) && seen.K <= heavy*seen.N
+}
+
+// maskedWithNoPast reports whether none of a target's flows has a past, and its loss began under a fault on their way.
+// Flows that rang a wider alarm were in the trial before it drew them, and so were never asked for one.
+func (v *view) maskedWithNoPast(end *rival) bool {
+	return !slices.ContainsFunc(end.on, func(c crossing) bool { return len(c.Past) > 0 }) &&
+		slices.ContainsFunc(v.Masks, func(m cure) bool { return m.covers(end.first().Flow, v.Onset) })
 }
 
 // shortOfReplies reports whether a target has a limit that may explain its loss. None explains a long silence.
