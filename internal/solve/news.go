@@ -42,7 +42,8 @@ func (v *view) diedUnseen(end *rival) bool {
 			}
 		}
 	}
-	return v.Live && counted(v.panel).rate() == 1 && (masked.N > 0 || v.maskedWithNoPast(end)) && seen.K <= heavy*seen.N
+	excused := (masked.N > 0 || v.maskedWithNoPast(end)) && seen.K <= heavy*seen.N
+	return v.Live && counted(v.panel).rate() == 1 && (excused || v.wellBeforeOutage(end))
 }
 
 // maskedWithNoPast reports whether none of a target's flows has a past, and its loss began under a fault on their way.
@@ -50,6 +51,26 @@ func (v *view) diedUnseen(end *rival) bool {
 func (v *view) maskedWithNoPast(end *rival) bool {
 	return !slices.ContainsFunc(end.on, func(c crossing) bool { return len(c.Past) > 0 }) &&
 		slices.ContainsFunc(v.Masks, func(m cure) bool { return m.covers(end.first().Flow, v.Onset) })
+}
+
+// wellBeforeOutage reports whether a trial that has long followed harm inside the network ends at a target whose past begins well.
+// Its onset may lie in the middle of that harm, and no verdict need have been about its place when it opened.
+func (v *view) wellBeforeOutage(end *rival) bool {
+	if v.Tried[0].isEnd() || v.now.Sub(v.Opened) < v.Window {
+		return false
+	}
+	var flows []*witness
+	for _, c := range end.on {
+		flows = append(flows, c.witness)
+	}
+	var calm count
+	for _, b := range pastOf(flows) {
+		if b.Count.rate() > heavy {
+			break
+		}
+		calm.add(b.Count, 1)
+	}
+	return v.wereWell(calm)
 }
 
 // shortOfReplies reports whether a target has a limit that may explain its loss. None explains a long silence.
