@@ -80,6 +80,20 @@ func (s *Solver) masks(a *alarm) (masks []cure) {
 	return masks
 }
 
+// remask looks again for the masks of a trial that has just moved to a target. Other flows may have rung its alarm.
+func (s *Solver) remask(t *trial) {
+	if t.Masks != nil || t.Symptom != loss || t.Suspect.Kind != target || t.Aimed != s.Now {
+		return
+	}
+	var a alarm
+	for _, m := range t.Members {
+		if m.Flow.Tuple.Dst == t.Suspect.Far {
+			a.witnesses = append(a.witnesses, seam.Harm{Flow: m.Flow})
+		}
+	}
+	t.Masks = s.masks(&a)
+}
+
 // wasFault reports whether a flow's loss at some time is put down to a fault that has ended.
 func (t *trial) wasFault(f *seam.Flow, at clock.Time) bool {
 	return slices.ContainsFunc(t.Cured, func(c cure) bool { return c.covers(f, at) })

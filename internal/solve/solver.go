@@ -190,6 +190,7 @@ func (s *Solver) conclude() {
 		}
 	}
 	for _, t := range s.Trials {
+		s.remask(t)
 		key, likeliest := charge{t.Symptom, t.Suspect}, charge{t.Symptom, cmp.Or(t.Likeliest, t.Suspect)}
 		if (tried[key] || tried[likeliest] || proven[key] && !t.Dosed && t.Incident == 0) && t.testing() && t.end == notYet {
 			t.end = wasDouble
