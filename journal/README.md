@@ -146,29 +146,41 @@ It is [deleted](switching-solvers.md), and these decide nothing now.
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The README lists those that are [still open](../README.md#known-issues).
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
+- [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
 - [A backlog from old starts cut an agent off its plan](bug-old-starts.md)
 - [A changed solver could not replay the last release's log](bug-upgrade-handover.md)
 - [A checkpoint's shards were newer than its state](bug-checkpoint-ahead.md)
 - [A claim across a hole left out the faulty link](bug-ways-through-holes.md)
 - [A clock that was set back stopped trimming](bug-clock-set-back-delays-trimming.md)
+- [A cold fleet overruns a router's limit](bug-cold-fleet-overruns-a-limit.md)
 - [A command on a node that another command removed failed with a false cause](bug-command-on-removed-node.md)
 - [A configuration file changed names and split addresses](bug-config-values.md)
 - [A crash in both copies of one shard dropped every shard](bug-crash-drops-all.md)
 - [A crashed site shard lost its totals, and the first copy to speak was believed](bug-crash-and-dissent.md)
+- [A dead branch was forgotten when agents restarted](bug-dead-branch-after-restart.md)
+- [A dead end's verdict waited for bursts that it never had](bug-dead-end-taken-for-bursts.md)
 - [A dead host named a prefix that is only probed at it](bug-dead-host-named-another-prefix.md)
+- [A delay that was repaired during an upgrade stayed open](bug-delay-repaired-during-an-upgrade.md)
+- [A delay was never named again after its agents had been away for 16 minutes](bug-delay-forgotten-on-the-shelf.md)
 - [A delay's size never changed](bug-delay-size-frozen.md)
 - [A delay's verdict outlived its flows](bug-delay-outlived-its-flows.md)
 - [A destination was named for a fault in the network](bug-destination-without-neighbours.md)
 - [A distant year wrapped round](bug-distant-years-wrap.md)
+- [A do-not-probe list that met a full disk was never saved](bug-recalled-list-not-saved-again.md)
 - [A fast clock still won some ties](bug-ties-of-clocks.md)
 - [A fault on another link took a cleared verdict's id](bug-cleared-id-taken-by-another-fault.md)
+- [A fault on one site's uplink muted the harm of other sites](bug-uplink-muted-other-sites.md)
 - [A fault on the way out was named as a way back](bug-way-out-named-as-way-back.md)
 - [A fault repaired during an outage was given the outage's start as its end](bug-end-that-nobody-saw.md)
 - [A fault that eased was cleared](bug-eased-fault-cleared.md)
+- [A fault that was lost from sight ended as `merged`](bug-unseen-fault-ends-as-merged.md)
+- [A fault waited a minute to page, as if it were a limit](bug-fault-waited-as-a-limit.md)
 - [A faulty link was clear under its router's other addresses](bug-all-clear-under-another-address.md)
+- [A faulty parallel link was left out of a claim](bug-parallel-link-cleared-too-soon.md)
 - [A file imported before an upgrade could count again](bug-reimport-after-upgrade.md)
 - [A finding that gets no verdict took one away](bug-quiet-finding-ended-a-verdict.md)
 - [A firewall or the host's own NAT made every hop silent](bug-rewritten-probes.md)
+- [A firewall that had always dropped some ports paged for good](bug-firewall-taken-for-a-dead-branch.md)
 - [A flapping link's outages were forgotten as surges](bug-flap-forgotten-as-a-surge.md)
 - [A founder with a lost disk started a second history](bug-second-history.md)
 - [A full policer was named once its worst flows were set aside](bug-policer-behind-peeled-flows.md)
@@ -178,9 +190,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A lasting or creeping delay became normal](bug-delay-became-normal.md)
 - [A late backlog from before a reroute counted on the new path](bug-late-backlog-after-reroute.md)
 - [A leftover `--force-alone` split a healthy cluster](bug-force-alone-left-in-the-command.md)
+- [A limited router's lost replies cut a segment down](bug-limited-router-proved-too-much.md)
 - [A limited target was named in a calm network's first half minute](bug-new-target-swamped-by-traces.md)
 - [A link behind a dead one read as watched](bug-link-behind-a-dead-one.md)
 - [A link that flapped slowly was cleared once, and never shown again](bug-relapse-under-a-green-page.md)
+- [A link that was down 2 s in every 10 had no verdict after a minute](bug-flaps-with-no-verdict.md)
 - [A link was named on hop counts alone](bug-named-on-hop-counts.md)
 - [A link was named though the well siblings crossed it too](bug-siblings-cross-the-claim.md)
 - [A list that an earlier release saved was not salvaged](bug-earlier-list-not-salvaged.md)
@@ -189,6 +203,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A long gap was taken for a silent region](bug-long-gap-taken-for-silence.md)
 - [A longer way back stayed open on flows that proved nothing](bug-longer-way-held-open-by-doubt.md)
 - [A lossy router was named as one of its links](bug-router-named-as-a-link.md)
+- [A named fault's echo was named as a second fault](bug-echo-borne-out-by-excused-replies.md)
 - [A new way back cleared a delay that lasted](bug-new-way-back-cleared-a-delay.md)
 - [A node on a slow link was sent one checkpoint after another](bug-slow-link-never-catches-up.md)
 - [A node that was catching up spent its link on checkpoints](bug-slow-link-spent-on-checkpoints.md)
@@ -208,8 +223,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A report over 32 MiB never entered the log](bug-large-report.md)
 - [A reroute on an earlier hop blinded a named delay](bug-reroute-blinded-a-delay.md)
 - [A reroute onto a longer way left a delay's verdict open for good](bug-reroute-left-a-delay-open.md)
+- [A resolved alert still said that Hopscope was blind](bug-resolved-alert-said-blind.md)
 - [A restored engine chose another peer](bug-peer-differs-after-a-restore.md)
 - [A restored solver gave other orders than its twin](bug-restored-solver-differed.md)
+- [A restored trial took an empty list of rivals for one never made](bug-empty-list-after-a-restore.md)
 - [A retired site's verdict kept paging](bug-retired-site-kept-paging.md)
 - [A revoked admin forced a recovery](bug-revoked-admin-forces-recovery.md)
 - [A revoked admin's upload took effect](bug-revoked-admin-upload.md)
@@ -218,20 +235,31 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A revoked sender's batch was counted](bug-revoked-senders-batch-counts.md)
 - [A right name lost its way back, and became false](bug-way-back-dropped-by-luck.md)
 - [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
+- [A search for `v-7.1` opened `v-7`](bug-search-dropped-the-generation.md)
+- [A second YAML document was passed over](bug-second-yaml-document.md)
+- [A second fault was taken for a named one's echo](bug-second-fault-taken-for-an-echo.md)
+- [A second link into a router with one address had no verdict](bug-two-links-into-one-address.md)
 - [A second start on a full disk exited](bug-second-start-on-a-full-disk.md)
 - [A second survivor captured the empty nodes](bug-second-survivor-captures-empty-nodes.md)
+- [A segment was cut past its fault when a second fault began](bug-first-router-outvoted.md)
 - [A shard was copied from an abandoned history](bug-shard-from-another-history.md)
+- [A shard whose last copy was wrecked started afresh, though its log was whole](bug-wrecked-copy-not-rebuilt.md)
 - [A sick agent's finding took away a verdict that several agents bore out](bug-sick-agent-took-a-verdict.md)
 - [A site that lost every probe looked well](bug-dark-site-looked-well.md)
-- [A slow clock backdates a revoked admin's revocation](bug-slow-clock-backdates-a-stray-revocation.md)
+- [A slow clock backdated a revoked admin's revocation](bug-slow-clock-backdates-a-stray-revocation.md)
 - [A span over a limited router is scored as nonexistent](bug-span-over-a-limited-router.md)
+- [A spoilt copy kept answering while a replay judged it](bug-spoilt-copy-kept-answering.md)
 - [A start that found damage deleted the entries after it](bug-damage-deletes-later-segments.md)
 - [A stored list stopped inference, or changed its meaning](bug-stored-list-stopped-inference.md)
+- [A target that died under an outage was taken for one that was always dead](bug-dead-target-after-an-outage.md)
+- [A target was named while a way back hurt its neighbours too](bug-target-named-beside-a-way-back.md)
 - [A trial waited 30 s for flows that were gone](bug-trial-outlives-its-flows.md)
 - [A verdict listed links that the evidence does not bear out](bug-link-that-no-trace-shows.md)
 - [A verdict that nothing probed stayed for good, with a false reason](bug-verdict-with-no-end.md)
 - [A verdict that was lost from sight took on another fault](bug-lost-verdict-takes-another-fault.md)
+- [A vigil waited for a trial that had ended](bug-vigil-waited-for-an-ended-trial.md)
 - [A voter that returned after an accepted loss was overwritten, or stopped the cluster](bug-late-voter-not-salvaged.md)
+- [A voter with a full disk was counted on](bug-full-voter-counted.md)
 - [A way back got a link named, though the siblings suffered too](bug-siblings-suffer-too.md)
 - [A wide fault had the impact of one of its parts](bug-impact-of-one-finding.md)
 - [A worker and `--listen :PORT`](bug-worker-and-a-node-with-no-address.md)
@@ -239,43 +267,66 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A wrongly joined address hid a router's limit](bug-joined-address-hid-a-limit.md)
 - [After a restore, the map kept old paths and cleared a dead link](bug-old-paths-after-a-rollback.md)
 - [After a rollback and an outage, a dead link was still cleared](bug-cleared-beyond-a-gap.md)
+- [After an outage or a restore, a healthy idle link was named](bug-named-on-old-paths.md)
 - [Agents probed forbidden addresses](bug-forbidden-host-still-probed.md)
 - [Agents were acknowledged for ever with no plan](bug-acknowledged-with-no-plan.md)
 - [Agents with one private address were one agent to the solver](bug-agents-with-one-address.md)
 - [Alerts about blindness were ended wrongly, or never](bug-blindness-alerts-rest-on-memory.md)
 - [An accepted loss stayed armed](bug-recover-stays-armed.md)
 - [An accepted loss took one survivor's fast clock for good](bug-recovery-took-a-fast-clock.md)
+- [An address that flows enter from both sides passed for one link](bug-address-entered-from-both-sides.md)
 - [An agent did not follow its host to a new address](bug-host-renumbered.md)
 - [An import hid a dead fleet](bug-import-hid-a-dead-fleet.md)
 - [An import's flows had no bound](bug-import-flows.md)
 - [An imported probe made an unwatched link fresh](bug-import-made-a-link-fresh.md)
 - [An inherited verdict went after an hour while its fault lasted](bug-inherited-verdict-timed-out.md)
+- [An open verdict could vanish at a handover, or after a crash of the solver](bug-verdict-without-an-heir.md)
+- [An outage just after a gap dropped the flows' old paths](bug-outage-drops-old-paths.md)
 - [An unrelated reroute took a delay for its own](bug-unrelated-reroute-took-a-delay.md)
 - [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
+- [An upgrade dropped rows of a stored list](bug-stored-list-lost-its-rows.md)
 - [An upgrade took a true name back after 10 s](bug-inherited-name-taken-back-early.md)
+- [An uplink paged twice if its site hosted watched prefixes](bug-uplink-paged-twice-for-its-own-prefixes.md)
+- [An uplink was first shown with no traffic](bug-uplink-first-shown-with-no-traffic.md)
+- [An uplink's first answer gave it the traffic of all sites](bug-uplink-first-shown-with-all-traffic.md)
+- [Any revocation held back an old do-not-probe list](bug-revocation-held-back-a-forbidden-list.md)
 - [Atlas and scamper files were refused or misread](bug-other-tools-files.md)
 - [Batches within every limit filled a node's memory](bug-batches-fill-memory.md)
+- [Clumped loss was cleared on a calm that scarce probes had seen](bug-clumps-missed-by-scarce-probes.md)
 - [Cluster time ran ahead](bug-cluster-time-ahead.md)
+- [Commands and `audit` stopped at the wrong server](bug-commands-stop-at-one-server.md)
 - [Commands went to a revoked node](bug-commands-to-a-revoked-node.md)
 - [Copying the state for a checkpoint held up Raft](bug-checkpoint-held-up-raft.md)
 - [Dead flows with no calm past got no verdict](bug-harm-with-no-calm-past.md)
 - [Each stalled reader held its own copy of a list](bug-each-reader-held-a-list.md)
 - [Files that had been through a table were refused](bug-numbers-after-a-table.md)
+- [Flaps on a timer were waited for as if they were uneven](bug-regular-flaps-taken-for-uneven.md)
 - [Flaps that slowed down were cleared while they lasted](bug-flaps-that-slow-were-cleared.md)
+- [Flows that moved onto a dead branch got its healthy sibling named](bug-flows-on-a-dead-branch.md)
+- [Flows the other way cleared a link](bug-link-cleared-by-flows-the-other-way.md)
 - [Flows were forgotten over a pause](bug-flows-forgotten-over-a-pause.md)
+- [Flows with other faults outweighed those that cleared a link](bug-other-faults-outweighed-well-flows.md)
 - [Four faults in what pages](bug-pages-that-stay-wrong.md)
+- [Gateways with one private address were one router to the solver](bug-gateways-with-one-address.md)
 - [Half of all prefixes died at once, and nothing paged](bug-hosts-that-fail-together.md)
+- [Harm with no name dated another fault, and held it open](bug-unnamed-harm-dated-and-held-another-fault.md)
 - [Less harm, or a pause in it, passed for a repair](bug-pause-taken-for-a-repair.md)
+- [Light loss in short clumps was cleared between them](bug-clumped-loss-cleared.md)
 - [Long lists, and lists in a row, stalled the cluster](bug-long-and-repeated-lists.md)
 - [Loss inside a router got its next link named](bug-loss-inside-a-router.md)
+- [Loss soon after an agent replaced its flows got no verdict](bug-loss-after-new-flows.md)
+- [Loss that eased to a little on some flows was cleared](bug-light-loss-on-some-flows-cleared.md)
 - [Loss that narrowed to a tenth of a link's flows was cleared](bug-loss-narrowed-to-few-flows.md)
 - [Lost replies pulled a claim before the fault](bug-claim-ends-inside-a-tunnel.md)
+- [Named 60% loss loses its name when it halves](bug-name-lost-as-loss-halved.md)
 - [No leader when only a worker holds its own promotion](bug-only-a-worker-holds-its-promotion.md)
 - [Old workers kept new nodes from a lone survivor](bug-force-alone-with-workers.md)
+- [Older batches hid a gap, and an agent that never restates was doubted only once](bug-gaps-hidden-by-older-batches.md)
 - [One Atlas file made an idle log grow 70 times as fast](bug-imported-sites.md)
 - [One fault hid or ended another](bug-one-fault-hides-another.md)
-- [One run of the bench never ends](bug-bench-run-never-ends.md)
+- [One fault pages twice if all replies from some prefixes cross it](bug-one-fault-pages-twice.md)
 - [One slow clock erased the raw evidence on every node](bug-slow-clock-erases-raw-evidence.md)
+- [One trial's look read another's finding while that was being changed](bug-looks-raced.md)
 - [One unlucky swing took heavy loss for a limit](bug-heavy-loss-taken-for-a-limit.md)
 - [One upload, or stalled watchers, shut out agents](bug-one-client-takes-all.md)
 - [One-way routes were taken for a tunnel](bug-one-way-routes-taken-for-a-tunnel.md)
@@ -288,16 +339,20 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Reading the log could stop short](bug-log-read-stops-short.md)
 - [Removals that were asked together dropped the last copies](bug-removals-asked-together.md)
 - [Results that overtook their flows' definitions were left out of links' totals](bug-overtaken-definitions.md)
+- [Results were left out of links' totals if their definition came over a minute later](bug-definition-in-a-long-backlog.md)
 - [Salvage dropped imported records](bug-salvage-drops-imported-records.md)
 - [Salvage from a history whose time was ahead throttled its agents](bug-salvage-throttles-agents.md)
 - [Searches missed incidents](bug-search-misses-incidents.md)
 - [Siblings that crossed the fault made it a way back](bug-siblings-that-cross-the-fault.md)
 - [Sites and agents' names had no limit](bug-names-without-a-limit.md)
+- [Sites that 14f837d retired came back in a salvage](bug-old-retirements-undone-by-salvage.md)
+- [Sound agents were called clones after a long outage](bug-sound-agents-called-clones.md)
 - [Swapping each disk in turn lost raw evidence](bug-swapping-disks-loses-raw-evidence.md)
 - [Targets and AS lists were misread, and ordinary ones refused](bug-lists-misread.md)
 - [The agent overwrote the operator's do-not-probe file](bug-agent-overwrites-own-list.md)
 - [The closed loop fell under its floor](bug-closed-loop-under-its-floor.md)
 - [The do-not-probe list was read as less than it said](bug-forbidden-list-read-as-less.md)
+- [The end of an outage passed for a limit that follows the load](bug-flaps-learnt-as-a-limit.md)
 - [The graph and the ticket marked a healthy link](bug-healthy-link-marked.md)
 - [The healthy one of two parallel links was named](bug-parallel-link-named.md)
 - [The ids of imported records had no bound](bug-imported-ids-unbounded.md)
@@ -305,14 +360,18 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The links after a lossy router were named](bug-router-before-silence.md)
 - [The model of flows traced slow links as quick](bug-model-traces-without-delay.md)
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
+- [The rest of a damaged file was not set aside](bug-rest-of-a-damaged-file.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
 - [The wait for another burst cost a verdict its name, or its end](bug-wait-for-another-burst.md)
 - [The wrong network was called](bug-wrong-network-called.md)
 - [Three messages misled an operator](bug-messages-that-mislead.md)
 - [Three ways for a page or its end never to go out](bug-one-alert-blocks-the-rest.md)
 - [Tickets and pages left things out, or contradicted themselves](bug-tickets-and-lists-mislead.md)
+- [Twelve dead hosts of forty paged nobody](bug-suspected-hosts-not-counted.md)
+- [Two agents could answer each other for ever](bug-bench-run-never-ends.md)
 - [Two ways in which a verdict on light loss lost its harm](bug-verdict-lost-its-own-harm.md)
 - [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
+- [What is left of a loss was misjudged beside another fault](bug-remnants-beside-other-faults.md)
 - [What the false claims on fresh seeds were](bug-false-claims-on-fresh-seeds.md)
 - [With one voter down, cluster time followed a drifting clock](bug-drifting-clock-took-cluster-time.md)
 - [Workers with full disks kept shards that they could not speak for](bug-full-workers.md)
@@ -326,3 +385,5 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [`drain` let the last copy go](bug-drain-lets-the-last-copy-go.md)
 - [`import` ignored its patience at the start](bug-import-patience.md)
 - [`lab chaos` did not fail on a false all-clear](bug-chaos-ignored-all-clears.md)
+- [`lab chaos` took a slow read for a verdict's end](bug-overtaken-read-taken-for-an-all-clear.md)
+- [`no_quorum` came over 2 s after a call that was slow to connect](bug-refusal-after-a-slow-connect.md)

@@ -71,11 +71,10 @@ func TestFlapsThatSlowDownKeepTheirVerdict(t *testing.T) {
 // On the first day a trial took its second outage for the onset. On the second, the trial that had ruled out a limit was dropped as a double.
 func TestFlapsHaveAVerdictWithinAMinute(t *testing.T) {
 	t.Parallel()
-	for _, begins := range []float64{34, 38} {
-		e := slowing(begins, begins+90, begins+60)
-		e.to, e.repaired = e.from+10, false
-		check(t, e.run(t))
-	}
+	check(t, slowing(34, 124, 94).run(t))
+	e := slowing(38, 128, 98)
+	e.to, e.repaired = e.from+10, false
+	check(t, e.run(t))
 }
 
 // narrowsBeside has a link's loss narrow to a tenth of its flows, while another link loses a part of all.
