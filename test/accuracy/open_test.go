@@ -1,0 +1,103 @@
+//go:build long
+
+package accuracy
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab"
+	"hopscope/internal/lab/scenario"
+	"hopscope/internal/model/verdict"
+)
+
+// mayShow runs a day of a known bug on the plain network. Any change to the solver alters its probes, and may hide the bug by luck.
+func (e ending) mayShow(t *testing.T) {
+	t.Helper()
+	t.Parallel()
+	e.links = plain
+	knownbug.MayShow(t, e.run(t))
+}
+
+// noneLargeAndUnnamed reports that no verdict without a name is of the kind that pages if it lasts.
+func noneLargeAndUnnamed(vs []verdict.Verdict) bool { return !standing()(vs) }
+
+func noneCleared(vs []verdict.Verdict) bool {
+	return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State == verdict.Cleared })
+}
+
+func TestKnownADelayTwiceTheSizeOfANamedOneComesAndGoes(t *testing.T) {
+	second := object{"at_s": 80, "kind": "link_delay", "link": "m2-n2", "from": "n2", "added_ms": 60}
+	ids := map[string]bool{}
+	// One id for each fault, and one to spare for an echo.
+	fewIDs := func(vs []verdict.Verdict) bool {
+		for _, v := range vs {
+			ids[v.ID] = true
+		}
+		return len(ids) <= 3
+	}
+	first := object{"at_s": 40, "kind": "link_delay", "link": "m1-n1", "added_ms": 30}
+	ending{events: []object{first, second}, from: 80, to: 125, want: fewIDs, later: 1}.mayShow(t)
+}
+
+func TestKnownARepairedOutageStaysOpenBesideANamedLoss(t *testing.T) {
+	events := []object{bothWays(40, 0, "n1-z", 0.3), bothWays(40, 100, "z-e0", 1)}
+	ending{events: events, from: 160, to: 165, want: noneLargeAndUnnamed}.mayShow(t)
+}
+
+func TestKnownANamedDelaysEchoGetsAVerdictOfItsOwn(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile("testdata/delay-echo.json")
+	check(t, err)
+	sc, err := scenario.Parse("delay-echo.json", text)
+	check(t, err)
+	var wrong error
+	alone := 0.0
+	run := lab.Virtual{Scenario: sc, Cores: 1, Answered: func(a verdict.Answer) {
+		at := a.Watermark.Sub(lab.VirtualStart).Seconds()
+		if !someNamed(a.Verdicts) || noneLargeAndUnnamed(a.Verdicts) {
+			alone = at
+		} else if at-alone >= 20 {
+			wrong = fmt.Errorf("one delay has had a second, large verdict from %.0f to %.0f s", alone, at)
+		}
+	}}
+	_, err = run.Run(t.Context())
+	check(t, err)
+	knownbug.MayShow(t, wrong)
+}
+
+func TestKnownALinkThatDropsSomeFlowsIsClearedBesideADeadOne(t *testing.T) {
+	events := []object{lossy(15, 0, "m3-n3", 1, 0), lossy(35, 65, "m1-n1", 0.5, 0), lossy(65, 0, "m1-n1", 1, 0.15)}
+	ending{events: events, from: 65, to: 110, want: noneCleared}.mayShow(t)
+}
+
+func TestKnownFlapsOf3SecondsIn15AreClearedInAPause(t *testing.T) {
+	var events []object
+	for at := 37.0; at < 110; at += 15 {
+		events = append(events, lossy(at, at+3, "m1-n1", 1, 0))
+	}
+	ending{events: events, from: 37, to: 100, want: noneCleared, later: 13}.mayShow(t)
+}
+
+func TestKnownFlapsHaveNoVerdictAfter40Seconds(t *testing.T) {
+	const begins = 35
+	e := slowing(begins, begins+90, begins+40)
+	e.to, e.repaired, e.later = e.from+10, false, 44
+	e.mayShow(t)
+}
+
+func TestKnownHeavyLossJustAfterAnotherFaultHasNoNameIn40Seconds(t *testing.T) {
+	events := []object{lossy(35, 0, "m3-n3", 0.5, 0), lossy(40, 0, "m1-n1", 0.5, 0)}
+	bothNamed := func(vs []verdict.Verdict) bool {
+		i := slices.IndexFunc(vs, func(v verdict.Verdict) bool { return v.State == verdict.Named })
+		return i >= 0 && someNamed(vs[i+1:])
+	}
+	ending{events: events, from: 80, to: 82, want: bothNamed}.mayShow(t)
+}
+
+func TestKnownHeavyLossInAFleetsFirstMinuteHasNoNameIn40Seconds(t *testing.T) {
+	ending{events: []object{lossy(20, 0, "m1-n1", 0.5, 0)}, from: 60, to: 62, want: someNamed, later: 2}.mayShow(t)
+}
