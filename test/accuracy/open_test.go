@@ -4,13 +4,11 @@ package accuracy
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
-	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/verdict"
 )
 
@@ -50,21 +48,16 @@ func TestKnownARepairedOutageStaysOpenBesideANamedLoss(t *testing.T) {
 
 func TestKnownANamedDelaysEchoGetsAVerdictOfItsOwn(t *testing.T) {
 	t.Parallel()
-	text, err := os.ReadFile("testdata/delay-echo.json")
-	check(t, err)
-	sc, err := scenario.Parse("delay-echo.json", text)
-	check(t, err)
+	slow := object{"at_s": 40, "kind": "link_delay", "link": "a-m1", "added_ms": 30}
+	sc := ending{links: plain, events: []object{slow}, to: 100, later: 9}.scenario(t)
+	sc.ProbesPerAgentPerS = 70
 	var wrong error
-	alone := 0.0
 	run := lab.Virtual{Scenario: sc, Cores: 1, Answered: func(a verdict.Answer) {
-		at := a.Watermark.Sub(lab.VirtualStart).Seconds()
-		if !someNamed(a.Verdicts) || noneLargeAndUnnamed(a.Verdicts) {
-			alone = at
-		} else if at-alone >= 20 {
-			wrong = fmt.Errorf("one delay has had a second, large verdict from %.0f to %.0f s", alone, at)
+		if wrong == nil && someNamed(a.Verdicts) && !noneLargeAndUnnamed(a.Verdicts) {
+			wrong = fmt.Errorf("at %.0f s one delay has a second, large verdict", a.Watermark.Sub(lab.VirtualStart).Seconds())
 		}
 	}}
-	_, err = run.Run(t.Context())
+	_, err := run.Run(t.Context())
 	check(t, err)
 	knownbug.MayShow(t, wrong)
 }
