@@ -160,6 +160,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A dead branch was forgotten when agents restarted](bug-dead-branch-after-restart.md)
 - [A dead end's verdict waited for bursts that it never had](bug-dead-end-taken-for-bursts.md)
 - [A dead host named a prefix that is only probed at it](bug-dead-host-named-another-prefix.md)
+- [A delay of twice the size of a named one comes and goes](bug-double-delay-comes-and-goes.md)
 - [A delay that was repaired during an upgrade stayed open](bug-delay-repaired-during-an-upgrade.md)
 - [A delay was never named again after its agents had been away for 16 minutes](bug-delay-forgotten-on-the-shelf.md)
 - [A delay's size never changed](bug-delay-size-frozen.md)
@@ -203,6 +204,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A long gap was taken for a silent region](bug-long-gap-taken-for-silence.md)
 - [A longer way back stayed open on flows that proved nothing](bug-longer-way-held-open-by-doubt.md)
 - [A lossy router was named as one of its links](bug-router-named-as-a-link.md)
+- [A named delay's echo gets a verdict of its own](bug-delay-echo-has-its-own-verdict.md)
 - [A named fault's echo was named as a second fault](bug-echo-borne-out-by-excused-replies.md)
 - [A new way back cleared a delay that lasted](bug-new-way-back-cleared-a-delay.md)
 - [A node on a slow link was sent one checkpoint after another](bug-slow-link-never-catches-up.md)
@@ -220,6 +222,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A rehash onto a slower way back stayed named](bug-rehash-named-as-a-way-back.md)
 - [A rejected batch on a full disk blocked the backlog](bug-rejected-batch-blocks-backlog.md)
 - [A relapse left the first page firing for 24 h](bug-relapse-leaves-a-page-firing.md)
+- [A repaired outage stays critical beside a named lossy link](bug-repaired-outage-open-beside-a-named-loss.md)
 - [A report over 32 MiB never entered the log](bug-large-report.md)
 - [A reroute on an earlier hop blinded a named delay](bug-reroute-blinded-a-delay.md)
 - [A reroute onto a longer way left a delay's verdict open for good](bug-reroute-left-a-delay-open.md)
@@ -300,6 +303,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Dead flows with no calm past got no verdict](bug-harm-with-no-calm-past.md)
 - [Each stalled reader held its own copy of a list](bug-each-reader-held-a-list.md)
 - [Files that had been through a table were refused](bug-numbers-after-a-table.md)
+- [Flaps of 3 s in every 15 are cleared in a pause](bug-slow-flaps-cleared-in-a-pause.md)
 - [Flaps on a timer were waited for as if they were uneven](bug-regular-flaps-taken-for-uneven.md)
 - [Flaps that slowed down were cleared while they lasted](bug-flaps-that-slow-were-cleared.md)
 - [Flows that moved onto a dead branch got its healthy sibling named](bug-flows-on-a-dead-branch.md)
@@ -310,6 +314,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Gateways with one private address were one router to the solver](bug-gateways-with-one-address.md)
 - [Half of all prefixes died at once, and nothing paged](bug-hosts-that-fail-together.md)
 - [Harm with no name dated another fault, and held it open](bug-unnamed-harm-dated-and-held-another-fault.md)
+- [Heavy loss passes for a limit on probes](bug-heavy-loss-passes-for-a-limit.md)
 - [Less harm, or a pause in it, passed for a repair](bug-pause-taken-for-a-repair.md)
 - [Light loss in short clumps was cleared between them](bug-clumped-loss-cleared.md)
 - [Long lists, and lists in a row, stalled the cluster](bug-long-and-repeated-lists.md)
