@@ -52,7 +52,7 @@ func (s *Saved) agents() flat.Part { return flat.ListAt(&s.Planner.Agents, 16) }
 
 // Snapshot copies the state.
 func (s *Shard) Snapshot() *Snapshot {
-	snapshot := &Snapshot{saved: Saved{Own: s.own, Topo: s.topo.State, Tally: s.tally.State, Planner: s.planner.State, Chart: s.chart.State, Desk: s.desk.State}}
+	snapshot := &Snapshot{saved: Saved{Own: s.own, Topo: s.topo.State, Tally: s.tally.Saved(), Planner: s.planner.State, Chart: s.chart.State, Desk: s.desk.State}}
 	c := &snapshot.saved
 	for _, t := range c.tables() {
 		snapshot.parts = append(snapshot.parts, t.Take(1))

@@ -20,16 +20,18 @@ const (
 func (t *Tally) countResults() {
 	q := &t.Queue
 	rtts := q.RTTs
-	for results := range slices.Chunk(q.Results, warmAhead) {
-		t.warm(results)
-		for i := range results {
-			t.begun.results++
-			n := results[i].timed()
-			t.countResult(&results[i], rtts[:n])
-			rtts = rtts[n:]
+	for _, piece := range append(t.pieces, q.Results) {
+		for results := range slices.Chunk(piece, warmAhead) {
+			t.warm(results)
+			for i := range results {
+				t.begun.results++
+				n := results[i].timed()
+				t.countResult(&results[i], rtts[:n])
+				rtts = rtts[n:]
+			}
 		}
 	}
-	q.Results, q.RTTs = emptied(q.Results), emptied(q.RTTs)
+	t.pieces, q.Results, q.RTTs = nil, emptied(q.Results), emptied(q.RTTs)
 	q.Wholes, t.begun.results = nil, 0
 }
 

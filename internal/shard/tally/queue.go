@@ -68,9 +68,22 @@ func emptied[T any](list []T) []T {
 	return list[:0]
 }
 
+// pieceResults ends a piece of the queue. One list for a flood's results would hold two copies of them each time that it grew.
+const pieceResults = 1 << 17
+
+// Saved returns the state with all the results that wait in one list. It shares the tally's memory.
+func (t *Tally) Saved() State {
+	s := t.State
+	if len(t.pieces) > 0 {
+		s.Queue.Results = slices.Concat(append(t.pieces, s.Queue.Results)...)
+	}
+	return s
+}
+
 // Abandon follows a crash. It leaves in the queue what the cut had not started on, so nothing counts twice or crashes again.
 func (t *Tally) Abandon() {
 	q := &t.Queue
+	q.Results, t.pieces = t.Saved().Queue.Results, nil
 	for _, trace := range q.Traces[:t.begun.traces] {
 		q.Hops = q.Hops[trace.Hops:]
 	}
@@ -110,6 +123,9 @@ func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Prob
 		whole, arrived = uint32(len(q.Wholes))+1, max(arrived, replies)
 		q.Wholes = append(q.Wholes, Whole{sent, replies, arrived}, Whole{arrived, replies, replies})
 		sent, replies, arrived = sent/scale, replies/scale, arrived/scale
+	}
+	if len(q.Results) >= pieceResults {
+		t.pieces, q.Results = append(t.pieces, q.Results), make([]Result, 0, pieceResults+1)
 	}
 	// Filled in place, since copying a struct just after writing its fields stalls the processor.
 	q.Results = append(q.Results, Result{})

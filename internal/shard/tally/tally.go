@@ -54,6 +54,8 @@ type Tally struct {
 	Leaving func(topo.FlowID)
 	// Awaited, if set, reports whether an agent may still send a backlog.
 	Awaited func(topo.AgentID) bool
+	// pieces are the results that wait before those in the queue.
+	pieces [][]Result
 	// begun counts the queued traces and results that the cut under way has started on.
 	begun struct{ traces, results int }
 	m     *topo.Map
