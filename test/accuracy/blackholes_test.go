@@ -28,7 +28,16 @@ type blackHole struct {
 	named        bool
 	// unmapped is set if no trace has crossed the link, so that no verdict can list it.
 	unmapped bool
+	// known, if set, is the one complaint that a known bug accounts for, from the second knownFrom on.
+	known     string
+	knownFrom float64
 }
+
+const (
+	blamed  = "a healthy place is named"
+	untold  = "no verdict tells of the link"
+	overdue = "a verdict outlasts the repair"
+)
 
 const (
 	twoBranches   = uplinks + "a-m0 m0-z a-m1 m1-z " + lastHops
@@ -54,9 +63,9 @@ func TestFlowsThatEndInABlackHole(t *testing.T) {
 		"one of three is drained and put back": {links: threeBranches, events: []object{dies(40, 0), drained(60)}, from: 140, repair: 190},
 		"a new branch is dead":                 {links: threeBranches, events: []object{dies(0, 0), drained(0)}, from: 140, repair: 190, unmapped: true},
 		"its router rehashes":                  {links: threeBranches, events: []object{dies(40, 0), rehashed(70, "a")}, from: 60, repair: 160},
-		"agents restart while it is named":     {links: threeBranches, events: []object{dies(40, 0)}, restart: restartInTurn, from: 55, repair: 780},
-		"it dies while agents restart":         {links: threeBranches, events: []object{dies(62, 0)}, paused: allStop, restart: restartAt(64), from: 130, repair: 190},
-		"it is put back, and agents restart":   {links: threeBranches, events: []object{dies(40, 0), drained(60)}, restart: restartAt(130), from: 120, repair: 260},
+		"agents restart while it is named":     {links: threeBranches, events: []object{dies(40, 0)}, restart: restartInTurn, known: untold, knownFrom: 60, from: 55, repair: 780},
+		"it dies while agents restart":         {links: threeBranches, events: []object{dies(62, 0)}, paused: allStop, restart: restartAt(64), known: untold, knownFrom: 64, from: 130, repair: 190},
+		"it is put back, and agents restart":   {links: threeBranches, events: []object{dies(40, 0), drained(60)}, restart: restartAt(130), known: overdue, knownFrom: 260, from: 120, repair: 260},
 		"agents restart twice":                 {links: twoBranches, events: []object{dies(40, 0)}, restart: restartAt(64, 160), from: 55, repair: 280},
 		"a new first branch is dead":           {links: narrow, events: []object{dies(0, 0), drained(0)}, from: 140, repair: 260, unmapped: true},
 		"agents that seldom cross it restart":  {links: narrow, events: []object{dies(40, 0)}, restart: restartInTurn, from: 60, repair: 260},
@@ -66,10 +75,8 @@ func TestFlowsThatEndInABlackHole(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if err := b.run(t); b.restart != nil {
+			if err := b.run(t); b.known != "" {
 				knownbug.Shows(t, err) // Restarted agents keep no flow that never worked.
-			} else {
-				check(t, err)
 			}
 		})
 	}
@@ -79,10 +86,10 @@ func TestFlowsThatEndInABlackHole(t *testing.T) {
 func TestKnownADeadNewBranchBesideTheOnlyLink(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(0, 0, "a-m1", 1, 0), costed(0, 40, "a-m1", 9, 9)}
-	knownbug.Shows(t, blackHole{links: twoBranches, events: events, from: 70, repair: 70, unmapped: true}.run(t))
+	knownbug.Shows(t, blackHole{links: twoBranches, events: events, known: blamed, from: 70, repair: 70, unmapped: true}.run(t))
 }
 
-// run returns the first answer that is not as wanted.
+// run fails on an answer that is not as wanted, but returns the first that the known bug accounts for.
 func (b blackHole) run(t *testing.T) error {
 	t.Helper()
 	b.events[0]["until_s"] = b.repair
@@ -91,14 +98,16 @@ func (b blackHole) run(t *testing.T) error {
 	holds := func(p verdict.Place) bool {
 		return slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return l.Far == dead.BAddr })
 	}
-	var wrong string
-	var when float64
-	seen, blamed := false, false
+	var hard, known string
 	run := lab.Virtual{Scenario: sc, Cores: 1, Restart: b.restart, Paused: b.paused, Answered: func(a verdict.Answer) {
 		at := a.Watermark.Sub(lab.VirtualStart).Seconds()
 		fail := func(failed bool, what string) {
-			if failed && wrong == "" {
-				wrong, when = what, at
+			first := &hard
+			if what == b.known && at >= b.knownFrom {
+				first = &known
+			}
+			if failed && *first == "" {
+				*first = fmt.Sprintf("at %.0f s %s", at, what)
 			}
 		}
 		due, told, open := at >= b.from && at <= b.repair, false, 0
@@ -107,26 +116,22 @@ func (b blackHole) run(t *testing.T) error {
 				continue
 			}
 			open++
-			blames := v.State == verdict.Named && !holds(v.Place)
-			blamed = blamed || blames
-			fail(blames, "a healthy place is named")
-			seen = seen || v.Reason == verdict.DeadEnd
+			fail(v.State == verdict.Named && !holds(v.Place), blamed)
 			fail(due && v.Reason == verdict.Drained, "traffic is said not to cross the link")
 			told = told || holds(v.Place) || !b.named && (b.unmapped || slices.ContainsFunc(v.Candidates, holds))
 		}
-		fail(at == b.repair && b.restart != nil && !seen, "the new flows have shown nothing")
-		fail(due && !told, "no verdict tells of the link")
+		fail(due && !told, untold)
 		fail(due && b.named && open > 1, "it has a second verdict")
 		fail(b.restart == nil && at >= b.repair+40 && open > 0, "a verdict waits for bursts")
-		fail(at >= b.repair+80 && open > 0, "a verdict outlasts the repair")
+		fail(at >= b.repair+80 && open > 0, overdue)
 	}}
 	story := narrate(&run)
 	_, err := run.Run(t.Context())
-	if blamed && b.restart != nil {
-		t.Errorf("a healthy place is named, which is no part of the known bug:%s", story)
+	if check(t, err); hard != "" {
+		t.Errorf("%s:%s", hard, story)
 	}
-	if check(t, err); wrong != "" {
-		return fmt.Errorf("at %.0f s %s:%s", when, wrong, story)
+	if known != "" {
+		return fmt.Errorf("%s:%s", known, story)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
+	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
 )
 
@@ -47,6 +48,8 @@ type ending struct {
 	later uint64
 	// small gives each site one agent and a private gateway, and each last router two prefixes. Its links lose nothing by themselves.
 	small bool
+	// blameless fails the test at once if a healthy place is named, whatever becomes of run's error.
+	blameless bool
 }
 
 func someNamed(vs []verdict.Verdict) bool {
@@ -196,9 +199,14 @@ func (e ending) run(t *testing.T) (wrong error) {
 		}
 	}}
 	told := narrate(&run)
-	_, err := run.Run(t.Context())
+	result, err := run.Run(t.Context())
 	if check(t, err); !judged {
 		t.Fatalf("no answer since %.0f s", e.from)
+	}
+	if e.blameless {
+		if report := score.NewJudge(run.Scenario).Score(result.History.Lines); report.Summary().FalseBlame > 0 {
+			t.Fatalf("a healthy place is named: %v%s", report.Problems(), told)
+		}
 	}
 	if wrong != nil {
 		return fmt.Errorf("%w:%s", wrong, told)

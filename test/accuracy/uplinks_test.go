@@ -63,6 +63,14 @@ func TestTheFirstOfTwoUplinksIntoOneAddressEndsAlone(t *testing.T) {
 	}}.run(t))
 }
 
+func TestTwoUplinksThatFailAtOnceAreBothNamedOnTheLargerNetwork(t *testing.T) {
+	t.Parallel()
+	events := []object{lossy(35, 0, "s0-a", 0.1, 0), lossy(35, 0, "s1-a", 0.1, 0)}
+	check(t, ending{links: plain, oneAddress: "a", later: 3, blameless: true, events: events, from: 80, to: 90, want: func(vs []verdict.Verdict) bool {
+		return namedFrom(vs, gateway0) != "" && namedFrom(vs, gateway1) != ""
+	}}.run(t))
+}
+
 func TestRepliesFromASitesOwnPrefixesAreItsUplinksEcho(t *testing.T) {
 	t.Parallel()
 	for name, router := range map[string]string{"an address for each link": "", "one address upstream": "a"} {
@@ -85,6 +93,10 @@ func TestKnownSecondFaultsAreFiledWrongly(t *testing.T) {
 		"an uplink dated from another's echo shares its verdict": {
 			later: 3, oneAddress: "a", events: []object{lossy(35, 0, "s0-a", 0.1, 0), lossy(45, 0, "s1-a", 0.1, 0)}, from: 70, to: 72, want: namedApart(gateway0, gateway1),
 		},
+		"the first of two uplinks does not end alone": {
+			later: 3, oneAddress: "a", events: []object{lossy(35, 80, "s0-a", 0.1, 0), lossy(45, 0, "s1-a", 0.1, 0)}, from: 115, to: 120,
+			want: func(vs []verdict.Verdict) bool { return namedFrom(vs, gateway1) != "" && !noneCleared(vs) },
+		},
 		"uplinks that die at once share a verdict": {
 			later: 5, oneAddress: "a", events: []object{bothWays(50, 0, "s0-a", 1), bothWays(50, 0, "s1-a", 1)}, from: 85, to: 90,
 			want: func(vs []verdict.Verdict) bool { return len(vs) > 1 },
@@ -95,7 +107,7 @@ func TestKnownSecondFaultsAreFiledWrongly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e.links = plain
+			e.links, e.blameless = plain, true
 			knownbug.MayShow(t, e.run(t))
 		})
 	}

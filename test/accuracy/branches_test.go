@@ -1,0 +1,56 @@
+//go:build long
+
+package accuracy
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab"
+	"hopscope/internal/model/verdict"
+)
+
+// In threeBranches, the links through m0 and through m1 lead into these addresses.
+var viaM0, viaM1 = []string{"100.64.6.1", "100.64.7.1"}, []string{"100.64.8.1", "100.64.9.1"}
+
+// namesOnly wants each name to hold a link of the branch.
+func namesOnly(branch []string) func([]verdict.Verdict) bool {
+	onBranch := func(l verdict.Link) bool { return slices.Contains(branch, l.Far.String()) }
+	return func(vs []verdict.Verdict) bool {
+		return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
+			return v.State == verdict.Named && !slices.ContainsFunc(v.Links, onBranch)
+		})
+	}
+}
+
+// Traffic moves from m1 to m0 and back while no batch arrives. Then m1's link dies.
+func TestKnownADrainedBranchIsNamedAfterTwoMovesInACut(t *testing.T) {
+	t.Parallel()
+	events := []object{costed(0, 35, "a-m0", 9, 9), costed(35, 50, "a-m1", 9, 9), costed(50, 0, "a-m0", 9, 9), lossy(62, 0, "a-m1", 1, 0)}
+	cut := func(second float64) bool { return second >= 32 && second < 75 }
+	sc := ending{links: threeBranches, small: true, events: events, to: 110, later: 2}.scenario(t)
+	sc.ProbesPerAgentPerS = 70
+	var wrong error
+	run := lab.Virtual{Scenario: sc, Cores: 1, Down: cut, Answered: func(a verdict.Answer) {
+		if wrong == nil && !namesOnly(viaM1)(a.Verdicts) {
+			wrong = fmt.Errorf("at %.0f s a healthy branch is named", a.Watermark.Sub(lab.VirtualStart).Seconds())
+		}
+	}}
+	_, err := run.Run(t.Context())
+	check(t, err)
+	knownbug.MayShow(t, wrong)
+}
+
+func TestKnownAFirewallAndARehashGetAHealthyLinkNamed(t *testing.T) {
+	t.Parallel()
+	events := []object{lossy(0, 0, "a-m0", 1, 0.1), rehashed(60, "a")}
+	knownbug.MayShow(t, ending{links: threeBranches, small: true, events: events, to: 100, want: namesOnly(viaM0)}.run(t))
+}
+
+func TestKnownALinkThatDropsHalfItsFlowsHasNoNameBesideADrainedOne(t *testing.T) {
+	t.Parallel()
+	events := []object{costed(15, 0, "a-m2", 9, 9), lossy(40, 0, "a-m0", 1, 0.5)}
+	knownbug.MayShow(t, ending{links: threeBranches, small: true, blameless: true, events: events, from: 80, to: 85, want: someNamed}.run(t))
+}
