@@ -168,6 +168,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A destination was named for a fault in the network](bug-destination-without-neighbours.md)
 - [A distant year wrapped round](bug-distant-years-wrap.md)
 - [A do-not-probe list that met a full disk was never saved](bug-recalled-list-not-saved-again.md)
+- [A drained branch is named after traffic moved twice during a cut](bug-drained-branch-named-after-a-cut.md)
 - [A fast clock still won some ties](bug-ties-of-clocks.md)
 - [A fault on another link took a cleared verdict's id](bug-cleared-id-taken-by-another-fault.md)
 - [A fault on one site's uplink muted the harm of other sites](bug-uplink-muted-other-sites.md)
@@ -180,6 +181,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A faulty parallel link was left out of a claim](bug-parallel-link-cleared-too-soon.md)
 - [A file imported before an upgrade could count again](bug-reimport-after-upgrade.md)
 - [A finding that gets no verdict took one away](bug-quiet-finding-ended-a-verdict.md)
+- [A firewall and a rehash get a healthy link named](bug-firewall-and-rehash-name-a-healthy-link.md)
 - [A firewall or the host's own NAT made every hop silent](bug-rewritten-probes.md)
 - [A firewall that had always dropped some ports paged for good](bug-firewall-taken-for-a-dead-branch.md)
 - [A flapping link's outages were forgotten as surges](bug-flap-forgotten-as-a-surge.md)
@@ -195,6 +197,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A limited router's lost replies cut a segment down](bug-limited-router-proved-too-much.md)
 - [A limited target was named in a calm network's first half minute](bug-new-target-swamped-by-traces.md)
 - [A link behind a dead one read as watched](bug-link-behind-a-dead-one.md)
+- [A link that drops half of its flows has no name beside a drained one](bug-half-dead-link-beside-a-drained-one.md)
 - [A link that flapped slowly was cleared once, and never shown again](bug-relapse-under-a-green-page.md)
 - [A link that was down 2 s in every 10 had no verdict after a minute](bug-flaps-with-no-verdict.md)
 - [A link was named on hop counts alone](bug-named-on-hop-counts.md)
