@@ -191,6 +191,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A harmless reroute ended an older delay](bug-reroute-ended-an-older-delay.md)
 - [A held-up command undid later ones](bug-held-up-commands.md)
 - [A host that moved joined two routers](bug-moved-host-joined-routers.md)
+- [A lab of Linux routers was handed over before its IPv6 addresses worked](bug-lab-ready-before-its-addresses.md)
 - [A lasting or creeping delay became normal](bug-delay-became-normal.md)
 - [A late backlog from before a reroute counted on the new path](bug-late-backlog-after-reroute.md)
 - [A leftover `--force-alone` split a healthy cluster](bug-force-alone-left-in-the-command.md)

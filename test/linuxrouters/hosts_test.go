@@ -73,6 +73,15 @@ func (h *oddHost) block(protocols string) {
 		add rule inet b c iifname agent0 meta l4proto { %s } drop'`, protocols)
 }
 
+// With Linux's defaults, an address waits a second or more for its check for duplicates.
+func TestALabsIPv6AddressesCanBeUsedAtOnce(t *testing.T) {
+	t.Parallel()
+	lab := linux(t, netns.Options{Defaults: true}, must(scenario.Parse("chain.yaml", []byte(chain))))
+	if waiting := must(lab.Agent(0).Output(t.Context(), "", "ip", "-6", "address", "show", "scope", "global", "tentative")); waiting != "" {
+		t.Error(waiting)
+	}
+}
+
 func TestAHostsOwnRoutingNATAndFirewallHideNothing(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*oddHost){

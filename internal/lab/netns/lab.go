@@ -133,7 +133,7 @@ func (l *Lab) build(ctx context.Context) error {
 	if err := l.each(func(n *node) error { return errors.Join(n.ip(ctx, &n.config), n.applyRules(ctx)) }); err != nil {
 		return err
 	}
-	if err := l.each(func(n *node) error { return n.awaitCarriers(ctx) }); err != nil {
+	if err := l.each(func(n *node) error { return errors.Join(n.awaitCarriers(ctx), n.awaitAddresses(ctx)) }); err != nil {
 		return err
 	}
 	return l.listen()

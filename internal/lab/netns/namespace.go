@@ -71,6 +71,19 @@ func (n *Namespace) awaitCarriers(ctx context.Context) error {
 	})
 }
 
+// awaitAddresses returns once every IPv6 address can be a source. The kernel confirms one later, even with no check for duplicates.
+func (n *Namespace) awaitAddresses(ctx context.Context) error {
+	for {
+		waiting, err := n.Output(ctx, "", "ip", "-6", "address", "show", "scope", "global", "tentative", "-dadfailed")
+		if waiting == "" {
+			return err
+		}
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
 // script is a list of commands for ip.
 type script struct{ strings.Builder }
 
