@@ -17,7 +17,9 @@ import (
 
 const (
 	maxQueuedBytes = 96 << 20
-	redialAfter    = 40 * time.Millisecond
+	// A backlog is encoded a piece at a time: all at once, it can take longer than the peer waits.
+	pieceBytes  = 1 << 20
+	redialAfter = 40 * time.Millisecond
 	// A stream that nothing has been sent on for this long is to a former member.
 	idleLimit = 30 * time.Second
 )
@@ -100,6 +102,7 @@ type streamBody struct {
 	closed <-chan struct{}
 	close  func()
 	used   time.Time
+	taken  []replica.Envelope // not yet encoded
 	buf    bytes.Buffer
 }
 
@@ -117,7 +120,7 @@ func (b *streamBody) Close() error {
 func (b *streamBody) fill() error {
 	if b.used.IsZero() {
 		b.used = time.Now() // run has taken the signal for what is queued.
-	} else {
+	} else if len(b.taken) == 0 {
 		select {
 		case <-b.closed:
 			return io.ErrClosedPipe
@@ -128,13 +131,17 @@ func (b *streamBody) fill() error {
 	if b.buf.Cap() > keepBuffer {
 		b.buf = bytes.Buffer{}
 	}
-	for _, env := range b.stream.take() {
-		frame, err := appendFrame(b.buf.AvailableBuffer(), env)
+	if len(b.taken) == 0 {
+		b.taken = b.stream.take()
+	}
+	for len(b.taken) > 0 && b.buf.Len() < pieceBytes {
+		frame, err := appendFrame(b.buf.AvailableBuffer(), b.taken[0])
 		if err != nil {
 			return err
 		}
 		b.buf.Write(frame)
-		b.used = time.Now()
+		b.taken[0] = replica.Envelope{} // Lets its entries go.
+		b.taken, b.used = b.taken[1:], time.Now()
 	}
 	if time.Since(b.used) > idleLimit {
 		return io.EOF
@@ -153,7 +160,7 @@ func (b *streamBody) Read(p []byte) (int, error) {
 	return b.buf.Read(p)
 }
 
-// WriteTo sends each round of messages as one chunk, where Read would cut it into many.
+// WriteTo sends each piece as one chunk, where Read would cut it into many.
 func (b *streamBody) WriteTo(w io.Writer) (total int64, err error) {
 	for err == nil {
 		var n int64
