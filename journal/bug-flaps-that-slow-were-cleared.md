@@ -11,7 +11,7 @@
 **Tests.** `TestFlapsThatSlowDownKeepTheirVerdict`, and day 31 in `TestDaysThatEndedWrongly`.
 
 **Left.** Any wait has a pause that outlasts it. Flaps that slowed from 10 s to 40 s were cleared on 1 seed of 3, and shown again two flaps later.
-Such flaps get their first verdict late, and on 2 of 8 start times had none after a minute: `TestKnownFlapsHaveNoVerdictAfterAMinute`.
+Such flaps get their first verdict late, and on 2 of 8 start times had none after a minute. That was [mended later](bug-flaps-with-no-verdict.md).
 Even bursts clear about 31 s after the last, where 25 s is promised: `TestKnownRegularBurstsClearLaterThanThePromised25Seconds`.
 
 **Cost.** Even pauses of 7 to 24 s wait up to 24 s longer. Harm with no place whose surge was forgotten clears after 25 s and not 4.

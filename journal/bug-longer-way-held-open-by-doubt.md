@@ -1,6 +1,6 @@
 # A longer way back stayed open on flows that proved nothing
 
-**Found by** `TestARehashOfUnequalWaysBackIsNoFault`, after a merge.
+**Found by** a test of a rehash of unequal ways back, after a merge.
 
 **How it showed.** After a rehash, the verdict said that too few probes had crossed the place, and stayed open.
 
@@ -9,4 +9,4 @@ One vigil had five flows, of which some were late. That proved neither.
 
 **Fix.** Such a vigil is given up once it has watched for 24 s with no answer, since either answer would end the verdict.
 
-**Test.** The same.
+**Test.** That test became an expected failure in `TestKnownEndings`, when [the rule for rehashes was undone](bug-rehash-named-as-a-way-back.md). This fix has none of its own now.
