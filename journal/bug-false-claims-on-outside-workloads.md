@@ -8,7 +8,7 @@
 | One with a link named before a fault | No false claim, and 12 of 12 faults named. | None. |
 | One with only sick hosts | No false claim. | None. |
 | One with many silent routers | No false claim, and 8 of 13 faults named. | None. |
-| One with reroutes | Not known: the rerun was stopped after 150 s. | None. |
+| One with reroutes | No false claim, but two vague ones. 6 of 12 faults named. | None. |
 | Another with reroutes | Open: [a hole hides a limited router](bug-span-over-a-limited-router.md). | Expected to fail, in `TestKnownClaims`. |
 
-The three with no false claim were run once more by `lab run --virtual-time`. Which fix mended each was not traced, and any change alters later probing, so one may owe that to luck. Their scenarios are not in this repository.
+The four with no false claim were run once more by `lab run --virtual-time`. Which fix mended each was not traced, and any change alters later probing, so one may owe that to luck. Their scenarios are not in this repository.
