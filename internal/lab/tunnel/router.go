@@ -167,8 +167,20 @@ func (r *Router) greet(text []byte, from netip.AddrPort) {
 	case r.ready.Load():
 		hub := r.port.connect(from, h.hub)
 		for _, agent := range h.agents {
-			r.homes[agent].Store(hub)
+			// A hub that was killed said no goodbye, and to wait for it would hold back every agent.
+			if old := r.homes[agent].Swap(hub); old != nil && !r.isHome(old) {
+				r.port.forget(old)
+			}
 		}
 		r.port.say(kindWelcome, text, from)
 	}
+}
+
+func (r *Router) isHome(hub *peer) bool {
+	for agent := range r.homes {
+		if r.homes[agent].Load() == hub {
+			return true
+		}
+	}
+	return false
 }

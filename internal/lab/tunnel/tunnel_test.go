@@ -282,3 +282,25 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+// A router that waits for a hub holds back every agent.
+func TestARouterDoesNotWaitForAHubWhoseAgentsHaveAllMoved(t *testing.T) {
+	socket, err := Listen(loopback)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	r, err := NewRouter(RouterConfig{Scenario: diamonds(t), Socket: socket, Peers: []netip.AddrPort{listen(t)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.ready.Store(true)
+	killed, restarted := listen(t), listen(t)
+	r.greet([]byte(hello{r.layout.fingerprintOf(0), 1, []int{0, 1}}.String()), killed)
+	for agent, gone := range []bool{false, true} {
+		r.greet([]byte(hello{r.layout.fingerprintOf(0), 3, []int{agent}}.String()), restarted)
+		if forgotten := r.port.peerAt(killed) == nil; forgotten != gone || r.port.peerAt(restarted) == nil {
+			t.Errorf("with %d of its 2 agents moved, the old hub is forgotten: %v", agent+1, forgotten)
+		}
+	}
+}
