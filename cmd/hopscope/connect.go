@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"hopscope/internal/client"
@@ -54,7 +55,7 @@ func (f *clusterFlags) at(node string) *clusterFlags {
 }
 
 // command gives an order that may take long, to the first node that shows that it has a quorum,
-// and to the next if that one loses it. Racing several nodes, as other calls do, would carry it out twice.
+// and to the next if that one loses it or its answer is lost. Racing several nodes, as other calls do, would carry it out twice.
 func (f *clusterFlags) command(ctx context.Context, method, path string, body []byte, out any) error {
 	var errs []error
 	var after string // A repeat keeps it, and so cannot undo a later command.
@@ -67,9 +68,15 @@ func (f *clusterFlags) command(ctx context.Context, method, path string, body []
 			header := func(h http.Header) { h.Set(api.HeaderAfter, after) }
 			err = f.at(node).send(ctx, client.Request{Method: method, Path: path, Body: body, Header: header, Timeout: time.Hour}, out)
 			if err != nil && sent {
-				err = fmt.Errorf("%w (an earlier try lost its quorum, and may have taken effect)", err)
+				err = fmt.Errorf("%w (an earlier try was not confirmed, and may have taken effect)", err)
 			}
-			if sent = true; !lacksQuorum(err) {
+			sent = true
+			unanswered := errors.Is(err, client.ErrUnreachable)
+			// Hopscope-After does not bind a change of members, so a repeat could undo a later one.
+			if unanswered && strings.HasPrefix(path, api.PathNodes) {
+				return fmt.Errorf("%w; it may have taken effect: see `hopscope cluster list`", err)
+			}
+			if !unanswered && !lacksQuorum(err) {
 				return err
 			}
 		}

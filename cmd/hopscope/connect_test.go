@@ -39,3 +39,28 @@ func TestACommandGoesOnOnlyFromANodeThatLostItsQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandWhoseAnswerIsLostGoesOnIfARepeatIsSafe(t *testing.T) {
+	for path, safe := range map[string]bool{api.PathSettings + "targets": true, api.PathRevocations + "/a": true, api.PathNodes: false} {
+		repeats := make(chan string, 1)
+		var f clusterFlags
+		for i := range uint64(2) {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Path == api.PathStatus:
+					_ = json.NewEncoder(w).Encode(api.Status{Commands: 7 + i})
+				case i == 0:
+					panic(http.ErrAbortHandler)
+				default:
+					repeats <- r.Header.Get(api.HeaderAfter)
+				}
+			}))
+			t.Cleanup(server.Close)
+			f.Server = append(f.Server, server.Listener.Addr().String())
+		}
+		err := f.command(t.Context(), http.MethodPut, path, nil, nil)
+		if close(repeats); (err == nil) != safe || (<-repeats == "7") != safe {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
