@@ -124,7 +124,7 @@ func (c *Core) tickRecovery() {
 		c.log.Warn("the order to recover ended before there was a leader, so this node waits for every voter again")
 		c.rejoin = rejoin{}
 		c.raiseTerm(c.state.Term + 1) // It may be standing.
-	case c.rejoin.admitted && !c.rejoin.onOrder && c.leader == 0 && len(c.rivals()) > 0 && !c.outranked():
+	case c.rejoin.admitted && !c.rejoin.onOrder && c.leader == 0 && c.forced() && !c.outranked() && c.count(0).Short:
 		c.rejoin = rejoin{} // Only a roll call starts the era that overrules them.
 	case c.ticks < r.namingUntil:
 		for _, p := range c.peers {

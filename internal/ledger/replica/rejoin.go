@@ -99,7 +99,7 @@ type tally struct {
 	leader         bool
 	unforced       bool // some voter that answered has not agreed to a loss
 	answered       int  // voters of the newest committed membership
-	term           uint64
+	term, logged   uint64
 	last, floor    store.Position
 	missing, blank []string
 }
@@ -124,7 +124,7 @@ func (c *Core) rollVoters() []string {
 func (c *Core) count(minTerm uint64) tally {
 	t := tally{Roll: Roll{Voters: len(c.known.Voters), Founded: c.known.Version > 0 || c.owner.Cluster != 0}, term: c.state.Term}
 	for _, addr := range c.rollVoters() {
-		h := &Hello{Last: c.last, Blank: c.state.Partial, Forced: c.forced()}
+		h := &Hello{Last: c.last, Blank: c.state.Partial, Forced: c.forced(), Logged: c.newestLogged().Version}
 		if addr != c.addr {
 			p := c.peer(addr)
 			if c.recent(p) {
@@ -142,10 +142,17 @@ func (c *Core) count(minTerm uint64) tally {
 		}
 		t.unforced = t.unforced || !h.Forced
 		t.term, t.last, t.floor = max(t.term, h.Term), t.last.Later(h.Last), t.floor.Later(h.Floor)
+		t.logged = max(t.logged, h.Logged)
 	}
 	t.Silent, t.Blank = len(t.missing), len(t.blank)
-	t.Short = len(c.rivals()) > 0 || t.Silent == 0 && slices.ContainsFunc(c.peers, func(p *peer) bool { return c.recent(p) && t.last.Before(p.hello.Committed) })
+	t.Short = len(c.rivals()) > 0 || t.Silent == 0 && slices.ContainsFunc(c.peers, func(p *peer) bool { return c.ahead(p, t) })
 	return t
+}
+
+// ahead reports that a node has committed what no voter's log has. An entry that an election left
+// at the end of a voter's log can hide that from the positions, but not from the memberships.
+func (c *Core) ahead(p *peer, t tally) bool {
+	return c.recent(p) && (t.last.Before(p.hello.Committed) || t.logged < min(p.hello.Logged, p.hello.Members.Version))
 }
 
 func (c *Core) enough(t tally) bool {

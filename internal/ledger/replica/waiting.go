@@ -20,7 +20,7 @@ func (c *Core) waiting() string {
 			forked = append(forked, p.addr)
 		case p.foreign && c.known.IsVoter(p.addr):
 			foreign = append(foreign, p.addr)
-		case c.recent(p) && t.last.Before(p.hello.Committed):
+		case c.ahead(p, t):
 			ahead = append(ahead, p.addr)
 		}
 	}
