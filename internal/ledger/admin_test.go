@@ -303,3 +303,30 @@ func TestSwappingEachDiskInTurnLosesNoOldEntries(t *testing.T) {
 	swap(last)
 	last.awaitRawLog(entries)
 }
+
+func TestADamagedSurvivorIsNotKeptInTheClusterThatItLeft(t *testing.T) {
+	t.Parallel()
+	nodes, worker := startCluster(t, 2), newNode(t)
+	worker.cfg.Peers, worker.cfg.Worker = nodes[0].cfg.Peers, true
+	worker.start()
+	worker.commit("before")
+	survivor, added := nodes[0], nodes[1]
+	survivor.expect("before")
+	survivor.stop()
+	added.wipe()
+	survivor.cfg.ForceAlone = true
+	survivor.start()
+	survivor.expect("before")
+	added.start()
+	check(t, survivor.AddVoter(t.Context(), "", added.cfg.Listen))
+	added.expect("before")
+
+	added.stop()
+	survivor.stop()
+	survivor.cfg.ForceAlone = false
+	survivor.corrupt("before")
+	survivor.start()
+	eventually(t, "the worker's greeting", func() bool { return survivor.Status().Cluster == worker.Status().Cluster })
+	added.start()
+	survivor.expect("before")
+}

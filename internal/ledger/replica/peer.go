@@ -174,9 +174,13 @@ func (c *Core) meet(env Envelope) *peer {
 
 // reconsiderCluster lets an empty node take a voter's word for its cluster over any other node's.
 // The workers of a cluster that is gone for good go on greeting its voters' addresses. So may a minority
-// of its voters, and they give way to a leader that has added this node.
+// of its voters, and they give way to a leader that has added this node. A node whose damaged
+// log ends in such a cluster goes back in the same way to the one that its directory records.
 func (c *Core) reconsiderCluster(p *peer, h *Hello) {
-	if h == nil || h.Members.Cluster == c.known.Cluster || c.known.Version == 0 || c.members.Version > 0 || c.last.Index > 0 || c.rejoin.admitted {
+	if h == nil || h.Members.Cluster == c.known.Cluster || c.known.Version == 0 || c.members.Version > 0 || c.rejoin.admitted {
+		return
+	}
+	if c.last.Index > 0 && h.Members.Cluster != c.owner.Cluster {
 		return
 	}
 	t, added := c.count(0), h.Leader == p.id && h.Members.Has(c.addr)
