@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/replica"
 	"hopscope/internal/ledger/transport"
 	"hopscope/internal/model/clock"
@@ -96,7 +97,7 @@ func (l *Ledger) Replace(ctx context.Context, by, old, replacement string) error
 
 // Drain makes this node hand over leadership, and shun it until it restarts.
 func (l *Ledger) Drain(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := wait.Running(ctx, 2*time.Second)
 	defer cancel()
 	wasLeader := l.Status().IsLeader
 	return l.until(ctx, (*replica.Core).Drain, "no other voter took over", func(s Status) bool {
@@ -127,7 +128,7 @@ func (l *Ledger) Leave(ctx context.Context, prepare func() error, undo func()) e
 }
 
 func (l *Ledger) othersHaveQuorum(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := wait.Running(ctx, readTimeout)
 	defer cancel()
 	var census replica.Census
 	var others, voters int
@@ -138,6 +139,9 @@ func (l *Ledger) othersHaveQuorum(ctx context.Context) error {
 	}
 	return err
 }
+
+// ErrLapsed means that a recovery had no effect, because its node stood still for longer than an order holds.
+var ErrLapsed = errors.New("this node stood still, so the order lapsed and had no effect; look at the cluster again, and repeat it if it should still hold")
 
 // ForceRecover lets the voters that are up resume, if they are a majority, without the others
 // and whatever their disks lack. Acknowledged entries may be lost. If it fails, it has no later effect.
@@ -152,17 +156,27 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 		l.call(func(c *replica.Core) { yes = c.Serving() })
 		return yes
 	}
-	try := func(limit time.Duration, request func(*replica.Core)) error {
-		ctx, cancel := context.WithTimeout(ctx, limit)
+	try := func(ctx context.Context, limit time.Duration, request func(*replica.Core)) error {
+		ctx, cancel := wait.Running(ctx, limit)
 		defer cancel()
 		return l.until(ctx, request, "a majority of voters must be running, and none may know the credential as revoked; "+
 			"if they are lost, restart the best survivor with --force-alone", serving)
 	}
-	l.call(func(c *replica.Core) { c.AcceptLoss(clock.Now(), by) })
-	err := try(patience, func(c *replica.Core) { c.RenewOrder(clock.Now()) })
+	ordered, lapse := context.WithCancelCause(ctx)
+	defer lapse(nil)
+	renewed := clock.Now()
+	l.call(func(c *replica.Core) { c.AcceptLoss(renewed, by) })
+	err := try(ordered, patience, func(c *replica.Core) {
+		now := clock.Now()
+		if now.Sub(renewed) >= replica.OrderLease {
+			lapse(ErrLapsed)
+		}
+		renewed = now
+		c.RenewOrder(now)
+	})
 	if l.call((*replica.Core).WithdrawOrder); err != nil {
 		// The others may yet act on it, and the operator must not be told otherwise.
-		err = try(replica.OrderLease+retryEvery, func(*replica.Core) {})
+		err = try(ctx, replica.OrderLease+retryEvery, func(*replica.Core) {})
 	}
 	if led { // Its first commit may wait for a long checkpoint to be copied.
 		return nil
@@ -170,11 +184,14 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 	if err != nil && l.Status().Disk.Full {
 		return errors.New("this node's disk is full; make room on the voters' disks, and they go on by themselves")
 	}
+	if err != nil && errors.Is(context.Cause(ordered), ErrLapsed) {
+		return ErrLapsed
+	}
 	return err
 }
 
 func (l *Ledger) reduce(ctx context.Context, by, addr string, role replica.Role) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := wait.Running(ctx, patience)
 	defer cancel()
 	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current, and one must have its raw evidence; one whose disk is full does not count")
 }

@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger"
 )
 
 func briefly(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	ctx, cancel := wait.Running(t.Context(), 2*time.Second)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -30,7 +31,7 @@ func TestAVoterWithADiskRefusesARevokedOrderToRecover(t *testing.T) {
 	if err := wiped.ForceRecover(briefly(t), "ex"); err == nil || !kept.Status().Joining || !wiped.Status().Joining {
 		t.Fatalf("a revoked order gave %v", err)
 	}
-	check(t, wiped.ForceRecover(t.Context(), "ops"))
+	wiped.forceRecover("ops")
 	wiped.expect(revoke + "ex")
 }
 

@@ -1,8 +1,8 @@
 package ledger_test
 
 import (
-	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger"
 )
 
@@ -154,6 +155,17 @@ func (n *node) expect(want ...string) {
 	}
 }
 
+// forceRecover gives its order again only if a stall of this process made it lapse.
+func (n *node) forceRecover(by string) {
+	n.t.Helper()
+	var err error
+	eventually(n.t, "an order that holds", func() bool {
+		err = n.ForceRecover(n.t.Context(), by)
+		return !errors.Is(err, ledger.ErrLapsed)
+	})
+	check(n.t, err)
+}
+
 func (n *node) checkpoint() uint64 {
 	n.t.Helper()
 	index, entries := n.list.snapshot()
@@ -200,7 +212,7 @@ func leaderFirst(t *testing.T, nodes []*node) {
 
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	ctx, cancel := wait.Running(t.Context(), 40*time.Second)
 	defer cancel()
 	for !done() {
 		if ctx.Err() != nil {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,12 +18,12 @@ type readRound struct {
 	index uint64
 
 	round uint64
-	began time.Time
+	ticks int
 }
 
 // ReadBarrier returns once the state machine has every entry that was committed
 // before the call, and gives the index that it waited for. Without a quorum it
-// fails with ErrNoQuorum after 1.5 s. Only ctx bounds the wait for the state machine.
+// fails with ErrNoQuorum after 1.5 s in which the process ran. Only ctx bounds the wait for the state machine.
 func (l *Ledger) ReadBarrier(ctx context.Context) (uint64, error) {
 	l.mu.Lock()
 	if l.nextRead == nil {
@@ -31,22 +32,20 @@ func (l *Ledger) ReadBarrier(ctx context.Context) (uint64, error) {
 	read := l.nextRead
 	l.mu.Unlock()
 	l.read.Raise()
-	timeout := time.NewTimer(readTimeout)
-	defer timeout.Stop()
-	select {
-	case <-read.done:
-		return read.index, l.applied.wait(ctx, l.done, read.index)
-	case <-timeout.C:
-		reason := l.status.Load().Waiting
-		if reason == "" {
-			reason = "the leader could not reach a majority"
+	ticker := time.NewTicker(replica.TickEvery)
+	defer ticker.Stop()
+	for range replica.ReadTicks {
+		select {
+		case <-read.done:
+			return read.index, l.applied.wait(ctx, l.done, read.index)
+		case <-ticker.C:
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		case <-l.done:
+			return 0, ErrClosed
 		}
-		return 0, fmt.Errorf("%w: %s", ErrNoQuorum, reason)
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	case <-l.done:
-		return 0, ErrClosed
 	}
+	return 0, fmt.Errorf("%w: %s", ErrNoQuorum, cmp.Or(l.status.Load().Waiting, "the leader could not reach a majority"))
 }
 
 func (r *run) startRead(core *replica.Core) {
@@ -55,7 +54,7 @@ func (r *run) startRead(core *replica.Core) {
 	r.nextRead = nil
 	r.mu.Unlock()
 	if read != nil {
-		read.round, read.began = core.StartRead(), time.Now()
+		read.round = core.StartRead()
 		r.reads = append(r.reads, read)
 	}
 }
@@ -70,6 +69,9 @@ func (r *run) finishReads(answers []replica.Read) {
 	}
 }
 
-func (r *run) expireReads(now time.Time) {
-	r.reads = slices.DeleteFunc(r.reads, func(read *readRound) bool { return now.Sub(read.began) > readTimeout })
+func (r *run) expireReads() {
+	r.reads = slices.DeleteFunc(r.reads, func(read *readRound) bool {
+		read.ticks++
+		return read.ticks > replica.ReadTicks
+	})
 }

@@ -107,7 +107,7 @@ func TestOperatorRecoversABareMajorityThenALoneSurvivor(t *testing.T) {
 	}
 	nodes[0].start()
 	nodes[1].start()
-	check(t, nodes[0].ForceRecover(t.Context(), ""))
+	nodes[0].forceRecover("")
 	nodes[1].expect("a")
 	nodes[0].stop()
 	nodes[1].stop()

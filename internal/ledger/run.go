@@ -188,7 +188,7 @@ func (r *run) tick(core *replica.Core) {
 	if core.Stray() {
 		r.ending.Store(&ErrStray)
 	}
-	r.expireReads(now)
+	r.expireReads()
 	r.publish()
 	// Brief waits are normal; a lasting one is repeated so that it is seen.
 	if waiting := r.status.Load().Waiting; waiting != r.waiting {

@@ -208,7 +208,9 @@ func (s *Store) publishBy(fill func(io.Writer) (string, error), place func(renam
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 4 << 20})
 	name, err := fill(f)
 	if err == nil {
-		err = f.Sync()
+		if err = f.Sync(); err != nil {
+			err = fmt.Errorf("fsync of %s failed: %w", temporary, err)
+		}
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = place(func() error { return s.opts.FS.Rename(temporary, s.path(name)) })

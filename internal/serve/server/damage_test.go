@@ -124,7 +124,11 @@ func TestARecoveredMajorityCountsOnAfterDamageAnywhere(t *testing.T) {
 				m.damage(place)
 				m.start()
 			}
-			if err := survivors[0].ledger.ForceRecover(f.t.Context(), ""); err != nil {
+			err := ledger.ErrLapsed
+			for errors.Is(err, ledger.ErrLapsed) { // Only a stall of this process does that.
+				err = survivors[0].ledger.ForceRecover(f.t.Context(), "")
+			}
+			if err != nil {
 				f.t.Fatalf("place %d: %v", place, err)
 			}
 			survivors.countsOn(f, each, place)

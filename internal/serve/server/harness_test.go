@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/client"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
@@ -223,8 +224,10 @@ func codeOf(err error) api.Code {
 
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	patience, cancel := wait.Running(context.Background(), time.Minute)
+	defer cancel()
+	for ; !done(); time.Sleep(20 * time.Millisecond) {
+		if patience.Err() != nil {
 			t.Errorf("gave up waiting: %s", what)
 			return
 		}
@@ -244,6 +247,8 @@ func testBatch(agent string, seq uint64, age time.Duration) *evidence.Batch {
 
 func post(b *evidence.Batch) client.Request {
 	return client.Request{Method: http.MethodPost, Path: api.PathBatches, Body: evidence.Append(nil, b), Header: func(h http.Header) {
-		api.Sender{Clock: clock.Now(), Have: &plan.Versions{}}.SetHeaders(h)
+		// As an agent does, it says when it was sent: a node that has stalled cannot date it otherwise.
+		now := clock.Now()
+		api.Sender{Clock: now, NotBefore: now, Have: &plan.Versions{}}.SetHeaders(h)
 	}}
 }

@@ -115,7 +115,9 @@ func (s *site) report(name string, last byte, age time.Duration) {
 	defer cluster.Close()
 	s.expect("/readyz", http.StatusOK)
 	for _, request := range []client.Request{{Method: http.MethodPost, Path: api.PathBatches, Body: evidence.Append(nil, batch), Header: func(h http.Header) {
-		api.Sender{Clock: clock.Now(), Have: &plan.Versions{}}.SetHeaders(h)
+		// As an agent does, it says when it was sent: a node that has stalled cannot date it otherwise.
+		now := clock.Now()
+		api.Sender{Clock: now, NotBefore: now, Have: &plan.Versions{}}.SetHeaders(h)
 	}}, {Method: http.MethodPost, Path: api.PathSettle}} {
 		if err := cluster.Call(s.Context(), request, nil); err != nil {
 			s.Fatal(err)
