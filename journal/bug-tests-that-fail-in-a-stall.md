@@ -7,12 +7,13 @@
 | `drain` said that no other voter was up. `remove` and `add` said that there was no quorum. | Their timeouts ran while the process stood still. | They count only the time in which it runs (`wait.Running`), as the core's do. |
 | `recover` advised `--force-alone`, which can lose data. | The order lapses in a stall of 1.5 s, as it must. The command took that for a missing majority. | It says that the order lapsed. The tests repeat it on that error alone. |
 | Reads were `stale`, with "nothing newer than 1h". | The tests' first batch gave a clock and no `Hopscope-Not-Before`. A node that has just stalled cannot date that, and rightly takes it for old. | The tests send the header, as agents do. |
+| After two voters restarted, one with a fast clock, cluster time went 55 s ahead. | A stall used up the leader's wait for the voter that had kept time. | Stalls are left out of the waits for other clocks. |
 | A failed fsync was not named as one. | Only the log's own fsyncs said so. | The others do too. |
 
 The tests' own waits now count running time too, with the same limits. Two other failures were wedges:
 [a damaged survivor](bug-damaged-survivor-in-its-old-cluster.md) and [a later membership](bug-later-membership-after-the-roll-call.md).
 
-**Test.** `TestARunningTimeoutLeavesOutAStall` stops a child process. The rest was checked by starved runs.
+**Test.** `TestARunningTimeoutLeavesOutAStall` stops a child process, and `TestAStallUsesUpNoPatienceInATie` covers the clocks. The rest was checked by starved runs.
 
 **Cost.** On a starved node, these commands take longer to give up. Reads over HTTP keep their deadline on the wall clock.
 

@@ -49,11 +49,18 @@ type clocks struct {
 	ticked, woke atomic.Int64
 }
 
-func (c *clocks) tick(at clock.Time) {
-	if last := clock.Time(c.ticked.Load()); last != 0 && at.Sub(last) > stallAfter {
+// tick returns for how long the node has stood still. It heard nobody meanwhile, so that uses up no patience.
+func (c *clocks) tick(at clock.Time) (lost time.Duration) {
+	last := cmp.Or(clock.Time(c.ticked.Load()), at)
+	if at.Sub(last) > stallAfter {
 		c.woke.Store(int64(at))
 	}
 	c.ticked.Store(int64(at))
+	lost = max(at.Sub(last)-state.CutInterval, 0)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.agreed, c.untied = c.agreed.Add(lost), c.untied.Add(lost)
+	return lost
 }
 
 // stalled reports whether a request that is read now may have waited out a pause.
@@ -100,7 +107,8 @@ func (n *Node) tick(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		n.clocks.tick(clock.Now())
+		at := clock.Now()
+		leaderSince = leaderSince.Add(n.clocks.tick(at))
 		if slew, ok := readSlew(); ok {
 			n.clocks.noteSlew(slew)
 		}
@@ -110,7 +118,7 @@ func (n *Node) tick(ctx context.Context) {
 			n.leaderChanged.Fire()
 		}
 		caughtUp := n.clocks.caughtUp.Load() // before the offsets that it vouches for
-		voters, heardAll := n.clocks.hear(status.Members, n.loggedOffsets(), caughtUp, clock.Now())
+		voters, heardAll := n.clocks.hear(status.Members, n.loggedOffsets(), caughtUp, at)
 		// Cuts that are made while the state is being restored would only add to the replay.
 		if status.IsLeader && caughtUp && n.mayCutAfter(ticks) {
 			ticks = 0

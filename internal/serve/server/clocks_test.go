@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hopscope/internal/ledger"
+	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/clock"
 )
 
@@ -76,5 +77,28 @@ func TestOneDriftingClockDoesNotMoveClusterTime(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			}
 		})
+	}
+}
+
+// The other voter has kept time, and is about to say that this one's clock is the wrong one.
+func TestAStallUsesUpNoPatienceInATie(t *testing.T) {
+	members := []ledger.Member{{Addr: "own", Voter: true, ClockKnown: true, ClockOffset: time.Hour}, {Addr: "other", Voter: true, ClockKnown: true}}
+	var c clocks
+	at := clock.Now()
+	c.sawCut(at)
+	timedAfter := func(d time.Duration) bool {
+		at = at.Add(d)
+		c.tick(at)
+		c.hear(members, map[string]time.Duration{"own": 0, "other": 0}, true, at)
+		_, timed := c.now()
+		return timed
+	}
+	if timedAfter(0) || timedAfter(2*tiePatience) {
+		t.Fatal("it broke the tie as it woke")
+	}
+	for began := at; !timedAfter(state.CutInterval / ticksPerCut); {
+		if at.Sub(began) > tiePatience {
+			t.Fatal("it never broke the tie")
+		}
 	}
 }

@@ -33,8 +33,12 @@ func (m *member) slowPut(as *auth.Credential, text string, meanwhile func()) int
 	transport := &http.Transport{TLSClientConfig: as.ClientTLS(), ExpectContinueTimeout: time.Minute}
 	defer transport.CloseIdleConnections()
 	body, sender := io.Pipe()
+	asked := make(chan bool, 1)
 	go func() {
-		_, _ = io.WriteString(sender, text[:1])
+		_, err := io.WriteString(sender, text[:1])
+		if asked <- err == nil; err != nil {
+			return
+		}
 		meanwhile()
 		_, _ = io.WriteString(sender, text[1:])
 		sender.Close()
@@ -48,6 +52,9 @@ func (m *member) slowPut(as *auth.Credential, text string, meanwhile func()) int
 		m.t.Fatal(err)
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusServiceUnavailable && body.Close() == nil && !<-asked {
+		return m.slowPut(as, text, meanwhile) // A stall had it refused before it began.
+	}
 	return response.StatusCode
 }
 
