@@ -9,11 +9,14 @@
 | Reads were `stale`, with "nothing newer than 1h". | The tests' first batch gave a clock and no `Hopscope-Not-Before`. A node that has just stalled cannot date that, and rightly takes it for old. | The tests send the header, as agents do. |
 | After two voters restarted, one with a fast clock, cluster time went 55 s ahead. | A stall used up the leader's wait for the voter that had kept time. | Stalls are left out of the waits for other clocks. |
 | A failed fsync was not named as one. | Only the log's own fsyncs said so. | The others do too. |
+| A leader "obeyed a revoked author". | A stall had made the test's node without revocations the leader. | That node shuns the lead. |
 
 The tests' own waits now count running time too, with the same limits. Two other failures were wedges:
 [a damaged survivor](bug-damaged-survivor-in-its-old-cluster.md) and [a later membership](bug-later-membership-after-the-roll-call.md).
 
 **Test.** `TestARunningTimeoutLeavesOutAStall` stops a child process, and `TestAStallUsesUpNoPatienceInATie` covers the clocks. The rest was checked by starved runs.
+
+**Not fixed.** With three copies of the ledger's tests on three cores, 32 at a time and stopped as above, a cluster can really lose its leader. A test that gives a command once then fails on a rightful refusal.
 
 **Cost.** On a starved node, these commands take longer to give up. Reads over HTTP keep their deadline on the wall clock.
 

@@ -45,6 +45,7 @@ func TestAWaitingChangeEndsWhenItsAuthorIsRevoked(t *testing.T) {
 	unaware.cfg.Revoked, unaware.cfg.Revokes = nil, nil
 	unaware.start()
 	unaware.expect()
+	check(t, unaware.Drain(t.Context())) // As the leader, it would have nobody to check it.
 	late := newNode(t)
 	late.cfg.Peers = append(slices.Clone(nodes[0].cfg.Peers), late.cfg.Listen)
 	ended := make(chan error)
