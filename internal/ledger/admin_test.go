@@ -148,7 +148,7 @@ func TestAnOperatorOverrulesAWorkerThatKnowsMore(t *testing.T) {
 				worker.start()
 			}
 			eventually(t, "a refusal", func() bool { return strings.Contains(nodes[0].Status().Waiting, worker.cfg.Listen+" holds") })
-			check(t, nodes[0].ForceRecover(t.Context(), ""))
+			nodes[0].forceRecover("")
 			worker.expectStray()
 			worker.stop()
 			worker.start()
@@ -171,7 +171,7 @@ func TestAVoterThatReturnsWithALaterMembershipGivesWayToARecovery(t *testing.T) 
 	wiped.wipe()
 	behind.start()
 	wiped.start()
-	check(t, behind.ForceRecover(t.Context(), ""))
+	behind.forceRecover("")
 	behind.commit("a")
 	away.start()
 	away.expectStray()
@@ -193,7 +193,7 @@ func TestAVoterHandsOverToEmptyOnesThatAcceptedItsLoss(t *testing.T) {
 		step(nodes[0])
 		step(nodes[1])
 	}
-	check(t, nodes[0].ForceRecover(t.Context(), ""))
+	nodes[0].forceRecover("")
 	nodes[2].start()
 	nodes[2].expectStray()
 }
@@ -209,7 +209,7 @@ func TestASecondRecoveryOutranksTheFirst(t *testing.T) {
 		nodes[1].wipe()
 		nodes[1].start()
 		survivor.start()
-		check(t, survivor.ForceRecover(t.Context(), ""))
+		survivor.forceRecover("")
 		terms = append(terms, survivor.Status().Term)
 		survivor.stop()
 		time.Sleep(time.Second)
@@ -302,4 +302,31 @@ func TestSwappingEachDiskInTurnLosesNoOldEntries(t *testing.T) {
 	release()
 	swap(last)
 	last.awaitRawLog(entries)
+}
+
+func TestADamagedSurvivorIsNotKeptInTheClusterThatItLeft(t *testing.T) {
+	t.Parallel()
+	nodes, worker := startCluster(t, 2), newNode(t)
+	worker.cfg.Peers, worker.cfg.Worker = nodes[0].cfg.Peers, true
+	worker.start()
+	worker.commit("before")
+	survivor, added := nodes[0], nodes[1]
+	survivor.expect("before")
+	survivor.stop()
+	added.wipe()
+	survivor.cfg.ForceAlone = true
+	survivor.start()
+	survivor.expect("before")
+	added.start()
+	check(t, survivor.AddVoter(t.Context(), "", added.cfg.Listen))
+	added.expect("before")
+
+	added.stop()
+	survivor.stop()
+	survivor.cfg.ForceAlone = false
+	survivor.corrupt("before")
+	survivor.start()
+	eventually(t, "the worker's greeting", func() bool { return survivor.Status().Cluster == worker.Status().Cluster })
+	added.start()
+	survivor.expect("before")
 }

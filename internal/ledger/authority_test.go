@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger"
 )
 
 func briefly(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	ctx, cancel := wait.Running(t.Context(), 2*time.Second)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -30,7 +31,7 @@ func TestAVoterWithADiskRefusesARevokedOrderToRecover(t *testing.T) {
 	if err := wiped.ForceRecover(briefly(t), "ex"); err == nil || !kept.Status().Joining || !wiped.Status().Joining {
 		t.Fatalf("a revoked order gave %v", err)
 	}
-	check(t, wiped.ForceRecover(t.Context(), "ops"))
+	wiped.forceRecover("ops")
 	wiped.expect(revoke + "ex")
 }
 
@@ -44,6 +45,7 @@ func TestAWaitingChangeEndsWhenItsAuthorIsRevoked(t *testing.T) {
 	unaware.cfg.Revoked, unaware.cfg.Revokes = nil, nil
 	unaware.start()
 	unaware.expect()
+	check(t, unaware.Drain(t.Context())) // As the leader, it would have nobody to check it.
 	late := newNode(t)
 	late.cfg.Peers = append(slices.Clone(nodes[0].cfg.Peers), late.cfg.Listen)
 	ended := make(chan error)
