@@ -16,4 +16,4 @@
 
 ## The fix was undone
 
-A tester (model-run) showed on real processes that it was worse than the bug: see [bug-firewall-taken-for-a-dead-branch](bug-firewall-taken-for-a-dead-branch.md). The bug is open again, and three of the days with restarts are expected failures. Each may fail in just one way: on two, no verdict tells of the link after the restart, and on one, a verdict outlasts the repair.
+A tester (model-run) showed on real processes that it was worse than the bug: see [bug-firewall-taken-for-a-dead-branch](bug-firewall-taken-for-a-dead-branch.md). [A narrower rule](bug-restart-hid-the-dead-flows.md) has since mended it for verdicts that are already open.

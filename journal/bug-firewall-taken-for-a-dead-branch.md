@@ -10,4 +10,4 @@
 
 **Test.** `TestAFirewallThatAlwaysDroppedSomeFlows`.
 
-**Cost.** Once agents restart, a dead branch's verdict says that nothing probes it, and ends as unconfirmed after 10 minutes. A verdict on flows that end at a router does so even if the branch is repaired. A branch that dies during a restart gets no verdict.
+**Cost.** Once agents restart, a dead branch's verdict says that nothing probes it, and ends as unconfirmed after 10 minutes. A verdict on flows that end at a router does so even if the branch is repaired. A branch that dies during a restart gets no verdict. The first two were [mended later](bug-restart-hid-the-dead-flows.md).

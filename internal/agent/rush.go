@@ -50,19 +50,21 @@ func (c *Core) orderTrace(f *flow, ttl uint8) {
 // orderSiblings has f's target hold count flows.
 func (c *Core) orderSiblings(f *flow, count int) {
 	t := f.target
-	if f.key.Dst != t.host.Addr || !t.alive {
-		return
-	}
-	q := &c.finder.siblings
-	for len(t.flows)+t.rushing < min(count, maxFlowsTo(t)) && c.flows.probed+q.Len() < 2*c.maxFlows() {
+	for f.key.Dst == t.host.Addr && c.roomForSibling(t, count) {
 		t.rushing++
-		q.Push(f)
+		c.finder.siblings.Push(f)
 	}
+}
+
+func (c *Core) roomForSibling(t *target, count int) bool {
+	return t.alive && len(t.flows)+t.rushing < min(count, maxFlowsTo(t)) && c.flows.probed+c.finder.siblings.Len() < 2*c.maxFlows()
 }
 
 func (c *Core) startSibling(of *flow) {
 	f := c.newFlow(of.target)
-	f.sibling, f.slowest = true, of.slowest
+	if f.sibling, f.slowest = true, of.slowest; of.pattern && of.key.Src == f.key.Src && of.key.Dst == f.key.Dst {
+		f.key = of.key
+	}
 	if of.dead() {
 		// It has waited long enough to rule out a delay.
 		f.misses, f.diedAt = deadAfter, c.now

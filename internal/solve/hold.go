@@ -27,6 +27,9 @@ func (v *view) hold() {
 	if len(keep(v.panel, func(w *witness) bool { return w.Flow.Live || !v.Live })) < 4 || v.now.Sub(v.Heard) > v.stretched(blindAfter)/2 {
 		v.redraw()
 	}
+	if f.Kind == inNetwork && v.Incident != 0 {
+		v.revive()
+	}
 	if doubt := v.outOfSight(f.Measured); doubt != "" {
 		f.Doubt, f.Ended = doubt, 0
 	} else if v.watched(0) > 0 || counted(v.panel).N > 0 {

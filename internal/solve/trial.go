@@ -31,7 +31,7 @@ type trial struct {
 	// Marks are the round trips from before the onset. They outlast the flows that measured them.
 	Marks []mark
 
-	Onset, Opened, Aimed, Drawn, Looked, Asked clock.Time
+	Onset, Opened, Aimed, Drawn, Looked, Asked, Revived clock.Time
 	// Heard is the time of the newest count across the suspect.
 	Heard clock.Time
 
@@ -113,6 +113,9 @@ type member struct {
 	Twinned bool
 	// Unsure is that of its last count.
 	Unsure bool
+	// Missed counts its end-to-end probes that were lost in a row, and Probed is when the last was sent.
+	Missed float64
+	Probed clock.Time
 	// Calls lists the calls that it answered.
 	Calls []int
 	// Usual holds its round trips from before the trouble by TTL, with the destination's first.
@@ -179,6 +182,7 @@ const (
 	forTwins
 	forRival   // flows across a rival and not the suspect
 	forWithout // flows across the suspect and not a rival
+	forRevival
 )
 
 func (s *Solver) newTrial(a alarm) *trial {
@@ -236,7 +240,11 @@ func (t *trial) absorb(p *seam.Panel) {
 		if int(d.Tag) >= len(t.Calls) {
 			continue
 		}
-		c, m := t.Calls[d.Tag], t.join(d.Flow)
+		c := t.Calls[d.Tag]
+		if c.Purpose == forRevival {
+			t.rejoin(d.Flow)
+		}
+		m := t.join(d.Flow)
 		m.Fair, m.Calls = true, append(m.Calls, int(d.Tag))
 		m.update(t, d.Flow)
 		m.arm(0).Rate = max(m.arm(0).Rate, c.Rate)
@@ -267,6 +275,9 @@ func (t *trial) absorb(p *seam.Panel) {
 
 // update takes a flow's new state. Counts made on another path say nothing of this one.
 func (m *member) update(t *trial, f *seam.Flow) {
+	if m.Flow.Lent {
+		f = lendPath(f, m.Flow)
+	}
 	if f.Since != m.Flow.Since {
 		m.Usual, m.Traced = t.usual(f), 1
 		for _, a := range m.Arms {
@@ -304,7 +315,9 @@ func (t *trial) count(m *member, c *seam.Count) {
 			return
 		}
 	}
-	m.Unsure = c.Unsure
+	if m.Unsure = c.Unsure; c.TTL == 0 {
+		m.Missed, m.Probed = (m.Missed+n.K)*oneIf(n.K == n.N), max(m.Probed, c.At)
+	}
 	a, at := m.arm(c.TTL), slotOf(c.At)
 	i := len(a.Slots)
 	for i > 0 && a.Slots[i-1].At >= at {

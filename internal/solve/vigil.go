@@ -101,7 +101,7 @@ func (s *Solver) newVigil(h harm) *vigil {
 	}
 	for _, f := range h.Flows {
 		if f.ID != 0 {
-			t.join(f)
+			t.join(f).Missed = deadAfter * oneIf(h.Adrift || h.Rate >= 0.9)
 			t.order.Probes = append(t.order.Probes, seam.Probe{Flow: f.ID})
 		}
 	}
@@ -311,6 +311,7 @@ func (g *vigil) prescribe(v *view) {
 	if 2*len(heard) <= min(len(v.panel), v.Controls) && waited >= min(max(v.stretched(v.Patience), v.now.Sub(max(v.Heard, v.Opened))/4), time.Minute) {
 		g.draw(v.court)
 	}
+	v.revive()
 	dose := easingDose
 	// Few probes would miss most bursts of a light loss, and so their rhythm.
 	if g.Doubt != "" && !v.easing || v.now.Sub(g.Hurt) < v.Patience && !(g.Harm.Bursts && g.Harm.Rate < heavy && v.Symptom == loss) {

@@ -63,10 +63,12 @@ func TestFlowsThatEndInABlackHole(t *testing.T) {
 		"one of three is drained and put back": {links: threeBranches, events: []object{dies(40, 0), drained(60)}, from: 140, repair: 190},
 		"a new branch is dead":                 {links: threeBranches, events: []object{dies(0, 0), drained(0)}, from: 140, repair: 190, unmapped: true},
 		"its router rehashes":                  {links: threeBranches, events: []object{dies(40, 0), rehashed(70, "a")}, from: 60, repair: 160},
-		"agents restart while it is named":     {links: threeBranches, events: []object{dies(40, 0)}, restart: restartInTurn, known: untold, knownFrom: 60, from: 55, repair: 780},
+		"agents restart while it is named":     {links: threeBranches, events: []object{dies(40, 0)}, restart: restartInTurn, from: 55, repair: 780},
 		"it dies while agents restart":         {links: threeBranches, events: []object{dies(62, 0)}, paused: allStop, restart: restartAt(64), known: untold, knownFrom: 64, from: 130, repair: 190},
-		"it is put back, and agents restart":   {links: threeBranches, events: []object{dies(40, 0), drained(60)}, restart: restartAt(130), known: overdue, knownFrom: 260, from: 120, repair: 260},
+		"it is put back, and agents restart":   {links: threeBranches, events: []object{dies(40, 0), drained(60)}, restart: restartAt(130), from: 120, repair: 260},
 		"agents restart twice":                 {links: twoBranches, events: []object{dies(40, 0)}, restart: restartAt(64, 160), from: 55, repair: 280},
+		"it drops half, and agents restart":    {links: threeBranches, events: []object{dies(40, 0.5)}, restart: restartAt(80), from: 70, repair: 140},
+		"agents restart beside a firewall":     {links: threeBranches, events: []object{dies(40, 0), lossy(0, 0, "a-m1", 1, 0.1)}, restart: restartAt(64), from: 90, repair: 100, named: true},
 		"a new first branch is dead":           {links: narrow, events: []object{dies(0, 0), drained(0)}, from: 140, repair: 260, unmapped: true},
 		"agents that seldom cross it restart":  {links: narrow, events: []object{dies(40, 0)}, restart: restartInTurn, from: 60, repair: 260},
 		"it dies beside a drained branch":      {links: threeBranches, events: []object{dies(80, 0), costed(20, 0, "a-m0", 9, 9)}, from: 95, repair: 110, named: true},
@@ -76,7 +78,7 @@ func TestFlowsThatEndInABlackHole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if err := b.run(t); b.known != "" {
-				knownbug.Shows(t, err) // Restarted agents keep no flow that never worked.
+				knownbug.Shows(t, err) // No verdict was open to ask for the dead flows.
 			}
 		})
 	}
@@ -87,6 +89,14 @@ func TestKnownADeadNewBranchBesideTheOnlyLink(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(0, 0, "a-m1", 1, 0), costed(0, 40, "a-m1", 9, 9)}
 	knownbug.Shows(t, blackHole{links: twoBranches, events: events, known: blamed, from: 70, repair: 70, unmapped: true}.run(t))
+}
+
+// A dead flow is asked for again by way of a living one to its target, and here there is none.
+func TestKnownADeadOnlyWayGoesAfterARestart(t *testing.T) {
+	t.Parallel()
+	links := "s0-a s1-a s2-a s3-a s4-a s5-a a-e1 a-e2 a-e3 a-m1 m1-e0"
+	day := blackHole{links: links, events: []object{lossy(40, 0, "a-m1", 1, 0)}, restart: restartAt(64), unmapped: true, from: 60, repair: 720, known: untold, knownFrom: 660}
+	knownbug.Shows(t, day.run(t))
 }
 
 // run fails on an answer that is not as wanted, but returns the first that the known bug accounts for.

@@ -127,13 +127,21 @@ func (w *writer) note(n Note) {
 func (w *writer) focus(f *Focus) {
 	w.fixed(f.Version)
 	w.uint(uint64(f.Restate))
-	writeList(w, f.Orders, func(o Order) {
-		w.uint(uint64(o.Flow))
-		w.rate(o.Rate)
-		w.uint(uint64(o.Retrace))
-		*w = append(*w, o.TTL, o.Siblings)
-	})
+	writeList(w, f.Orders, w.order)
 	writeList(w, f.Extra, w.lease)
+}
+
+// A revival travels in the fields of an order for a ref that no flow has, which agents of earlier releases skip.
+const revival = math.MaxUint32
+
+func (w *writer) order(o Order) {
+	if v := o.Revive; v.SrcPort != 0 {
+		o = Order{Flow: revival, Retrace: clock.Time(v.Label)<<32 | clock.Time(o.Flow), TTL: byte(v.SrcPort >> 8), Siblings: byte(v.SrcPort)}
+	}
+	w.uint(uint64(o.Flow))
+	w.rate(o.Rate)
+	w.uint(uint64(o.Retrace))
+	*w = append(*w, o.TTL, o.Siblings)
 }
 
 // Decode reads what Append wrote. It keeps no reference to data.
@@ -218,9 +226,14 @@ func (r *reader) note() Note {
 
 func (r *reader) focus() *Focus {
 	f := &Focus{Version: r.Uint64(), Restate: clock.Time(r.Uvarint())}
-	f.Orders = readList(r, func() Order {
-		return Order{Flow: evidence.Ref(r.Uvarint()), Rate: r.rate(), Retrace: clock.Time(r.Uvarint()), TTL: r.Byte(), Siblings: r.Byte()}
-	})
-	f.Extra = readList(r, r.lease)
+	f.Orders, f.Extra = readList(r, r.order), readList(r, r.lease)
 	return f
+}
+
+func (r *reader) order() Order {
+	o := Order{Flow: evidence.Ref(r.Uvarint()), Rate: r.rate(), Retrace: clock.Time(r.Uvarint()), TTL: r.Byte(), Siblings: r.Byte()}
+	if port := uint16(o.TTL)<<8 | uint16(o.Siblings); o.Flow == revival && port != 0 {
+		return Order{Flow: evidence.Ref(o.Retrace), Revive: Variant{port, uint32(o.Retrace >> 32)}}
+	}
+	return o
 }

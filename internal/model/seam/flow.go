@@ -15,7 +15,7 @@ type FlowID uint64
 // Shard returns the shard that owns the flow.
 func (id FlowID) Shard() int { return int(id >> 56) }
 
-// Flow is a traced flow that has been answered at least once. Loose flows never cross the seam.
+// Flow is a traced flow that has been answered at least once, or that a trial has called for. Loose flows never cross the seam.
 type Flow struct {
 	ID          FlowID
 	Agent, Site string
@@ -44,6 +44,8 @@ type Flow struct {
 	// Traced is the time of its last trace, and Moved is set if it had another path before.
 	Since, Traced clock.Time
 	Moved         bool
+	// Lent is set by the solver on a revived flow that stops short, and has been given the path that it had before.
+	Lent bool
 	// Usual is its round trip in good times, or 0 if not yet known. Jitter is the mean deviation.
 	Usual, Jitter time.Duration
 }

@@ -53,8 +53,9 @@ type focus struct {
 }
 
 type orderKey struct {
-	flow topo.FlowID
-	ttl  uint8
+	flow   topo.FlowID
+	ttl    uint8
+	revive plan.Variant
 }
 
 type order struct {
@@ -158,7 +159,7 @@ func (g *grants) serve(wishes []wish) {
 
 // wish finds or makes the order for a probe, with everything but its rate.
 func (g *grants) wish(m Map, probe Probe) {
-	key := orderKey{probe.Flow, probe.TTL}
+	key := orderKey{probe.Flow, probe.TTL, probe.Revive}
 	i, ok := g.orderOf[key]
 	if !ok {
 		if i = int32(len(g.orders)); !g.addOrder(m, key) {
@@ -167,8 +168,8 @@ func (g *grants) wish(m Map, probe Probe) {
 		g.orderOf[key] = i
 	}
 	o := &g.orders[i]
-	if traces := probe.TTL == 0 && (probe.Retrace != 0 || probe.Siblings > 0); !traces || g.purses[o.purse].admit(o) {
-		o.Retrace, o.Siblings = max(o.Retrace, probe.Retrace), max(o.Siblings, probe.Siblings)
+	if traces := probe.TTL == 0 && (probe.Retrace != 0 || probe.Siblings > 0 || probe.Revive.SrcPort != 0); !traces || g.purses[o.purse].admit(o) {
+		o.Retrace, o.Siblings, o.Revive = max(o.Retrace, probe.Retrace), max(o.Siblings, probe.Siblings), probe.Revive
 	}
 	g.purses[o.purse].wanted += probe.Rate
 	g.wishes = append(g.wishes, wish{i, probe.Rate})
@@ -280,7 +281,7 @@ func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease) {
 	orders, extra = g.given[:0], g.extra[:0]
 	for _, i := range g.focuses[f].orders {
 		o := &g.orders[i]
-		if o.Rate = plan.Round(o.Rate); o.Rate > 0 || o.Retrace != 0 || o.Siblings > 0 {
+		if o.Rate = plan.Round(o.Rate); o.Rate > 0 || o.Retrace != 0 || o.Siblings > 0 || o.Revive.SrcPort != 0 {
 			orders = append(orders, o.Order)
 		}
 		if o.leased > 0 && o.end.IsValid() {

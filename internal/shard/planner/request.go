@@ -4,6 +4,7 @@ package planner
 
 import (
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/plan"
 	"hopscope/internal/shard/topo"
 )
 
@@ -23,4 +24,5 @@ type Probe struct {
 	TTL      uint8
 	Retrace  clock.Time
 	Siblings uint8
+	Revive   plan.Variant
 }
