@@ -17,6 +17,8 @@ the order of the search is now the plan's (`plan.Candidate`), and its first seve
 For that, an IPv4 prefix wider than /24 tries `.254` of its first /24 second, and has a ninth try in each round, for its own last host. The first version gave up `.5` for that, and an independent check found that wide prefixes whose only live host is `.5` were no longer probed (`TestTheFirstRoundOfASearchTriesTheUsualHosts`).
 Two more cases of the test above show it, and `TestALaterHostStandsOnlyForTheSearchesThatMeetThere` has the opposite ones.
 
-**Left.** If all seven are silent, the wider prefix may settle inside any narrower one, and has no weight there.
+**The eighth host.** Writing a test for what was left showed that `.5` is tried alike too, but did not count as a likely host. It now does, and the order of the search is the same. The case "only the eighth answers" fails without that.
+
+**Left.** If all eight are silent, the wider prefix may settle inside any narrower one, and has no weight there: `TestKnownAPrefixThatSettlesInsideANarrowerOneHasNoWeight`.
 
 **Cost.** Verdicts, their search and silences know only the heaviest prefix at an address. If the wider of two nested prefixes settles on another address, its weight can count at both. Unplaced loss at a router that stands for several prefixes can page.

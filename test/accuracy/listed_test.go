@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/api"
@@ -24,16 +25,19 @@ type listing struct {
 	heavy, sought string
 	// host is the one that answers in each /24.
 	host byte
+	// onlyOdd has none answer in the /24s with an even number. M stands for N+1.
+	onlyOdd bool
 }
 
 func TestAnAddressStandsForAllThatIsProbedAtIt(t *testing.T) {
 	t.Parallel()
 	for name, l := range map[string]listing{
-		"outside":                              {"10.9.N.0/24 10.1.N.1 900", "10.9.4.0/24", 1},
-		"one":                                  {"10.9.N.0/24 10.1.0.1 900", "10.9.4.0/24", 1},
-		"nested":                               {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 1},
-		"nested, and the first host is silent": {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 2},
-		"nested, and only the last answers":    {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 254},
+		"outside":                              {"10.9.N.0/24 10.1.N.1 900", "10.9.4.0/24", 1, false},
+		"one":                                  {"10.9.N.0/24 10.1.0.1 900", "10.9.4.0/24", 1, false},
+		"nested":                               {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 1, false},
+		"nested, and the first host is silent": {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 2, false},
+		"nested, and only the eighth answers":  {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 5, false},
+		"nested, and only the last answers":    {"10.1.N.0/23 900\n10.1.N.0/24 0.001", "10.1.4.0/23", 254, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,20 +46,28 @@ func TestAnAddressStandsForAllThatIsProbedAtIt(t *testing.T) {
 	}
 }
 
+// The wider prefix settles on its own last host, and agents do not say which target a flow is for.
+func TestKnownAPrefixThatSettlesInsideANarrowerOneHasNoWeight(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, listing{"10.1.N.0/23 900\n10.1.M.0/24 0.001", "10.1.4.0/23", 254, true}.run(t))
+}
+
 func (l listing) run(t *testing.T) (wrong error) {
 	t.Helper()
 	const end = 110
 	sc := ending{links: plain, events: []object{lossy(60, 0, "z-e0", 0.2, 0)}, to: end}.scenario(t)
 	var text string
 	for i := range sc.Prefixes {
-		if i < 10 {
+		if i < 10 && l.onlyOdd && i%2 == 0 {
+			sc.Prefixes[i].Loss = 1
+		} else if i < 10 {
 			sc.Prefixes[i].Target = netip.AddrFrom4([4]byte{10, 1, byte(i), l.host})
 		} else {
 			text += fmt.Sprintf("10.1.%d.1/24 10\n", i)
 		}
 	}
-	for _, n := range []string{"0", "4", "8"} {
-		text += strings.ReplaceAll(l.heavy, "N", n) + "\n"
+	for _, n := range []int{0, 4, 8} {
+		text += strings.NewReplacer("N", fmt.Sprint(n), "M", fmt.Sprint(n+1)).Replace(l.heavy) + "\n"
 	}
 	targets, err := listfile.Targets("targets", strings.NewReader(text))
 	check(t, err)

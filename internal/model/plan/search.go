@@ -7,15 +7,15 @@ import (
 
 // likelyHosts are the offsets that most often answer. A negative one counts from the end of the prefix's first /24 or /112.
 // So prefixes that start alike are searched alike, and the cluster can tell that they have settled on one address.
-var likelyHosts = [...]int{1, -2, 2, 10, 100, 129, 3}
+var likelyHosts = [...]int{1, -2, 2, 10, 100, 129, 3, 5}
 
 // HostsPerRound is how many addresses of a prefix are tried before the search rests.
-// After the likely hosts come .5 and, in a prefix wider than a /24, its own last host.
+// After the likely hosts comes, in a prefix wider than a /24, its own last host.
 func HostsPerRound(prefix netip.Prefix) int {
 	if isWide(prefix) {
-		return len(likelyHosts) + 2
+		return len(likelyHosts) + 1
 	}
-	return len(likelyHosts) + 1
+	return len(likelyHosts)
 }
 
 func isWide(prefix netip.Prefix) bool { return prefix.Addr().Is4() && prefix.Bits() < 24 }
@@ -31,8 +31,6 @@ func Candidate(prefix netip.Prefix, n int) netip.Addr {
 		offset = likelyHosts[n] & 255
 	case n < len(likelyHosts):
 		offset = likelyHosts[n]
-	case n == len(likelyHosts):
-		offset = 5
 	case n < HostsPerRound(prefix):
 		offset = -2
 	}
