@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
@@ -64,6 +65,16 @@ func TestARepairBeyondAGapClearsThoughPathsAreNeverRestated(t *testing.T) {
 	if clearedBeyondAGap(t, true, 200, 200) == 0 {
 		t.Error("it never cleared")
 	}
+}
+
+// The cluster cannot tell this from the repair above.
+func TestKnownADrainedLinkIsClearedIfPathsAreNeverRestated(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if at := clearedBeyondAGap(t, false, 200, 200); at != 0 {
+		wrong = fmt.Errorf("the lossy link was cleared at %v s", at)
+	}
+	knownbug.Shows(t, wrong)
 }
 
 // namedBeyondAGap moves traffic to another branch at 30 s, which has some loss from 45 s. No path is reported from 30 s until pathsAt,

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
@@ -72,11 +74,18 @@ func (a *absence) restore() {
 
 func (a *absence) check() {
 	a.Helper()
+	if err := a.miscount(); err != nil {
+		a.Error(err)
+	}
+}
+
+func (a *absence) miscount() error {
 	addrs := a.first.Traces[0].Hops
 	link := a.topo.FindLink(a.topo.FindAddr(addrs[0].Addr), a.topo.FindAddr(addrs[1].Addr), 0)
 	if sent := a.tally.CountLinks()[link].Sent; sent != a.owed {
-		a.Errorf("the link counts %d of %d probes", sent, a.owed)
+		return fmt.Errorf("the link counts %d of %d probes", sent, a.owed)
 	}
+	return nil
 }
 
 func TestABacklogCountsAfterALongOutageOfTheCluster(t *testing.T) {
@@ -135,4 +144,22 @@ func TestNothingIsKeptForAnAgentThatIsBackOrLongGone(t *testing.T) {
 			t.Errorf("at %v the shelf holds %+v", a.now.Sub(boundsEpoch), a.Shelf)
 		}
 	}
+}
+
+// A flow's earlier path is shelved for a day. After that its backlog finds only the present one.
+func TestKnownABacklogAfterADayMissesThePathThatItTook(t *testing.T) {
+	returnsAfter := func(away time.Duration) error {
+		a := newAbsence(t)
+		a.wait(away, 2*time.Minute, func() {})
+		moved := *a.first
+		moved.Traces = []evidence.Trace{{Time: a.now, Reached: true, Hops: slices.Clone(a.first.Traces[0].Hops)}}
+		moved.Traces[0].Hops[1].Addr = netip.MustParseAddr("100.64.2.1")
+		a.Add(&moved, 0, 1)
+		a.backlog()
+		return a.miscount()
+	}
+	if err := returnsAfter(3 * time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, returnsAfter(keepShelved+time.Hour))
 }

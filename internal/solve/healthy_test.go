@@ -1,11 +1,13 @@
 package solve
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/seam"
 )
 
@@ -83,35 +85,48 @@ func TestAnAddressBeforeSilenceMayBeOfALinkOutToo(t *testing.T) {
 }
 
 // The emulator has no such fault, so the counts are written out.
-func TestLossInsideARouterKeepsItsLinkInOpen(t *testing.T) {
-	// The addresses m and n are one router's. It answers at m, and drops a tenth of what it forwards from there.
-	for control, want := range map[string]bool{"sxnyz": true, "sanyz": false} {
-		v, _ := viewOf(nil)
-		v.atlas = newAtlas(&seam.Globals{Routers: map[netip.Addr]seam.Router{hopAddr('n'): {Kin: hopAddr('m')}}})
-		v.odds, v.scratch, v.Symptom = newOdds(0.001), newScratch(0), loss
-		for i := range 20 {
-			hops, hurt := control, i%2 == 0
-			if hurt {
-				hops = "samyz"
-			}
-			f := &seam.Flow{Reached: true}
-			for j, letter := range hops {
-				f.Hops = append(f.Hops, seam.Hop{Addr: hopAddr(letter), Back: uint8(j + 1), RTT: time.Duration(j+1) * time.Millisecond})
-			}
-			f.Tuple.Src, f.Tuple.Dst = hopAddr('A'), hopAddr('B')
-			w := &witness{member: &member{Flow: f, path: v.path(f)}, count: count{200, 20 * oneIf(hurt)}, crosses: hurt, at: stretch{2, 3}, anchor: 3}
-			if w.flowOdds = v.flow(w.count, false); hurt {
-				w.hops = []hopCount{{count: count{100, 0}, arm: &arm{TTL: 3}, ttl: 3, router: hopAddr('m')}}
-				v.panel = append(v.panel, w)
-			} else {
-				v.others = append(v.others, w)
-			}
+// linkInIsOpen has the addresses m and n be one router's. It answers at m, and drops a tenth of what it forwards from there. The control's flows are well.
+func linkInIsOpen(control string) bool {
+	v, _ := viewOf(nil)
+	v.atlas = newAtlas(&seam.Globals{Routers: map[netip.Addr]seam.Router{hopAddr('n'): {Kin: hopAddr('m')}}})
+	v.odds, v.scratch, v.Symptom = newOdds(0.001), newScratch(0), loss
+	for i := range 20 {
+		hops, hurt := control, i%2 == 0
+		if hurt {
+			hops = "samyz"
 		}
-		v.renewChart()
-		v.fit()
-		_, open := v.eliminate()
-		if got := slices.ContainsFunc(open, func(r *rival) bool { return r.place == place{Kind: arrival, Far: hopAddr('m')} }); got != want {
+		f := &seam.Flow{Reached: true}
+		for j, letter := range hops {
+			f.Hops = append(f.Hops, seam.Hop{Addr: hopAddr(letter), Back: uint8(j + 1), RTT: time.Duration(j+1) * time.Millisecond})
+		}
+		f.Tuple.Src, f.Tuple.Dst = hopAddr('A'), hopAddr('B')
+		w := &witness{member: &member{Flow: f, path: v.path(f)}, count: count{200, 20 * oneIf(hurt)}, crosses: hurt, at: stretch{2, 3}, anchor: 3}
+		if w.flowOdds = v.flow(w.count, false); hurt {
+			w.hops = []hopCount{{count: count{100, 0}, arm: &arm{TTL: 3}, ttl: 3, router: hopAddr('m')}}
+			v.panel = append(v.panel, w)
+		} else {
+			v.others = append(v.others, w)
+		}
+	}
+	v.renewChart()
+	v.fit()
+	_, open := v.eliminate()
+	return slices.ContainsFunc(open, func(r *rival) bool { return r.place == place{Kind: arrival, Far: hopAddr('m')} })
+}
+
+func TestLossInsideARouterKeepsItsLinkInOpen(t *testing.T) {
+	for control, want := range map[string]bool{"sxnyz": true, "sanyz": false} {
+		if got := linkInIsOpen(control); got != want {
 			t.Errorf("beside %s the link in is open: %v, want %v", control, got, want)
 		}
 	}
+}
+
+// All flows of the next link come by the bad way in, so a fault on it would look the same.
+func TestKnownLossInsideARouterIsPutOnItsNextLink(t *testing.T) {
+	var wrong error
+	if !linkInIsOpen("sxnwz") {
+		wrong = errors.New("the way into the router is ruled out")
+	}
+	knownbug.Shows(t, wrong)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/loadgen"
@@ -98,4 +99,31 @@ func TestNoSingleAgentNamesOrClearsALinkThatOthersWatch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Any change to the solver's probing moves which seeds show these.
+func TestKnownALyingAgentBendsAVerdict(t *testing.T) {
+	t.Parallel()
+	named := func(v verdict.Verdict) bool { return v.State == verdict.Named }
+	t.Run("a true fault loses its name", func(t *testing.T) {
+		var wrong error
+		had := false
+		withLiar(2, lossOn(999, 0.05), "", false, func(second float64, open []verdict.Verdict) {
+			has := slices.ContainsFunc(open, named)
+			if had && !has && wrong == nil {
+				wrong = fmt.Errorf("the name is taken back at %v s", second)
+			}
+			had = has
+		})
+		knownbug.MayShow(t, wrong)
+	})
+	t.Run("a healthy way back is named", func(t *testing.T) {
+		var wrong error
+		withLiar(5, "", "{at_s: 20, kind: link_loss, link: m1-core, from: core, loss: 0.3}", true, func(second float64, open []verdict.Verdict) {
+			if i := slices.IndexFunc(open, named); i >= 0 && wrong == nil {
+				wrong = fmt.Errorf("a %s is named at %v s", open[i].Scope, second)
+			}
+		})
+		knownbug.MayShow(t, wrong)
+	})
 }

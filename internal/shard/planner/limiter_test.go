@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/plan"
 )
 
@@ -275,4 +276,20 @@ func afterAStampede(more int) *world {
 		w.join(fmt.Sprint("site", i%4))
 	}
 	return w
+}
+
+// A router with no calm past gets one test, and the end of the outage passes for its cure.
+func TestKnownAnOutageInARoutersFirstSecondsIsTakenForALimit(t *testing.T) {
+	var wrong error
+	for seconds := time.Duration(1); seconds < 12 && wrong == nil; seconds++ {
+		w := newWorld(4, 4, 0)
+		w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }
+		w.host(hop).loss = 0.5
+		w.run(seconds*time.Second, nil)
+		w.host(hop).loss = 0
+		if w.run(30*time.Second, nil); w.Limits() != nil {
+			wrong = fmt.Errorf("an outage of %d s taught %+v", seconds, w.Limits())
+		}
+	}
+	knownbug.Shows(t, wrong)
 }
