@@ -58,9 +58,10 @@ func (l listing) run(t *testing.T) (wrong error) {
 	sc := ending{links: plain, events: []object{lossy(60, 0, "z-e0", 0.2, 0)}, to: end}.scenario(t)
 	var text string
 	for i := range sc.Prefixes {
-		if i < 10 && l.onlyOdd && i%2 == 0 {
+		if l.onlyOdd && i < 10 && i%2 == 0 {
 			sc.Prefixes[i].Loss = 1
-		} else if i < 10 {
+		}
+		if i < 10 {
 			sc.Prefixes[i].Target = netip.AddrFrom4([4]byte{10, 1, byte(i), l.host})
 		} else {
 			text += fmt.Sprintf("10.1.%d.1/24 10\n", i)
