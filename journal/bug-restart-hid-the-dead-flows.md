@@ -14,6 +14,8 @@ These very ports once got through, which a firewall's never did. And a flow that
 **Test.** The days with restarts in `TestFlowsThatEndInABlackHole`. Four fail without the fix.
 18 more days were read on 3 seeds each: with a firewall on the link or beside it, a drain, a rehash, a repair during the restart, and a fault that moves on. None named a healthy place, and none outlasted a repair that flows crossed.
 
+On real processes, with agents and then all nodes restarted, the name came back about 20 s after the last agent, and cleared 7 s after the repair. Agents of 14f837d worked as before.
+
 **Cost.** The name often widens to a segment with the next link about 45 s after the restart. The likely cause is that the agent knows no hop past the dead link, and cannot ask there.
 Plans gain an order. It travels under a ref that no flow has, so agents of earlier releases skip it, and behave as before.
 
