@@ -25,15 +25,30 @@ const (
 	version3, version1 = 3, 1
 )
 
-// Checkpoint is the replicated state as it stood after one entry, and the entries since.
-// It keeps those itself, since a checkpoint is most needed when the log on disk has rotted.
+const (
+	// heldBytes of the entries that come during a checkpoint are kept in memory, since one is most needed when the log on disk
+	// has rotted. The rest are read back: if those rot too, the next checkpoint starts after them.
+	heldBytes = 64 << 20
+	// Whoever loads a checkpoint replays its entries. So it is given up once they outgrow spareBytes and entriesPerShard times the snapshots so far.
+	spareBytes, entriesPerShard = 4 << 30, 4
+)
+
+var errOutrun = errors.New("the log grows far faster than the shards can be fetched")
+
+// Checkpoint is the replicated state as it stood after one entry, the entries since, and the shards' snapshots.
 type Checkpoint struct {
 	state func(io.Writer) error
 	book  bytes.Buffer
+	// broken is closed once failure is set.
+	broken chan struct{}
 
 	mu      sync.Mutex
 	entries []logged
-	broken  error
+	// unheld is the first entry that is only in the log, or 0.
+	unheld                    uint64
+	entryBytes, snapshotBytes int64
+	snapshots                 [Count][]byte
+	failure                   error
 }
 
 type logged struct {
@@ -41,34 +56,68 @@ type logged struct {
 	entry []byte
 }
 
+// LogReader visits the entries from..to.
+type LogReader func(from, to uint64, visit func(index uint64, entry []byte) error) error
+
 // Add must be given each later entry, before any shard is. It may run beside Write.
 func (c *Checkpoint) Add(index uint64, entry []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.entries = append(c.entries, logged{index, entry})
+	switch c.entryBytes += int64(len(entry)); {
+	case c.entryBytes <= heldBytes:
+		c.entries = append(c.entries, logged{index, entry})
+	case c.entryBytes > spareBytes+entriesPerShard*c.snapshotBytes:
+		c.fail(errOutrun)
+	case c.unheld == 0:
+		c.unheld = index
+	}
+}
+
+// AddSnapshot takes a shard's, once.
+func (c *Checkpoint) AddSnapshot(id ID, packed []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.snapshots[id], c.snapshotBytes = packed, c.snapshotBytes+int64(len(packed))
 }
 
 // Skip says that some entries will never be added, so that Write must fail.
 func (c *Checkpoint) Skip() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.broken = errors.New("another node's checkpoint was restored meanwhile")
+	c.fail(errors.New("another node's checkpoint was restored meanwhile"))
+}
+
+func (c *Checkpoint) fail(err error) {
+	if c.failure == nil {
+		c.failure = err
+		close(c.broken)
+	}
+}
+
+// Broken is closed once Write must fail.
+func (c *Checkpoint) Broken() <-chan struct{} { return c.broken }
+
+// Err says why Write must fail, if it must.
+func (c *Checkpoint) Err() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.failure
 }
 
 // NewCheckpoint copies the state and the book. It borrows the book only for its own part: the state can take seconds, and Raft waits for the book.
 func NewCheckpoint(s *state.State, borrow func(func(*Book))) (c *Checkpoint, err error) {
-	c = &Checkpoint{state: s.Snapshot()}
+	c = &Checkpoint{state: s.Snapshot(), broken: make(chan struct{})}
 	borrow(func(b *Book) { err = gob.NewEncoder(&c.book).Encode(b) })
 	return c, err
 }
 
 // Write saves the checkpoint as of the entry at last. Each snapshot must be from between its first entry and that.
-func (c *Checkpoint) Write(w io.Writer, snapshots *[Count][]byte, last uint64) error {
+func (c *Checkpoint) Write(w io.Writer, last uint64, readLog LogReader) error {
 	c.mu.Lock()
-	entries, broken := c.entries, c.broken
+	entries, unheld, snapshots, failure := c.entries, c.unheld, c.snapshots, c.failure
 	c.mu.Unlock()
-	if broken != nil {
-		return broken
+	if failure != nil {
+		return failure
 	}
 	if _, err := w.Write([]byte{checkpointVersion}); err != nil {
 		return err
@@ -78,10 +127,16 @@ func (c *Checkpoint) Write(w io.Writer, snapshots *[Count][]byte, last uint64) e
 		return err
 	}
 	err := writeBlock(w, s2.Encode(nil, append(head.Bytes(), c.book.Bytes()...))) //nolint:staticcheck // The snapshots are S2 too.
+	writeEntry := func(index uint64, entry []byte) error {
+		return writeBlock(w, append(binary.AppendUvarint(nil, index), entry...))
+	}
 	for _, e := range entries {
 		if err == nil && e.index <= last {
-			err = writeBlock(w, append(binary.AppendUvarint(nil, e.index), e.entry...))
+			err = writeEntry(e.index, e.entry)
 		}
+	}
+	if err == nil && unheld != 0 && unheld <= last {
+		err = readLog(unheld, last, writeEntry)
 	}
 	for _, block := range append([][]byte{nil}, snapshots[:]...) {
 		if err == nil {

@@ -160,21 +160,22 @@ func (s *sim) load(id ID) *Copy {
 // save lets the log go on between the state and the snapshots, as it does in a server.
 func (s *sim) save() {
 	var file bytes.Buffer
-	var snapshots [Count][]byte
 	from, c := len(s.log), must(NewCheckpoint(s.State, func(read func(*Book)) { read(s.Book) }))
 	for _, id := range All() {
 		s.deliver()
 		if s.meanwhile != nil {
 			s.meanwhile()
 		}
-		if snapshots[id] = s.snapshot(id); snapshots[id] == nil {
+		snapshot := s.snapshot(id)
+		if snapshot == nil {
 			return
 		}
+		c.AddSnapshot(id, snapshot)
 	}
 	for i := from; i < len(s.log); i++ {
 		c.Add(uint64(i+1), s.log[i])
 	}
-	must(0, c.Write(&file, &snapshots, uint64(len(s.log))))
+	must(0, c.Write(&file, uint64(len(s.log)), nil))
 	s.checkpoint, s.saved = file.Bytes(), uint64(len(s.log))
 }
 

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/tier"
 )
 
 func TestANodeThatIsFetchingTheLogStartsNoCheckpoint(t *testing.T) {
@@ -27,4 +30,29 @@ func TestANodeThatIsFetchingTheLogStartsNoCheckpoint(t *testing.T) {
 		t.Error("a node that is not current fetches shards")
 	}
 	eventually(t, "a cut that is on time to start one", func() bool { return starts(0) })
+}
+
+func TestASlowCheckpointReadsItsEntriesBackFromTheLog(t *testing.T) {
+	c, f := startCluster(t, 1, Config{CheckpointInterval: time.Hour}), feed{t: t}
+	m := c[0]
+	f.send(c)
+	c.settle()
+	m.applying.Lock()
+	begun := m.startCheckpoint()
+	m.applying.Unlock()
+	f.send(c)
+	c.settle()
+	// This stands for the entries that fill its memory. The log has the true one.
+	m.applying.Lock()
+	begun.Add(m.applied+1, make([]byte, 64<<20))
+	m.applying.Unlock()
+	f.send(c)
+	want := c.settle().ResultsCounted
+	must(0, m.save(t.Context(), begun))
+	must(0, m.ledger.ReadCheckpoint(slices.Max(m.ledger.Checkpoints()), func(r io.Reader) error {
+		if got := must(tier.ReadCheckpoint(r, 0)).State.Totals.Results; got != want {
+			t.Errorf("the checkpoint has %d results, of %d", got, want)
+		}
+		return nil
+	}))
 }

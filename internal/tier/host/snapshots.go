@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -199,7 +200,16 @@ func (p *progress) Read(into []byte) (int, error) {
 // Save writes a checkpoint that starts from the entry at index, with every shard, wherever it runs. It returns the bytes of the shards.
 func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size int64, err error) {
 	<-h.started
-	var packed [tier.Count][]byte
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-c.Broken():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	var bytes atomic.Int64
 	var indexes [tier.Count]uint64
 	fetches, fetching := errgroup.WithContext(ctx)
 	fetches.SetLimit(fetchAhead)
@@ -210,22 +220,24 @@ func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size
 			}
 			s, err := h.anySnapshot(fetching, id, index)
 			if err == nil {
-				packed[id], indexes[id] = s.packed, s.index
+				indexes[id] = s.index
+				c.AddSnapshot(id, s.packed)
+				bytes.Add(int64(len(s.packed)))
 			}
 			return err
 		})
 	}
 	if err := fetches.Wait(); err != nil {
-		return 0, err
+		return 0, cmp.Or(c.Err(), err)
 	}
 	last := slices.Max(indexes[:])
 	if err := h.awaitApplied(ctx, last); err != nil {
 		return 0, err
 	}
-	for _, snapshot := range packed {
-		size += int64(len(snapshot))
+	readLog := func(from, to uint64, visit func(uint64, []byte) error) error {
+		return h.ledger.ReadLog(ctx, from, to, visit)
 	}
-	return size, h.ledger.SaveCheckpoint(last, func(w io.Writer) error { return c.Write(w, &packed, last) })
+	return bytes.Load(), h.ledger.SaveCheckpoint(last, func(w io.Writer) error { return c.Write(w, last, readLog) })
 }
 
 func (h *Host) anySnapshot(ctx context.Context, id tier.ID, index uint64) (*snapshot, error) {
