@@ -108,6 +108,13 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) {
 	s.Shelf.Starts[who] = run
 }
 
+// lacksBatches reports whether batches about a flow may be missing, or were until lately. Only a live agent's numbers can rule that out.
+func (s *Shard) lacksBatches(id topo.FlowID) bool {
+	f := &s.topo.Flows[id]
+	run, known := s.Shelf.Starts[start{s.topo.Agents[f.Agent].Name, f.Incarnation}]
+	return !known || run.lacks() || s.tally.Now.Sub(run.Changed) <= lateAfter
+}
+
 // noteMissing takes the agents whose batches are missing to be behind.
 func (s *Shard) noteMissing() {
 	for who, run := range s.Shelf.Starts {

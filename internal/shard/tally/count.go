@@ -80,6 +80,7 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 		}
 	}
 	t.count(f, at, c)
+	t.Seen[r.Agent].mark(at)
 	recent := SecondOf(t.Now)-at <= recentWithin
 	if recent {
 		f.Unrated += uint32(c.Sent)
@@ -113,9 +114,10 @@ func (t *Tally) owe(r *Result, when clock.Time, c Cell) {
 			lost = w.Sent - w.Arrived
 		}
 	}
-	if links, past := t.linksThen(r.Flow, when); past {
-		t.credit(links, sent, lost)
-	} else if f.Sent, f.Lost = f.Sent+sent, f.Lost+lost; f.Sent > math.MaxInt32 {
+	if SecondOf(when) <= Second(f.PastUntil) && t.payPast(r.Flow, when, sent, lost) {
+		return
+	}
+	if f.Sent, f.Lost = f.Sent+sent, f.Lost+lost; f.Sent > math.MaxInt32 {
 		t.pay(r.Flow, &t.m.Flows[r.Flow].Path)
 	}
 }

@@ -31,6 +31,13 @@ func (t *Tally) credit(links []topo.LinkID, sent, lost uint32) {
 	}
 }
 
+// debit takes back a credit.
+func (t *Tally) debit(links []topo.LinkID, sent, lost uint32) {
+	for _, l := range links {
+		t.Links[l] = Link{less(t.Links[l].Sent, uint64(sent)), less(t.Links[l].Lost, uint64(lost))}
+	}
+}
+
 // lostOut leaves out what a mirror flow answers for.
 func (t *Tally) lostOut(id topo.FlowID, c Cell) uint16 {
 	if c.Back != 0 && t.m.Flows[id].Mirror != 0 {

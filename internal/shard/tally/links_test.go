@@ -105,3 +105,16 @@ func TestARecordedFlowCanOutlastAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlowsLastProbesFollowATraceThatComesLongAfter(t *testing.T) {
+	f := newFork()
+	f.trace(10, 1)
+	f.probe(20, 400)
+	f.probe(310, 400)
+	f.Cut(second(600))
+	f.trace(300, 2)
+	f.Cut(second(601))
+	if a, b := f.into(1), f.into(2); a != b {
+		t.Errorf("two branches that carried as much show %v and %v", a, b)
+	}
+}

@@ -18,12 +18,16 @@ const mostStints = 64
 type Stint struct {
 	From  clock.Time
 	Links []topo.LinkID
+	// Paid is the newest of what its links were given, if a late trace may yet divide it.
+	Paid Shares
 }
 
 // Past holds a flow's paths up to Until, oldest first. The list is replaced, never changed.
 type Past struct {
 	Stints []Stint
 	Until  clock.Time
+	// Owed is from after Until, but left the rings when the flow moved.
+	Owed Shares
 	// Used is when it was last needed, by the cluster's clock.
 	Used Second
 }
@@ -37,15 +41,34 @@ func (p *Past) at(when clock.Time) int {
 	return i
 }
 
-// extendPast notes that a flow took a path from its last known change until some time.
-func (t *Tally) extendPast(id topo.FlowID, path *topo.Path, since, until clock.Time) Past {
-	p := t.Pasts[id]
+// extendPast notes that a flow took a path from its last known change until some time, and pays the path for that time.
+// It returns what the flow still owes.
+func (t *Tally) extendPast(id topo.FlowID, path *topo.Path, since, until clock.Time) (owed Shares) {
+	f, p := &t.Flows[id], t.Pasts[id]
+	paid, owed := t.owedShares(id).split(SecondOf(until))
+	sent, lost := owed.sum()
+	t.credit(path.Links(), f.Sent-sent, f.Lost-lost)
+	f.Sent, f.Lost = sent, lost
 	if until > p.Until {
-		p.Stints, p.Until = append(slices.Clip(p.Stints), Stint{max(since, p.Until), slices.Clone(path.Links())}), until
+		if !t.mayLackTraces(id) {
+			paid = nil
+		}
+		p.Stints, p.Until = append(slices.Clip(p.Stints), Stint{max(since, p.Until), slices.Clone(path.Links()), paid}), until
 	}
+	_, p.Owed = p.Owed.split(SecondOf(until))
 	t.keepPast(id, p)
-	return t.Pasts[id]
+	return owed
 }
+
+// leave ends a flow's stint on a path. Its rings are about to be restarted, which keeps only single seconds.
+func (t *Tally) leave(id topo.FlowID, path *topo.Path, since, until clock.Time) {
+	owed := t.extendPast(id, path, since, until)
+	p := t.Pasts[id]
+	p.Owed, _ = owed.split(t.Flows[id].Newest - Slices)
+	t.keepPast(id, p)
+}
+
+func (t *Tally) mayLackTraces(id topo.FlowID) bool { return t.Lacks == nil || t.Lacks(id) }
 
 func (t *Tally) keepPast(id topo.FlowID, p Past) {
 	if t.Pasts == nil {
@@ -55,47 +78,64 @@ func (t *Tally) keepPast(id topo.FlowID, p Past) {
 	t.Pasts[id], t.Flows[id].PastUntil = p, uint32(SecondOf(p.Until))
 }
 
-// applyOldTrace puts a trace that is older than its flow's last among the flow's stints.
+// applyOldTrace puts a trace that is older than its flow's last among the flow's stints, and gives it the results of its time.
 func (t *Tally) applyOldTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 	flow := &t.m.Flows[id]
-	p := t.extendPast(id, &flow.Path, flow.Since, flow.Traced)
-	i := p.at(at)
-	links := t.m.LinksThen(id, trace, at, p.Stints[i].Links, slices.Clone(flow.Path.Links()))
-	if slices.Equal(links, p.Stints[i].Links) {
+	now := slices.Clone(flow.Path.Links())
+	then := now
+	if p, past := t.pastAt(id, at); past {
+		then = p.Stints[p.at(at)].Links
+	}
+	added := Stint{From: at, Links: t.m.LinksThen(id, trace, at, then, now)}
+	if slices.Equal(added.Links, then) {
 		return
 	}
-	if p.Stints[i].From <= at {
+	t.Grow()
+	t.extendPast(id, &flow.Path, flow.Since, flow.Traced)
+	p := t.Pasts[id]
+	p.Stints = slices.Clone(p.Stints)
+	i := p.at(at)
+	old := &p.Stints[i]
+	if old.From <= at {
+		old.Paid, added.Paid = old.Paid.split(SecondOf(at))
 		i++
+	} else {
+		added.Paid, old.Paid = old.Paid.split(SecondOf(old.From) - 1)
 	}
-	p.Stints = slices.Insert(slices.Clone(p.Stints), i, Stint{at, links})
+	sent, lost := added.Paid.sum()
+	t.debit(old.Links, sent, lost)
+	t.credit(added.Links, sent, lost)
+	p.Stints = slices.Insert(p.Stints, i, added)
 	t.keepPast(id, p)
 }
 
-// linksThen returns a flow's links at a time, if that is in its past.
-func (t *Tally) linksThen(id topo.FlowID, when clock.Time) ([]topo.LinkID, bool) {
+// pastAt returns a flow's past, if a time is in it, and notes that it is in use.
+func (t *Tally) pastAt(id topo.FlowID, when clock.Time) (Past, bool) {
 	if SecondOf(when) > Second(t.Flows[id].PastUntil) {
-		return nil, false
+		return Past{}, false
 	}
 	p := t.Pasts[id]
 	if when >= p.Until {
-		return nil, false
+		return Past{}, false
 	}
 	p.Used = SecondOf(t.Now)
 	t.Pasts[id] = p
-	return p.Stints[p.at(when)].Links, true
+	return p, true
 }
 
-// owedAfter returns what a flow owes for results that overtook a trace of the given second.
-func (t *Tally) owedAfter(id topo.FlowID, at Second) (sent, lost uint32) {
-	f, line := &t.Flows[id], t.Timeline()
-	for bin := line.Bin(at + 1); bin < line.Len(); bin++ {
-		c := line.Cell(f, bin)
-		sent, lost = sent+uint32(c.Sent), lost+uint32(t.lostOut(id, c))
+// payPast gives a result to the path that its flow then took, and reports whether it is from the flow's past.
+func (t *Tally) payPast(id topo.FlowID, when clock.Time, sent, lost uint32) bool {
+	p, past := t.pastAt(id, when)
+	if !past {
+		return false
 	}
-	if sent > f.Sent || lost > f.Lost || sent-lost > f.Sent-f.Lost {
-		return f.Sent, f.Lost
+	i := p.at(when)
+	if t.credit(p.Stints[i].Links, sent, lost); t.mayLackTraces(id) {
+		p.Stints = slices.Clone(p.Stints)
+		p.Stints[i].Paid = p.Stints[i].Paid.with(shareAt(SecondOf(when), sent, lost))
+		t.Pasts[id] = p
 	}
-	return sent, lost
+	return true
 }
 
 // tidyPast drops a flow's past once it is out of use. Until then it keeps its links on the map.

@@ -29,6 +29,8 @@ type State struct {
 	FreeSpills []uint32
 	// Pasts holds the earlier paths of flows that have lately moved.
 	Pasts map[topo.FlowID]Past
+	// Seen has an entry for each agent.
+	Seen  []Seen
 	Queue Queue
 	Sweep int
 	// Detour is as in the solver's last orders.
@@ -40,7 +42,7 @@ func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
-	c.Pasts = maps.Clone(s.Pasts)
+	c.Pasts, c.Seen = maps.Clone(s.Pasts), slices.Clone(s.Seen)
 	return c
 }
 
@@ -54,6 +56,8 @@ type Tally struct {
 	Leaving func(topo.FlowID)
 	// Awaited, if set, reports whether an agent may still send a backlog.
 	Awaited func(topo.AgentID) bool
+	// Lacks, if set, reports whether a trace of the flow may have been overtaken by a later one.
+	Lacks func(topo.FlowID) bool
 	// pieces are the results that wait before those in the queue.
 	pieces [][]Result
 	// begun counts the queued traces and results that the cut under way has started on.
@@ -72,6 +76,7 @@ func New(m *topo.Map, s State) *Tally {
 func (t *Tally) Grow() {
 	t.Flows = flat.Grow(t.m.Space, t.Flows, len(t.m.Flows))
 	t.Links = flat.Grow(t.m.Space, t.Links, len(t.m.Links))
+	t.Seen = append(t.Seen, make([]Seen, max(0, len(t.m.Agents)-len(t.Seen)))...)
 }
 
 // Cut counts the queued evidence and moves the clock to now.

@@ -47,15 +47,11 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 		t.m.Renew(id, at)
 	}
 	if flow.Path.Link != before.Link {
-		var sent, lost uint32
-		if change == topo.Moved {
-			sent, lost = t.owedAfter(id, SecondOf(at))
-			t.extendPast(id, &before, since, at)
+		if t.Grow(); change == topo.Moved {
+			t.leave(id, &before, since, at)
+		} else {
+			t.pay(id, &before)
 		}
-		t.Grow()
-		f.Sent, f.Lost = f.Sent-sent, f.Lost-lost
-		t.pay(id, &before)
-		f.Sent, f.Lost = sent, lost
 	}
 	switch change {
 	case topo.Ignored:
