@@ -82,9 +82,22 @@ func (j *Judge) isAbout(v *verdict.Verdict, e *scenario.Event, atS float64) bool
 	if atS < e.AtS && !slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool { return samePlace(&o, e) && o.AtS <= atS && o.UntilS == e.AtS }) {
 		return false
 	}
-	return j.mayBeAbout(v, e) && !slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool {
+	return j.mayBeAbout(v, e) && !j.isOfLimitedHost(v, e) && !slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool {
 		return !samePlace(&o, e) && o.AtS <= atS && atS <= end(&o)+graceS && (o.Kind == scenario.AgentLoss || j.mayBeAbout(v, &o))
 	})
+}
+
+// isOfLimitedHost reports whether a verdict suspects only one host, which limits its replies and loses far more than the fault could take.
+func (j *Judge) isOfLimitedHost(v *verdict.Verdict, e *scenario.Event) bool {
+	if e.Kind != scenario.LinkLoss || v.Loss < 10*e.Loss || len(v.Candidates) != 1 {
+		return false
+	}
+	suspect := &v.Candidates[0]
+	if suspect.Scope != verdict.ScopeDestination || len(suspect.Prefixes) != 1 {
+		return false
+	}
+	host := j.hosts.prefixes[suspect.Prefixes[0]]
+	return host != nil && host.ReplyRate > 0
 }
 
 // mayBeAbout reports whether a verdict is open, and names the fault or no link at all.

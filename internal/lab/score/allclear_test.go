@@ -42,3 +42,22 @@ func TestEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitedHostsVerdictMayGoBesideALightFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		replyRate, loss float64
+		allClear        int
+	}{
+		"its limit explains it": {2, 0.96, 0},
+		"the fault explains it": {2, 0.05, 1},
+		"it has no limit":       {0, 0.96, 1},
+	} {
+		judge, host := judgeOf(t, lossy("ab1", "a")), beyond(verdict.ScopeDestination, 1)
+		judge.hosts.prefixes[host.Prefixes[0]].ReplyRate = c.replyRate
+		v := verdict.Verdict{ID: "v-1", State: verdict.Undetermined, Symptom: verdict.Loss, Loss: c.loss, Candidates: []verdict.Place{host}}
+		report := judge.Score([]verdict.Line{{AtS: 110, Answer: verdict.Answer{Verdicts: []verdict.Verdict{v}}}, {AtS: 115}})
+		if report.Summary().FalseAllClear != c.allClear {
+			t.Errorf("%s: %v", name, report.Problems())
+		}
+	}
+}
