@@ -95,7 +95,7 @@ func (v *view) testDose() {
 	}
 	switch {
 	case v.Suspect.Kind == target:
-		unseen, least = unseenAtHost, v.leastAnswered()
+		unseen, least, carried = unseenAtHost, v.leastAnswered(), min(carried, v.sustained())
 	case v.Chronic && v.Swing.Doubted == nil:
 		unseen, carried, needed = unseenChronic, 0, max(needed, v.Margin)
 	case v.Swing.Doubted != nil || v.earlier().versus(2*heavy, v.base) > v.Hurt:
@@ -372,6 +372,16 @@ func (v *view) answered() (sum float64) {
 		}
 	}
 	return sum
+}
+
+// sustained is the replies a second that a target is seen to have kept up before the onset.
+// A limited one answers all of its first probes too, from its burst and while they are still few.
+func (v *view) sustained() float64 {
+	before, past := v.earlier(), pastOf(v.tested)
+	if before.N-before.K <= replyBurst {
+		return 0
+	}
+	return (before.N - before.K - replyBurst) / v.Onset.Sub(past[0].At).Seconds()
 }
 
 // wasWell reports whether the suspect had carried much of its steady load without loss.
