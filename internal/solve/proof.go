@@ -42,6 +42,8 @@ func (v *view) proof(crossing, avoiding []*witness, p float64, old *verdict.Evid
 	if len(v.course) > 0 {
 		e.From = slotTime(v.course[0].at)
 	}
+	// A flow on which no router has answered may go anywhere.
+	avoiding = keep(avoiding, func(w *witness) bool { return len(w.Flow.Hops) > 0 })
 	e.Crossing, e.Avoiding = show(e, crossing, true), show(e, avoiding, false)
 	e.Low, e.High = v.interval(p, counted(crossing).N)
 	e.Sites, e.Prefixes = reach.Sites, reach.Prefixes

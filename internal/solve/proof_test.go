@@ -1,0 +1,20 @@
+package solve
+
+import (
+	"net/netip"
+	"testing"
+
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+func TestAFlowWithNoPathIsNotSaidToAvoidAPlace(t *testing.T) {
+	probed := func(hops ...seam.Hop) *witness {
+		return &witness{member: &member{Flow: &seam.Flow{Hops: hops}}, count: count{N: 10}}
+	}
+	v := &view{court: &court{}, trial: &trial{}, odds: newOdds(leastBase)}
+	e := v.proof(nil, []*witness{probed(), probed(seam.Hop{Addr: netip.MustParseAddr("192.0.2.1")})}, 0.03, &verdict.Evidence{})
+	if e.Avoiding.Flows != 1 || len(e.Flows) != 1 || len(e.Flows[0].Path) != 1 {
+		t.Errorf("%d flows avoid the place, and these are listed: %+v", e.Avoiding.Flows, e.Flows)
+	}
+}
