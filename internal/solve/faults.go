@@ -5,7 +5,7 @@ package solve
 func (c *court) noteFaults(trials []*trial) {
 	for _, t := range trials {
 		if t.faulty() {
-			c.faults = append(c.faults, &trial{ID: t.ID, Symptom: t.Symptom, Finding: t.Finding})
+			c.faults = append(c.faults, &trial{ID: t.ID, Symptom: t.Symptom, Onset: t.Onset, Finding: t.Finding, Members: t.movedAndDead()})
 			c.noteFaulty(t)
 		}
 	}

@@ -350,6 +350,10 @@ func (v *view) convict(all, open []*rival) {
 	}
 	dosed := v.dosed()
 	c := v.claimOf(all, open[0])
+	if v.endsAt = v.strayedAt(&c); v.endsAt.IsValid() {
+		v.why = deadEnd
+		return
+	}
 	v.askHops(&c)
 	b := v.direction(&c, all, open)
 	v.bearing, v.Leaning = b, b.outward() >= v.Witness

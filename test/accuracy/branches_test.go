@@ -25,28 +25,45 @@ func namesOnly(branch []string) func([]verdict.Verdict) bool {
 	}
 }
 
+func lists(v verdict.Verdict, far string) bool {
+	return slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return l.Far.String() == far })
+}
+
 // Traffic moves from m1 to m0 and back while no batch arrives. Then m1's link dies.
-func TestKnownADrainedBranchIsNamedAfterTwoMovesInACut(t *testing.T) {
+func TestADrainedBranchIsNotNamedAfterTwoMovesInACut(t *testing.T) {
 	t.Parallel()
 	events := []object{costed(0, 35, "a-m0", 9, 9), costed(35, 50, "a-m1", 9, 9), costed(50, 0, "a-m0", 9, 9), lossy(62, 0, "a-m1", 1, 0)}
 	cut := func(second float64) bool { return second >= 32 && second < 75 }
 	sc := ending{links: threeBranches, small: true, events: events, to: 110, later: 2}.scenario(t)
 	sc.ProbesPerAgentPerS = 70
 	var wrong error
+	named := false
 	run := lab.Virtual{Scenario: sc, Cores: 1, Down: cut, Answered: func(a verdict.Answer) {
-		if wrong == nil && !namesOnly(viaM1)(a.Verdicts) {
+		drained := func(v verdict.Verdict) bool { return v.State == verdict.Named && lists(v, viaM0[1]) }
+		if named = someNamed(a.Verdicts); wrong == nil && (!namesOnly(viaM1)(a.Verdicts) || slices.ContainsFunc(a.Verdicts, drained)) {
 			wrong = fmt.Errorf("at %.0f s a healthy branch is named", a.Watermark.Sub(lab.VirtualStart).Seconds())
 		}
 	}}
 	_, err := run.Run(t.Context())
 	check(t, err)
-	knownbug.MayShow(t, wrong)
+	if check(t, wrong); !named {
+		t.Error("the dead link has no name")
+	}
 }
 
-func TestKnownAFirewallAndARehashGetAHealthyLinkNamed(t *testing.T) {
+// The second link's flows outlived the first, so they had not been moved onto that.
+func TestABranchThatDiesAfterANewOneIsNamedToo(t *testing.T) {
+	t.Parallel()
+	events := []object{costed(0, 30, "a-m1", 9, 9), lossy(60, 0, "a-m1", 1, 0), lossy(90, 0, "a-m0", 1, 0)}
+	check(t, ending{links: threeBranches, small: true, blameless: true, events: events, from: 100, to: 102, later: 2, want: func(vs []verdict.Verdict) bool {
+		return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State == verdict.Named && lists(v, viaM0[0]) })
+	}}.run(t))
+}
+
+func TestAFirewallAndARehashGetNoHealthyLinkNamed(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(0, 0, "a-m0", 1, 0.1), rehashed(60, "a")}
-	knownbug.MayShow(t, ending{links: threeBranches, small: true, events: events, to: 100, want: namesOnly(viaM0)}.run(t))
+	check(t, ending{links: threeBranches, small: true, events: events, to: 100, want: namesOnly(viaM0)}.run(t))
 }
 
 func TestKnownALinkThatDropsHalfItsFlowsHasNoNameBesideADrainedOne(t *testing.T) {
