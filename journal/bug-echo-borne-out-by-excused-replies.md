@@ -10,6 +10,6 @@
 
 **Test.** The case is a row of `TestMendedClaims`.
 
-**Left.** Where routers hash a flow and its reply alike, a link can still be named in the wrong direction: `--family mesh --seed 9106 --only link:l105:r41`, a row of `TestKnownClaims`. Siblings and their hop replies both spoke for the way out. No fix was tried.
+**Left.** Where routers hash a flow and its reply alike, a link can still be named in the wrong direction: `--family mesh --seed 9106 --only link:l105:r41`, a row of `TestKnownClaims`. Siblings and their hop replies both spoke for the way out. No fix was tried. A later look at its trial found no one-way counts, and the siblings' probes and hop replies just as a fault on the way out would leave them. The only cure in sight is to list both directions wherever one-way counts are missing.
 
 **Cost.** See [what these fixes cost together](bug-false-claims-on-fresh-seeds.md).

@@ -1,9 +1,13 @@
-# A firewall and a rehash get a healthy link named
+# A firewall and a rehash got a healthy link named
 
-**Found by** a tester (model-run). **Open.** No change was made.
+**Found by** a tester (model-run).
 
-**How it showed.** One of three branches has always dropped a tenth of its flows. About 16 s after the router before them rehashes, a segment through a healthy sibling is named.
+**How it showed.** One of three branches has always dropped a tenth of its flows. About 16 s after the router before them rehashed, a segment through a healthy sibling was named.
 
-**Likely cause, not confirmed.** The rehash moves working flows into the filter, while their paths still show the sibling.
+**Cause.** The rehash moved working flows into the filter. Their paths lost the hops after the router, but kept their old ends. No well flow had such holes, so they passed for a link on which all flows die. The claim was spelt along the one flow that had kept most of its old path.
 
-**Test.** `TestKnownAFirewallAndARehashGetAHealthyLinkNamed`, an expected failure. It showed on 3 seeds of 4.
+**Fix** (`solve/strayed.go`). If most dead flows died as they moved, and no next router has answered them since, the verdict is that of a [dead end](bug-flows-on-a-dead-branch.md).
+
+**Test.** `TestAFirewallAndARehashGetNoHealthyLinkNamed`. It showed on 26 seeds of 30, and now on none of 40.
+
+**Cost.** The verdict is `undetermined`, and lists the router's branches. It ends within 20 s of the filter's removal.
