@@ -11,3 +11,7 @@
 **Test.** `TestAFirewallAndARehashGetNoHealthyLinkNamed`. It showed on 26 seeds of 30, and now on none of 40.
 
 **Cost.** The verdict is `undetermined`, and lists the router's branches. It ends within 20 s of the filter's removal.
+
+**Wrong guess.** At first a flow counted though it had worked since its move. A link into a silent router that died 5 s after a rehash was then named in 4 runs of 16, where it had been in all. It now is in 45 of 48: `TestALinkIntoSilenceThatDiesAfterARehashIsNamed`.
+
+**Left.** If the healthy sibling's router is silent, a healthy place is still named in 2 runs of 128, down from 7 of 16. A flow that leaves that branch for the filter contradicts no hop, which may be why. Asking that three quarters of the flows have moved was no cure. The test is `TestKnownAFirewallAndARehashGetASilentBranchNamed`.

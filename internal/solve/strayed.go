@@ -35,7 +35,8 @@ func (v *view) strayedAt(c *claim) netip.Addr {
 func (v *view) movedUnseen(router netip.Addr, stopped []*witness) bool {
 	carried := v.wasDeadEnd(router) // A later trial has a later onset.
 	blind := keep(stopped, func(w *witness) bool {
-		return w.Flow.Moved && w.path[v.stop(w)+1].hole() && (w.Flow.Since >= v.Onset.Add(-v.Patience) || carried)
+		worked := slices.ContainsFunc(w.Past, func(b bygone) bool { return b.At >= w.Flow.Since && b.Count.K < b.Count.N })
+		return w.Flow.Moved && !worked && w.path[v.stop(w)+1].hole() && (w.Flow.Since >= v.Onset.Add(-v.Patience) || carried)
 	})
 	return 2*len(blind) > len(stopped)
 }

@@ -9,6 +9,8 @@ import (
 
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/scenario"
+	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
 )
 
@@ -64,6 +66,30 @@ func TestAFirewallAndARehashGetNoHealthyLinkNamed(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(0, 0, "a-m0", 1, 0.1), rehashed(60, "a")}
 	check(t, ending{links: threeBranches, small: true, events: events, to: 100, want: namesOnly(viaM0)}.run(t))
+}
+
+// besideSilence plays a day on which m1 answers nothing.
+func besideSilence(t *testing.T, later uint64, events ...object) (named bool, problems []string) {
+	sc := ending{links: threeBranches, small: true, events: events, to: 100, later: later}.scenario(t)
+	sc.Routers[slices.IndexFunc(sc.Routers, func(r scenario.Router) bool { return r.ID == "m1" })].Silent = true
+	result, err := lab.Virtual{Scenario: sc, Cores: 1, Answered: func(a verdict.Answer) { named = named || someNamed(a.Verdicts) }}.Run(t.Context())
+	check(t, err)
+	report := score.NewJudge(sc).Score(result.History.Lines)
+	return named, report.Problems()
+}
+
+// Its flows worked after they had moved, so the hole in their paths is no sign that they went elsewhere.
+func TestALinkIntoSilenceThatDiesAfterARehashIsNamed(t *testing.T) {
+	t.Parallel()
+	if named, problems := besideSilence(t, 200, rehashed(55, "a"), lossy(60, 0, "a-m1", 1, 0)); !named || wrongClaims(problems) != nil {
+		t.Errorf("named: %v; %v", named, problems)
+	}
+}
+
+func TestKnownAFirewallAndARehashGetASilentBranchNamed(t *testing.T) {
+	t.Parallel()
+	_, problems := besideSilence(t, 232, lossy(0, 0, "a-m0", 1, 0.1), rehashed(60, "a"))
+	knownbug.MayShow(t, wrongClaims(problems))
 }
 
 func TestKnownALinkThatDropsHalfItsFlowsHasNoNameBesideADrainedOne(t *testing.T) {
