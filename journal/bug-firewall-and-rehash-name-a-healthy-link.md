@@ -14,4 +14,4 @@
 
 **Wrong guess.** At first a flow counted though it had worked since its move. A link into a silent router that died 5 s after a rehash was then named in 4 runs of 16, where it had been in all. It now is in 45 of 48: `TestALinkIntoSilenceThatDiesAfterARehashIsNamed`.
 
-**Left.** If the healthy sibling's router is silent, a healthy place is still named in 2 runs of 128, down from 7 of 16. A flow that leaves that branch for the filter contradicts no hop, which may be why. Asking that three quarters of the flows have moved was no cure. The test is `TestKnownAFirewallAndARehashGetASilentBranchNamed`.
+**Left.** If the healthy sibling's router is silent, a wrong name is still given in 2 runs of 128, down from 7 of 16. The one that was looked at is a segment over two hidden hops, where routers do answer. Its cause was not found. Asking that three quarters of the flows have moved was no cure. The test is `TestKnownAFirewallAndARehashGetAWrongNameBesideSilence`.

@@ -86,7 +86,7 @@ func TestALinkIntoSilenceThatDiesAfterARehashIsNamed(t *testing.T) {
 	}
 }
 
-func TestKnownAFirewallAndARehashGetASilentBranchNamed(t *testing.T) {
+func TestKnownAFirewallAndARehashGetAWrongNameBesideSilence(t *testing.T) {
 	t.Parallel()
 	_, problems := besideSilence(t, 232, lossy(0, 0, "a-m0", 1, 0.1), rehashed(60, "a"))
 	knownbug.MayShow(t, wrongClaims(problems))
