@@ -1,11 +1,17 @@
-# Flaps of 3 s in every 15 are cleared in a pause
-
-This bug is open.
+# Flaps of 3 s in every 15 were cleared in a pause
 
 **Found by** an independent tester, in virtual time.
 
-**How it showed.** A link is down 3 s in every 15. Its `undetermined` verdict opened at 60 s and was `cleared` at 83 s, between two outages.
+**How it showed.** A link was down 3 s in every 15. Its `undetermined` verdict opened at 60 s and was `cleared` at 83 s, between two outages. It showed on 1 seed of 16.
 
-**What is known.** It shows on 1 seed of 16. The cause has not been traced, and no fix has been tried for this case. See [the earlier work on pauses](bug-pause-taken-for-a-repair.md).
+**Cause.** A trial is dropped if other flows cross its suspect 3 s after its own fell silent. That went by what it had heard at its last look, up to 2 s before.
+The counts of an outage come all at once, as it ends. So the alarm that they raised dropped the trial that had yet to look at them.
+The verdict never learnt of the second outage, and its wait ran from the first.
 
-**Expected to fail.** `TestKnownFlapsOf3SecondsIn15AreClearedInAPause`.
+**Fix.** A trial is dropped only in a cut in which it has looked.
+
+**Test.** `TestFlapsOf3SecondsIn15KeepTheirVerdict`. None of 14 seeds clears now.
+
+**Wrong guess.** That the [wait for another burst](bug-pause-taken-for-a-repair.md) should run from the gauges' last bad probe. Another fault's echo would renew that for minutes, so it was not tried.
+
+**Cost.** After agents restart, a new trial can open up to 2 s later.

@@ -203,7 +203,8 @@ func (s *Solver) open(alarms []alarm) {
 		spoken := 0
 		for _, h := range a.witnesses {
 			if testing.any(h.Flow, func(t *trial) bool {
-				deaf[t] = deaf[t] || t.missed(&h)
+				// Only a look shows what it has heard. The counts of an outage come late, and all at once.
+				deaf[t] = deaf[t] || t.Looked == s.Now && t.missed(&h)
 				return !deaf[t] && t.speaksFor(&a, s.Now)
 			}) {
 				spoken++

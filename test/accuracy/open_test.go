@@ -67,12 +67,13 @@ func TestKnownALinkThatDropsSomeFlowsIsClearedBesideADeadOne(t *testing.T) {
 	ending{events: events, from: 65, to: 110, want: noneCleared}.mayShow(t)
 }
 
-func TestKnownFlapsOf3SecondsIn15AreClearedInAPause(t *testing.T) {
+func TestFlapsOf3SecondsIn15KeepTheirVerdict(t *testing.T) {
+	t.Parallel()
 	var events []object
 	for at := 37.0; at < 110; at += 15 {
 		events = append(events, lossy(at, at+3, "m1-n1", 1, 0))
 	}
-	ending{events: events, from: 37, to: 100, want: noneCleared, later: 13}.mayShow(t)
+	check(t, ending{links: plain, events: events, from: 37, to: 100, want: noneCleared, later: 13}.run(t))
 }
 
 func TestKnownFlapsHaveNoVerdictAfter40Seconds(t *testing.T) {
