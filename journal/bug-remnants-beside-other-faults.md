@@ -9,4 +9,4 @@
 
 **Tests.** `TestARepairClearsBesideASickAgent`, `TestLossThatEasesBesideADeadLinkKeepsItsVerdict`.
 
-**Left.** Loss that narrows to all probes of 15% of the flows, beside a dead link, was still `cleared` for 15 s on 2 of 3 start times. That is still open: see `TestKnownALinkThatDropsSomeFlowsIsClearedBesideADeadOne`.
+**Left.** Loss that narrows to all probes of 15% of the flows, beside a dead link, was still `cleared` for 15 s on 2 of 3 start times. That was [mended later](bug-remnant-passed-for-an-echo.md).

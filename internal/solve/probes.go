@@ -334,6 +334,7 @@ func (v *view) prescribe() {
 
 // ask orders what has changed in the probes that are wanted.
 func (v *view) ask(want prescription) {
+	v.wantAlibis(want)
 	v.keepUnder(want)
 	for _, m := range v.Members {
 		for _, a := range m.Arms {

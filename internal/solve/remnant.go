@@ -37,7 +37,7 @@ func (v *view) remnant(since clock.Time, doubt float64) recovery {
 			continue
 		}
 		all := w.since(since)
-		c := v.lessEcho(w, all)
+		c := v.lessEcho(w, since)
 		missed, hurt := math.Pow(1-v.Worst, c.N), c.versus(v.over(rate), v.over(rate/8))
 		swept, live, need[w] = swept+1-missed, live+oneIf(c.N > 0), missed
 		switch {
@@ -45,8 +45,8 @@ func (v *view) remnant(since clock.Time, doubt float64) recovery {
 			targets = including(targets, w.Flow.Tuple.Dst)
 		case hurt > 0:
 			open, need[w] = open+hurt, 1+hurt
-		case all.K > c.K:
-			need[w] = max(missed, all.rate()) // Only more of its probes tell an echo on a few flows from light loss on all.
+		case all.K > c.K && !v.besideHeavyLoss():
+			need[w] = max(missed, all.rate()) // Only more of its probes tell a light echo on a few flows from light loss on all.
 		}
 	}
 	switch {
@@ -81,14 +81,22 @@ func (v *view) ailing(since clock.Time, rate float64) (agent string) {
 	return agent
 }
 
-// lessEcho returns a flow's count without its loss, if that may be its replies' at another fault inside the network. A sick host has no echo.
-func (v *view) lessEcho(w *witness, c count) count {
-	if !w.oneWay && slices.ContainsFunc(v.faults, func(t *trial) bool {
-		return !t.is(v.trial) && t.Symptom == loss && t.Finding.Kind == inNetwork && v.mayEcho(w, c, &t.Finding)
-	}) {
+// lessEcho returns a flow's count since a time without its loss, if that may be its replies' at another fault inside the network. A sick host has no echo.
+func (v *view) lessEcho(w *witness, since clock.Time) count {
+	c := w.since(since)
+	if c.K > 0 && v.passesForEcho(w, c) && !v.lostOnWayOut(w, since) {
 		c.K = 0
 	}
 	return c
+}
+
+func (v *view) passesForEcho(w *witness, c count) bool {
+	return !w.oneWay && slices.ContainsFunc(v.faults, func(t *trial) bool { return v.mayHaveEcho(t) && v.mayEcho(w, c, &t.Finding) })
+}
+
+// mayHaveEcho reports whether another trial has found loss that this one's replies could cross.
+func (v *view) mayHaveEcho(t *trial) bool {
+	return !t.is(v.trial) && t.Symptom == loss && t.Finding.Kind == inNetwork
 }
 
 // mayEcho reports whether a flow loses about as much as it would if its replies crossed a fault.
@@ -112,7 +120,7 @@ func (v *view) residue(rate float64, since clock.Time, doubt float64) recovery {
 	var all count
 	var sum gains
 	for _, w := range v.panel {
-		c := v.lessEcho(w, w.since(since.Add(time.Second)))
+		c := v.lessEcho(w, since.Add(time.Second))
 		if v.limited.any(w.Flow, func(l *limit) bool { return l.Shown > 0 }) {
 			c.K = 0
 		}

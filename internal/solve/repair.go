@@ -34,6 +34,9 @@ const (
 // repair weighs whether a fault that added a rate to the panel is over, and returns since when it has eased.
 func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 	since, over := v.healed(max(rates[0], rate), bursts)
+	if !over && v.thinnedToEchoes(rate) {
+		return eased, 0
+	}
 	if !over || v.unsureSince(since) {
 		return notEased, 0
 	}
@@ -50,10 +53,11 @@ func (v *view) repair(rate float64, bursts bool) (recovery, clock.Time) {
 	// Harm that was no news needs no proof, and its finding hides other faults.
 	if !v.Finding.Quiet || v.Incident != 0 {
 		doubt := 1 - v.watched(since).Seconds()/wellFor.Seconds()
+		hidden := v.disguised(since, doubt)
 		switch lesser, few, light := v.lesser(rate, since), v.remnant(since, doubt), v.residue(rate, since, doubt); {
-		case lesser >= v.Margin, few == lessened, light == lessened:
+		case lesser >= v.Margin, few == lessened, light == lessened, hidden == lessened:
 			return lessened, since
-		case lesser > -max(v.Bracket*oneIf(v.Live), 1.5*v.Witness*doubt), few == eased, light == eased:
+		case lesser > -max(v.Bracket*oneIf(v.Live), 1.5*v.Witness*doubt), few == eased, light == eased, hidden == eased:
 			return eased, since
 		}
 	}
@@ -98,7 +102,7 @@ func (v *view) lesser(rate float64, since clock.Time) float64 {
 	var sum, own gains
 	for _, w := range ws {
 		sum.add(&odds.flow(w.since(since), false).gain)
-		own.add(&odds.flow(v.lessEcho(w, w.since(since)), false).gain)
+		own.add(&odds.flow(v.lessEcho(w, since), false).gain)
 	}
 	// Replies pick their ways by another hash, so an echo spares most flows of a fault that spared none.
 	if !v.patchy && sum.evenness() <= -v.Bracket {
@@ -152,9 +156,11 @@ func lateSince(ws []*witness, since clock.Time) time.Duration {
 }
 
 // since sums a member's end-to-end probes from a time on, calm times included.
-func (m *member) since(from clock.Time) (c count) {
+func (m *member) since(from clock.Time) count { return m.sinceAt(0, from) }
+
+func (m *member) sinceAt(ttl int, from clock.Time) (c count) {
 	for _, a := range m.Arms {
-		for i := len(a.Slots) - 1; a.TTL == 0 && i >= 0 && a.Slots[i].At >= slotOf(from); i-- {
+		for i := len(a.Slots) - 1; int(a.TTL) == ttl && i >= 0 && a.Slots[i].At >= slotOf(from); i-- {
 			c.add(a.Slots[i].Both, 1)
 			c.add(a.Slots[i].OneWay, 1)
 		}

@@ -88,6 +88,8 @@ type view struct {
 	atLast string
 	// easing is set while more probes would show sooner whether a finding is repaired.
 	easing bool
+	// doubted are the flows whose probes to the router past the suspect would tell an echo from what is left of a loss.
+	doubted []*witness
 	// patchy is set if the harm spared some flows or had no place.
 	patchy bool
 	// tested are the flows that the dose test has weighed, and these its evidence.

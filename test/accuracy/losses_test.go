@@ -88,6 +88,11 @@ func TestLossThatNarrowsBesideALighterFaultKeepsItsVerdict(t *testing.T) {
 	check(t, narrowsBeside(0.05).run(t))
 }
 
+func TestLossThatNarrowsBesideAsHeavyAFaultKeepsItsVerdict(t *testing.T) {
+	t.Parallel()
+	check(t, narrowsBeside(0.5).run(t))
+}
+
 // repairedBeside repairs a link at 90 s, while the replies of some of its flows cross another that is lossy.
 func repairedBeside(more ...object) ending {
 	back := lossy(20, 0, "m3-n3", 0.05, 0)
@@ -122,10 +127,9 @@ func TestKnownLossEndings(t *testing.T) {
 	twice := []object{lossy(30, 40, "m1-n1", 1, 0), lossy(50, 60, "m1-n1", 1, 0)}
 	elsewhere := []object{lossy(40, 70, "m1-n1", 0.3, 0), lossy(82, 0, "a-m1", 0.3, 0)}
 	for name, e := range map[string]ending{
-		"loss narrows beside a fault that is as heavy": narrowsBeside(0.5),
-		"a link is repaired beside a lossy way back":   repairedBeside(),
-		"a first pause follows a long spell":           {links: plain, events: twice, from: 40, to: 60, want: someOpen},
-		"a pause is far longer than those before":      {links: plain, events: append(flaps(70), lossy(120, 122, "m1-n1", 1, 0)), from: 70, to: 122, want: someOpen},
+		"a link is repaired beside a lossy way back": repairedBeside(),
+		"a first pause follows a long spell":         {links: plain, events: twice, from: 40, to: 60, want: someOpen},
+		"a pause is far longer than those before":    {links: plain, events: append(flaps(70), lossy(120, 122, "m1-n1", 1, 0)), from: 70, to: 122, want: someOpen},
 		"another link fails just after a repair": {links: plain, events: elsewhere, from: 81, to: 110, want: func(vs []verdict.Verdict) bool {
 			return len(vs) > 0 && noneOpen(vs[:1])
 		}},

@@ -62,9 +62,10 @@ func TestKnownANamedDelaysEchoGetsAVerdictOfItsOwn(t *testing.T) {
 	knownbug.MayShow(t, wrong)
 }
 
-func TestKnownALinkThatDropsSomeFlowsIsClearedBesideADeadOne(t *testing.T) {
+func TestALinkThatDropsSomeFlowsKeepsItsVerdictBesideADeadOne(t *testing.T) {
+	t.Parallel()
 	events := []object{lossy(15, 0, "m3-n3", 1, 0), lossy(35, 65, "m1-n1", 0.5, 0), lossy(65, 0, "m1-n1", 1, 0.15)}
-	ending{events: events, from: 65, to: 110, want: noneCleared}.mayShow(t)
+	check(t, ending{links: plain, events: events, from: 65, to: 110, want: noneCleared}.run(t))
 }
 
 func TestFlapsOf3SecondsIn15KeepTheirVerdict(t *testing.T) {
