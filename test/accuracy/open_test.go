@@ -96,3 +96,24 @@ func TestKnownHeavyLossJustAfterAnotherFaultHasNoNameIn40Seconds(t *testing.T) {
 func TestKnownHeavyLossInAFleetsFirstMinuteHasNoNameIn40Seconds(t *testing.T) {
 	ending{events: []object{lossy(20, 0, "m1-n1", 0.5, 0)}, from: 60, to: 62, want: someNamed, later: 2}.mayShow(t)
 }
+
+// putBack has a branch that is dead from 30 to 120 s drained for a while.
+func putBack(drained, back float64) ending {
+	return ending{links: narrow, events: []object{lossy(30, 120, "a-m1", 1, 0), costed(drained, back, "a-m1", 9, 9)}}
+}
+
+func TestKnownADeadBranchThatIsPutBackIsSaidToCarryNothing(t *testing.T) {
+	t.Parallel()
+	e := putBack(55, 85)
+	e.from, e.to, e.want = 115, 119, func(vs []verdict.Verdict) bool {
+		return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.Reason == verdict.Drained })
+	}
+	knownbug.MayShow(t, e.run(t))
+}
+
+func TestKnownADeadBranchThatWasPutBackLeavesAVerdictAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	e := putBack(52, 62)
+	e.from, e.to, e.want = 160, 165, noneOpen
+	knownbug.MayShow(t, e.run(t))
+}
