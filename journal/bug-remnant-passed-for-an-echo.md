@@ -21,6 +21,8 @@ The few flows that still lose can pass for bursts, whose wait uses up those 25 s
 | loses half, from 5 s before | 11 | 0 |
 | loses 30% both ways | 2 | 1 |
 
+On 14 fresh seeds, the first day was never `cleared`. The third was once, as a verdict with no name. On four more it had no second verdict by 70 s, before the loss narrows.
+
 **Wrong guesses.**
 - Asking beside a fault of 5%. One lost probe in eight then held a true repair, which cleared about 10 s later or lost its name. It now takes 12.5%.
 - Sharing the router's probes among all doubted flows. None got enough, so six are asked at a time.

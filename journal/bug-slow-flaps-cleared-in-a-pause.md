@@ -14,4 +14,8 @@ The verdict never learnt of the second outage, and its wait ran from the first.
 
 **Wrong guess.** That the [wait for another burst](bug-pause-taken-for-a-repair.md) should run from the gauges' last bad probe. Another fault's echo would renew that for minutes, so it was not tried.
 
+**Left.** On 1 of 42 fresh seeds the trial forgot the first outage as a surge, took the two for one long spell, and cleared 5 s after the second: `TestKnownFlapsWhoseFirstOutageWasForgottenAreCleared`.
+
+**Tried and failed.** Timing a pause from when heavy loss was last seen to stop, where the counts hold no earlier burst, mended that seed. It broke day 20271 of `TestLightOrClumpedLossIsNoRepair`, and was taken out.
+
 **Cost.** After agents restart, a new trial can open up to 2 s later.

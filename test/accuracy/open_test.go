@@ -68,14 +68,20 @@ func TestALinkThatDropsSomeFlowsKeepsItsVerdictBesideADeadOne(t *testing.T) {
 	check(t, ending{links: plain, events: events, from: 65, to: 110, want: noneCleared}.run(t))
 }
 
-func TestFlapsOf3SecondsIn15KeepTheirVerdict(t *testing.T) {
-	t.Parallel()
+func flapsOf3In15(later uint64) ending {
 	var events []object
 	for at := 37.0; at < 110; at += 15 {
 		events = append(events, lossy(at, at+3, "m1-n1", 1, 0))
 	}
-	check(t, ending{links: plain, events: events, from: 37, to: 100, want: noneCleared, later: 13}.run(t))
+	return ending{links: plain, events: events, from: 37, to: 100, want: noneCleared, later: later}
 }
+
+func TestFlapsOf3SecondsIn15KeepTheirVerdict(t *testing.T) {
+	t.Parallel()
+	check(t, flapsOf3In15(13).run(t))
+}
+
+func TestKnownFlapsWhoseFirstOutageWasForgottenAreCleared(t *testing.T) { flapsOf3In15(115).mayShow(t) }
 
 func TestKnownFlapsHaveNoVerdictAfter40Seconds(t *testing.T) {
 	const begins = 35
