@@ -62,18 +62,26 @@ func TestKnownANamedDelaysEchoGetsAVerdictOfItsOwn(t *testing.T) {
 	knownbug.MayShow(t, wrong)
 }
 
-func TestKnownALinkThatDropsSomeFlowsIsClearedBesideADeadOne(t *testing.T) {
+func TestALinkThatDropsSomeFlowsKeepsItsVerdictBesideADeadOne(t *testing.T) {
+	t.Parallel()
 	events := []object{lossy(15, 0, "m3-n3", 1, 0), lossy(35, 65, "m1-n1", 0.5, 0), lossy(65, 0, "m1-n1", 1, 0.15)}
-	ending{events: events, from: 65, to: 110, want: noneCleared}.mayShow(t)
+	check(t, ending{links: plain, events: events, from: 65, to: 110, want: noneCleared}.run(t))
 }
 
-func TestKnownFlapsOf3SecondsIn15AreClearedInAPause(t *testing.T) {
+func flapsOf3In15(later uint64) ending {
 	var events []object
 	for at := 37.0; at < 110; at += 15 {
 		events = append(events, lossy(at, at+3, "m1-n1", 1, 0))
 	}
-	ending{events: events, from: 37, to: 100, want: noneCleared, later: 13}.mayShow(t)
+	return ending{links: plain, events: events, from: 37, to: 100, want: noneCleared, later: later}
 }
+
+func TestFlapsOf3SecondsIn15KeepTheirVerdict(t *testing.T) {
+	t.Parallel()
+	check(t, flapsOf3In15(13).run(t))
+}
+
+func TestKnownFlapsWhoseFirstOutageWasForgottenAreCleared(t *testing.T) { flapsOf3In15(115).mayShow(t) }
 
 func TestKnownFlapsHaveNoVerdictAfter40Seconds(t *testing.T) {
 	const begins = 35
@@ -93,4 +101,25 @@ func TestKnownHeavyLossJustAfterAnotherFaultHasNoNameIn40Seconds(t *testing.T) {
 
 func TestKnownHeavyLossInAFleetsFirstMinuteHasNoNameIn40Seconds(t *testing.T) {
 	ending{events: []object{lossy(20, 0, "m1-n1", 0.5, 0)}, from: 60, to: 62, want: someNamed, later: 2}.mayShow(t)
+}
+
+// putBack has a branch that is dead from 30 to 120 s drained for a while.
+func putBack(drained, back float64) ending {
+	return ending{links: narrow, events: []object{lossy(30, 120, "a-m1", 1, 0), costed(drained, back, "a-m1", 9, 9)}}
+}
+
+func TestKnownADeadBranchThatIsPutBackIsSaidToCarryNothing(t *testing.T) {
+	t.Parallel()
+	e := putBack(55, 85)
+	e.from, e.to, e.want = 115, 119, func(vs []verdict.Verdict) bool {
+		return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.Reason == verdict.Drained })
+	}
+	knownbug.MayShow(t, e.run(t))
+}
+
+func TestKnownADeadBranchThatWasPutBackLeavesAVerdictAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	e := putBack(52, 62)
+	e.from, e.to, e.want = 160, 165, noneOpen
+	knownbug.MayShow(t, e.run(t))
 }
