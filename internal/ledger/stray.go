@@ -114,26 +114,40 @@ func (l *Ledger) salvaging() (pending bool, failure string) {
 
 // ScavengeStray visits every entry that can be read in a log that was set aside, and counts the damaged places.
 func (l *Ledger) ScavengeStray(ctx context.Context, name string, visit func(data []byte)) (damaged int, err error) {
-	return store.Scavenge(l.cfg.FS, l.path(name), func(e *pb.Entry) error {
+	return store.Scavenge(l.cfg.FS, l.path(name), proposalsTo(ctx, visit))
+}
+
+func proposalsTo(ctx context.Context, visit func(data []byte)) func(*pb.Entry) error {
+	return func(e *pb.Entry) error {
 		if replica.IsProposal(e) {
 			visit(e.GetData())
 		}
 		return ctx.Err()
-	})
+	}
 }
 
 // ReplayStray gives a state machine a log that was set aside, up to its end or its first damage.
-func (l *Ledger) ReplayStray(ctx context.Context, name string, machine StateMachine) error {
+// The entries that can be read after that go to beyond, in order.
+func (l *Ledger) ReplayStray(ctx context.Context, name string, machine StateMachine, beyond func(data []byte)) error {
+	last, err := l.replayToDamage(ctx, name, machine)
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return store.ScavengeAfter(l.cfg.FS, l.path(name), last, proposalsTo(ctx, beyond))
+}
+
+func (l *Ledger) replayToDamage(ctx context.Context, name string, machine StateMachine) (store.Position, error) {
 	stray, err := store.Open(store.Options{FS: l.cfg.FS, Dir: l.path(name)})
 	if err != nil {
-		return err
+		return store.Position{}, err
 	}
 	applier := replica.Applier{Machine: machine}
 	_, last := stray.Durable() // The last entries may have been confirmed without this node's knowing.
 	for more := true; more && err == nil; err = cmp.Or(err, ctx.Err()) {
 		more, err = applier.Step(stray, last.Index)
 	}
-	return errors.Join(err, stray.Close())
+	term, _ := stray.Term(applier.Applied) // With no term, no entry is left out for its term.
+	return store.Position{Term: term, Index: applier.Applied}, errors.Join(err, stray.Close())
 }
 
 // LeaveInStray writes a file for the operator beside a log that was set aside.

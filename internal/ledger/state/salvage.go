@@ -13,6 +13,20 @@ import (
 	"hopscope/internal/model/evidence"
 )
 
+// ApplyPastDamage is Apply for another history's log, of which earlier entries are lost. Such a state serves only for salvage.
+func (s *State) ApplyPastDamage(entry []byte) {
+	if len(entry) < entryHeaderSize || kind(entry[1]) == kindAnswer { // An answer builds on the one before.
+		return
+	}
+	if kind(entry[1]) == kindCommand {
+		// The lost commands count, or one that was refused as overtaken would take effect.
+		if c, _, err := readCommand(entry[entryHeaderSize:]); err == nil {
+			s.Commands = max(s.Commands, c.After)
+		}
+	}
+	s.Apply(entry)
+}
+
 // StrayEvidence is EvidenceEntry for an entry of the log that built s. It leaves out what that log refused as a revoked sender's.
 func (s *State) StrayEvidence(ticket Ticket, entry []byte) []byte {
 	if len(entry) < entryHeaderSize || kind(entry[1]) != kindCommand {

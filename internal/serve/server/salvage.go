@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hopscope/internal/base/wait"
-	"hopscope/internal/ledger"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/tier"
@@ -61,7 +59,7 @@ func (s *strayState) Restore(_ uint64, checkpoint io.Reader) error {
 // salvageLog takes revocations first: they are urgent, and decide whose lists may follow.
 func (n *Node) salvageLog(ctx context.Context, name string) error {
 	stray := strayState{state.New()}
-	if err := n.ledger.ReplayStray(ctx, name, &stray); err != nil && !errors.Is(err, ledger.ErrCorrupt) {
+	if err := n.ledger.ReplayStray(ctx, name, &stray, func(entry []byte) { stray.ApplyPastDamage(entry) }); err != nil {
 		return err
 	}
 	if !n.awaitCurrent(ctx) {
@@ -80,7 +78,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	commits.SetLimit(salvageWindow)
 	var recovered, refused atomic.Int64
 	damaged, err := n.ledger.ScavengeStray(ctx, name, func(data []byte) {
-		n.salvageRevocation(ctx, state.Revocation(data), lag) // It may lie beyond damage.
+		n.salvageRevocation(ctx, state.Revocation(data), lag) // It may lie in a file that the replay did not follow.
 		ticket := newTicket()
 		if entry := stray.StrayEvidence(ticket, data); entry != nil && !n.holds(entry) {
 			n.inspect(func(s *state.State) { entry = s.Reopening(stray.State, entry) })

@@ -237,3 +237,36 @@ func TestASiteThatCameBackInAStrayLogIsListed(t *testing.T) {
 		}
 	})
 }
+
+func TestDamageInAStrayLogHidesNoLaterListOrRetirement(t *testing.T) {
+	own, stray := twoHistories(t)
+	const older, newer = "192.0.2.1\n", "192.0.2.1\n192.0.2.2\n"
+	stray.do(putForbidden(older), nil)
+	stray.do(post(testBatch("rotten", 1, 0)), nil)
+	stray.do(putForbidden(newer), nil)
+	stray.do(post(testBatch("closed", 1, 0)), nil)
+	own.do(post(testBatch("closed", 1, 0)), nil)
+	stray.do(client.Request{Method: http.MethodDelete, Path: api.PathSites + "/closed"}, nil)
+	stray[0].stop()
+	dir := stray[0].settings.Ledger.Dir
+	for _, checkpoint := range must(filepath.Glob(filepath.Join(dir, "*.checkpoint"))) {
+		if err := os.Remove(checkpoint); err != nil {
+			t.Fatal(err)
+		}
+	}
+	file := must(filepath.Glob(filepath.Join(dir, "*.log")))[0]
+	content := must(os.ReadFile(file))
+	content[bytes.Index(content, []byte("rotten"))]++
+	if err := os.WriteFile(file, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	own[0].takeStray(stray[0])
+	if inForce := must(own[0].setting(api.Forbidden)); string(inForce) != newer {
+		t.Errorf("%q is in force", inForce)
+	}
+	own[0].inspect(func(s *state.State) {
+		if s.Sites["closed"] != nil {
+			t.Error("the retired site is active")
+		}
+	})
+}
