@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"hopscope/internal/model/clock"
 )
@@ -84,12 +85,14 @@ func (c *Core) HoldsLastCopy(addr string) bool {
 	holder, fetching := c.account(addr), false
 	if holder == nil || holder.Salvaging {
 		return holder != nil
+	} else if c.cutOff(holder) {
+		return false
 	}
 	for _, voter := range c.known.Voters {
 		switch h := c.account(voter); {
 		case h == nil || voter == addr || h.Leaving: // A drained voter's disk may be about to go too.
 		case h.Last.Index < holder.Checkpoint: // It may be sent that checkpoint, and skip the entries before.
-			fetching = true
+			fetching = fetching || h.Refusing != NoSpace
 		case h.First <= holder.First || !h.Filling && !h.Cramped:
 			return false
 		case h.Filling:
@@ -97,4 +100,13 @@ func (c *Core) HoldsLastCopy(addr string) bool {
 		}
 	}
 	return fetching
+}
+
+// cutOff reports that a node's entries end, for lack of room, before those of every voter that has room begin.
+// Old entries are fetched newest first, so no fetch will get to them.
+func (c *Core) cutOff(holder *Hello) bool {
+	return holder.Refusing == NoSpace && !slices.ContainsFunc(c.known.Voters, func(voter string) bool {
+		h := c.account(voter)
+		return h != nil && h.Refusing != NoSpace && h.First <= holder.Committed.Index+1
+	})
 }

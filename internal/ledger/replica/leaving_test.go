@@ -25,3 +25,30 @@ func TestAVoterWithNoRoomIsNoSecondCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingWaitsForAFetchThatAFullDiskRulesOut(t *testing.T) {
+	at := func(index uint64) store.Position { return store.Position{Index: index} }
+	sound := Hello{First: 1, Checkpoint: 90, Committed: at(100), Last: at(100)}
+	full := Hello{First: 1, Checkpoint: 30, Committed: at(40), Last: at(40), Cramped: true, Refusing: NoSpace}
+	behind := Hello{First: 1, Checkpoint: 30, Committed: at(40), Last: at(40)}
+	trimmed := func(first uint64) Hello { return Hello{First: first, Last: at(100), Cramped: true} }
+	filling := func(first uint64) Hello { return Hello{First: first, Last: at(100), Filling: true} }
+	for name, c := range map[string]struct {
+		holder, one, other Hello
+		last               bool
+	}{
+		"no node has the entries after the holder's": {full, trimmed(42), filling(42), false},
+		"nor has another that is full":               {full, full, filling(42), false},
+		"one has them":                               {full, trimmed(41), filling(80), true},
+		"the one that is fetching has got to them":   {full, trimmed(80), filling(41), true},
+		"the holder has room to catch up":            {behind, trimmed(80), filling(80), true},
+		"the one that is behind is full":             {sound, trimmed(80), full, false},
+		"the one that is behind has room":            {sound, trimmed(80), behind, true},
+	} {
+		core := Core{addr: "worker", known: Membership{Voters: []string{"holder", "one", "other"}}}
+		core.peer("holder").hello, core.peer("one").hello, core.peer("other").hello = &c.holder, &c.one, &c.other
+		if got := core.HoldsLastCopy("holder"); got != c.last {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
