@@ -68,6 +68,9 @@ type Store struct {
 	// since a leader reads for a follower that trails, and commits nothing while it waits for the disk.
 	readBack atomic.Bool
 
+	// refused is set while Write fails for lack of room, which free bytes do not show if inodes or a quota ran out.
+	refused atomic.Bool
+
 	// layout is shared to read at an offset or delete a file, and held to replace one. It is taken before mu.
 	layout sync.RWMutex
 

@@ -52,6 +52,7 @@ func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.disk = disk
+	s.disk.Full = disk.Full || s.refused.Load()
 	s.disk.Filling, s.disk.Cramped = len(s.gaps(now, missing)) > 0, s.cramped(missing)
 	s.disk.First, s.disk.Since = s.oldest().first, s.redate(s.oldest().created)
 	for _, g := range slices.Concat(s.past, s.segments) {

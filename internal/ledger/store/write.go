@@ -34,9 +34,10 @@ type Update struct {
 }
 
 // Write makes a run of updates durable, with as few fsyncs as it can.
-func (s *Store) Write(now clock.Time, updates []Update) error {
+func (s *Store) Write(now clock.Time, updates []Update) (err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	defer func() { s.refused.Store(errors.Is(err, ErrNoSpace)) }()
 	if err := s.begin(now); err != nil {
 		return err
 	}
