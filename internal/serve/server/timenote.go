@@ -2,13 +2,13 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"time"
 
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
+	"hopscope/internal/ledger/store"
 	"hopscope/internal/model/clock"
 )
 
@@ -29,8 +29,9 @@ func (t timeNote) at(uptime state.Uptime) (_ clock.Time, known bool) {
 }
 
 func (n *Node) recallTime() {
-	var note timeNote
-	if text, err := os.ReadFile(n.timeNotePath()); err != nil || json.Unmarshal(text, &note) != nil {
+	content, _ := os.ReadFile(n.timeNotePath()) // A missing note says as little as an unsound one.
+	note, err := store.OpenNote[timeNote](content)
+	if err != nil {
 		return
 	}
 	if median, known := note.at(n.config.Uptime()); known {
@@ -48,7 +49,7 @@ func (n *Node) noteTime(ctx context.Context) {
 			continue
 		}
 		// A disk that fails is the ledger's to report.
-		if text, err := json.Marshal(note); err == nil && os.WriteFile(n.timeNotePath(), text, 0o600) == nil {
+		if os.WriteFile(n.timeNotePath(), store.SealNote(note), 0o600) == nil {
 			written = note
 		}
 	}
