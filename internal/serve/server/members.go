@@ -132,7 +132,13 @@ func (n *Node) forceRecover(w http.ResponseWriter, r *http.Request, caller auth.
 		return errHeld
 	}
 	extend(w, time.Time{})
-	return n.confirm(w, r, caller, n.ledger.ForceRecover(r.Context(), caller.ID))
+	before := n.ledger.Status()
+	err := n.ledger.ForceRecover(r.Context(), caller.ID)
+	if err == nil && before.Leader != "" && before.Waiting == "" && before.Term == n.Term() {
+		// There was nothing to recover, so no other voter has checked the caller, and this node may lack a revocation.
+		_, err = n.ReadAs(r.Context(), caller)
+	}
+	return n.confirm(w, r, caller, err)
 }
 
 // confirm answers an operator's command, and logs who gave it.
