@@ -157,12 +157,7 @@ func (s *Solver) uplinkOf(in *incident) string {
 	// The census counts the other sites' flows to this one's agents too.
 	sites := e.Sites
 	if t := s.finder(in); t != nil && len(sites) > 1 {
-		sites = nil
-		for _, m := range t.Members {
-			if !m.Flow.Peer && slices.ContainsFunc(in.Holds, func(p place) bool { return s.mostlyAcross([]*seam.Flow{m.Flow}, p) }) {
-				sites = including(sites, m.Flow.Site)
-			}
-		}
+		sites = s.sendersAmong(t.Members, in.Holds)
 	}
 	if len(sites) != 1 {
 		return ""

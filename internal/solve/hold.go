@@ -250,10 +250,7 @@ func (v *view) redraw() {
 
 // census asks how much traffic crosses the finding.
 func (v *view) census() {
-	v.Reach, v.order.Census = seam.Reach{}, nil
-	for _, p := range v.Finding.Holds {
-		v.order.Census = append(v.order.Census, v.selector(p).Through...)
-	}
+	v.Reach, v.order.Census = seam.Reach{}, v.through(v.Finding.Holds)
 	if len(v.order.Census) > 0 {
 		return
 	}

@@ -46,6 +46,7 @@ type incident struct {
 	// Counted holds the places of its findings, once it has had several, and Recount is when their census is due.
 	Counted []place
 	Recount clock.Time
+	Toll    toll
 	// Deserted is set if all its sites have been silent since it was last in sight.
 	Deserted bool
 	// Harms are what its vigils test, and Guarded is when it last needed them.
@@ -104,7 +105,8 @@ func (s *Solver) publish(passed time.Duration) []verdict.Verdict {
 	var listed []*incident
 	for _, in := range s.Incidents {
 		if s.age(in, passed) && s.update(in, folders[in.ID]) && s.age(in, 0) {
-			v := in.Verdict
+			s.survey(in, folders[in.ID].found)
+			v := in.shown()
 			if v.Watermark = s.Now; v.EndUnseen {
 				v.Ended = 0
 			}
@@ -262,10 +264,7 @@ func (s *Solver) recount(in *incident, found []*trial) {
 		in.Counted, in.Recount = holds, s.Now.Add(s.params.Patience/2)
 	}
 	if t := found[0]; in.Recount != 0 && s.Now >= in.Recount && t.Finding.Kind == inNetwork {
-		t.Reach, t.order.Census, in.Recount = seam.Reach{}, nil, 0
-		for _, p := range holds {
-			t.order.Census = append(t.order.Census, s.atlas.selector(p).Through...)
-		}
+		t.Reach, t.order.Census, in.Recount = seam.Reach{}, s.atlas.through(holds), 0
 	}
 }
 

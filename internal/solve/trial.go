@@ -89,6 +89,9 @@ type trial struct {
 	Guards bool
 	// Retry is set if the suspect has been tried before.
 	Retry bool
+	// Surveying is set from when it orders a census for its incident's toll until the next cut, whose answers surveyed sums.
+	Surveying bool
+	surveyed  seam.Reach
 
 	members  map[seam.FlowID]*member
 	marks    map[uint64]time.Duration
@@ -267,9 +270,8 @@ func (t *trial) absorb(p *seam.Panel) {
 			t.refigure(p.Counts[i].At)
 		}
 	}
-	if r := p.Reach; r != nil {
-		t.Reach.Flows, t.Reach.Share, t.Reach.PrefixCount = t.Reach.Flows+r.Flows, t.Reach.Share+r.Share, t.Reach.PrefixCount+r.PrefixCount
-		t.Reach.Sites, t.Reach.Prefixes = append(t.Reach.Sites, r.Sites...), append(t.Reach.Prefixes, r.Prefixes...)
+	if p.Reach != nil {
+		t.tally(p.Reach)
 	}
 }
 

@@ -342,10 +342,12 @@ func (s *shard) census(matches []seam.Match) *seam.Reach {
 			reach.Sites = append(reach.Sites, f.known.Site)
 		}
 		if !f.known.Peer {
-			targets = append(targets, f.target)
+			targets, reach.Senders = append(targets, f.target), append(reach.Senders, f.known.Site)
 		}
 	}
 	slices.Sort(reach.Sites)
+	slices.Sort(reach.Senders)
+	reach.Senders = slices.Compact(reach.Senders)
 	slices.SortFunc(targets, func(a, b int32) int {
 		return cmp.Or(cmp.Compare(s.targets[b].share, s.targets[a].share), cmp.Compare(a, b))
 	})

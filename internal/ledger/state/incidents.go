@@ -37,6 +37,10 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 			// Alerts are derived from the changes, so these hold all that picks an alert's labels.
 			same = same && old.Graded() == v.Severity && slices.Equal(old.ASNs, v.ASNs)
 		}
+		if same && !s.earlier() && v.Severity != verdict.Info && v.Site != old.Site {
+			// It does not come back until something else changes, so sites that come and go cannot fill the history.
+			v.Site, same = "", old.Site == ""
+		}
 		if !same {
 			change := *v
 			change.Evidence, change.Held = nil, nil

@@ -49,3 +49,14 @@ func TestHostsThatFailTogetherPageOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultThatLeavesItsSiteIsLoggedOnce(t *testing.T) {
+	l := &timeline{State: New()}
+	for i, sites := range [][]string{{"ams"}, {"ams", "fra"}, {"ams"}, {"fra"}, {"ams", "fra"}} {
+		now := float64(10 + 10*i)
+		l.solve(now, verdict.Verdict{ID: "v-1", State: verdict.Named, Place: verdict.Place{Scope: verdict.ScopeLink}, Evidence: &verdict.Evidence{To: at(now), Sites: sites}})
+	}
+	if len(l.Changes) != 2 || l.Changes[0].Site != "ams" || l.Changes[1].Site != "" {
+		t.Errorf("the changes are %+v", l.Changes)
+	}
+}

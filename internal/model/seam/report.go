@@ -104,6 +104,8 @@ type Reach struct {
 	Flows int
 	Share float64
 	Sites []string
+	// Senders are those of Sites that have a flow to a prefix, and not only to other agents.
+	Senders []string
 	// Prefixes are the heaviest, at most MaxPrefixes.
 	Prefixes []netip.Prefix
 	// PrefixCount counts a prefix that several shards watch only in part, so that shards add up.

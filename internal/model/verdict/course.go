@@ -40,8 +40,8 @@ func (v *Verdict) Follow(old *Verdict) {
 		v.Severity = old.Graded()
 	}
 	if v.Site = old.Site; v.Evidence != nil {
-		v.Site = ""
-		if sites := v.Evidence.Sites; len(sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
+		v.Site = v.Evidence.Site
+		if sites := v.Evidence.Sites; v.Site == "" && len(sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
 			v.Site = sites[0]
 		}
 	}

@@ -27,6 +27,8 @@ type Evidence struct {
 	Sites       []string       `json:"sites,omitempty"`
 	Prefixes    []netip.Prefix `json:"prefixes,omitempty"`
 	PrefixCount int            `json:"prefix_count"`
+	// Site is set if the place is on one site's way out and in, so that the other Sites suffer only towards that one.
+	Site string `json:"site,omitempty"`
 }
 
 // Counts sums end-to-end probes. Bad ones were lost, or slow in a delay verdict.

@@ -48,7 +48,7 @@ func (e *episode) follow(v *verdict.Verdict, logged bool) {
 		e.ends, e.latest = cmp.Or(e.ends, v.Watermark.Add(quiet)), v
 		return
 	}
-	if last := e.stages[len(e.stages)-1]; v.Graded().Above(last.Graded()) || otherParty(last, v) || logged && firstParty(last, v) {
+	if last := e.stages[len(e.stages)-1]; v.Graded().Above(last.Graded()) || otherParty(last, v) || logged && (firstParty(last, v) || leftSite(last, v)) {
 		e.stages = append(e.stages, v)
 	}
 	if v.State == verdict.Named || e.claim.State != verdict.Named {
@@ -62,6 +62,9 @@ func otherParty(first, now *verdict.Verdict) bool {
 	named := parties(first)
 	return len(named) > 0 && len(now.ASNs) > 0 && !slices.ContainsFunc(now.ASNs, func(asn uint32) bool { return slices.Contains(named, asn) })
 }
+
+// leftSite reports whether harm that was one site's alone is no longer. A silence on that site must not hide it.
+func leftSite(first, now *verdict.Verdict) bool { return first.Site != "" && now.Site != first.Site }
 
 // firstParty reports whether a fault that was nobody's now has a network, by which it can be routed or silenced.
 func firstParty(first, now *verdict.Verdict) bool {

@@ -169,11 +169,12 @@ func (d *Desk) probed(id topo.FlowID) bool {
 }
 
 func (d *Desk) census(matches []seam.Match) *seam.Reach {
-	reach, sites, shares := new(seam.Reach), map[string]bool{}, map[netip.Prefix]float32{}
+	reach, sites, senders, shares := new(seam.Reach), map[string]bool{}, map[string]bool{}, map[netip.Prefix]float32{}
 	for _, id := range d.place(matches).flows() {
 		f, share := &d.Map.Flows[id], d.share(id)
 		reach.Flows, reach.Share, sites[d.Map.Sites[f.Site].Name] = reach.Flows+1, reach.Share+float64(share), true
 		if !d.Tally.Flows[id].Peer {
+			senders[d.Map.Sites[f.Site].Name] = true
 			prefix := d.Prefix(f.Tuple.Dst.Addr())
 			if _, seen := shares[prefix]; !seen {
 				reach.PrefixCount += d.partOf(f)
@@ -181,7 +182,7 @@ func (d *Desk) census(matches []seam.Match) *seam.Reach {
 			shares[prefix] += share
 		}
 	}
-	reach.Sites = slices.Sorted(maps.Keys(sites))
+	reach.Sites, reach.Senders = slices.Sorted(maps.Keys(sites)), slices.Sorted(maps.Keys(senders))
 	heaviest := slices.SortedFunc(maps.Keys(shares), func(a, b netip.Prefix) int {
 		if by := cmp.Compare(shares[b], shares[a]); by != 0 {
 			return by

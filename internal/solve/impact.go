@@ -1,0 +1,134 @@
+package solve
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+// A finding is counted as it is made, but routes and weights change while it stands. What it has come to hurt
+// is added only to the verdict that goes out: filing, and so probing, goes by the count that the finding began with.
+
+// surveyEvery is how often the traffic across a named place is counted again.
+const surveyEvery = 10 * time.Second
+
+// A toll is what an incident hurts beyond its findings' first count.
+type toll struct {
+	// Since is that of the spell that it is about.
+	Since clock.Time
+	// Across is the latest census of Holds that found any flow, and Asked is when one was last ordered.
+	Holds  []place
+	Across seam.Reach
+	Asked  clock.Time
+	// Site is as in verdict.Evidence.
+	Site string
+}
+
+// survey takes in the census that was ordered a cut ago, and orders the next when it is due.
+func (s *Solver) survey(in *incident, found []*trial) {
+	tl := &in.Toll
+	if !in.InNetwork || tl.Since != in.Verdict.Since {
+		*tl = toll{Since: in.Verdict.Since}
+	}
+	if !in.InNetwork || len(found) == 0 {
+		return
+	}
+	var holds []place
+	for _, t := range found {
+		holds = append(holds, t.Finding.Holds...)
+		if t.surveyed.Flows > 0 {
+			tl.Across = t.surveyed
+		}
+	}
+	if !slices.Equal(holds, tl.Holds) {
+		// The findings' own census covers a new place.
+		tl.Holds, tl.Across, tl.Asked = holds, seam.Reach{}, s.Now
+	}
+	if t := found[0]; s.Now.Sub(tl.Asked) >= surveyEvery && t.order.Census == nil {
+		t.order.Census, t.Surveying, tl.Asked = s.atlas.through(holds), true, s.Now
+	}
+	senders := s.senders(found, tl.Across)
+	if len(senders) == 0 && found[0].Reach.Flows == 0 && tl.Site != "" {
+		return // A new finding's panel may hold nothing but flows towards that site.
+	}
+	if tl.Site = ""; len(senders) == 1 && !s.joinsOthers(found[0], senders[0]) {
+		tl.Site = senders[0]
+	}
+}
+
+// joinsOthers reports whether a flow between two other sites' agents is seen to cross the finding.
+func (s *Solver) joinsOthers(t *trial, site string) bool {
+	others := map[netip.Addr]bool{}
+	for _, m := range t.Members {
+		if m.Flow.Site != site {
+			others[m.Flow.Tuple.Src] = true
+		}
+	}
+	return slices.ContainsFunc(t.Members, func(m *member) bool {
+		return m.Flow.Site != site && others[m.Flow.Tuple.Dst] && s.acrossAny(m.Flow, t.Finding.Holds)
+	})
+}
+
+func (s *Solver) acrossAny(f *seam.Flow, places []place) bool {
+	return slices.ContainsFunc(places, func(p place) bool { return s.mostlyAcross([]*seam.Flow{f}, p) })
+}
+
+// senders returns the sites whose flows to prefixes cross the findings. Until a census is back, that goes by the panel.
+func (s *Solver) senders(found []*trial, latest seam.Reach) []string {
+	sites := slices.Clone(latest.Senders)
+	for _, t := range found {
+		if sites = append(sites, t.Reach.Senders...); t.Reach.Flows == 0 {
+			sites = append(sites, s.sendersAmong(t.Members, t.Finding.Holds)...)
+		}
+	}
+	return distinct(sites, cmp.Compare)
+}
+
+func (s *Solver) sendersAmong(members []*member, places []place) (sites []string) {
+	for _, m := range members {
+		if !m.Flow.Peer && s.acrossAny(m.Flow, places) {
+			sites = including(sites, m.Flow.Site)
+		}
+	}
+	return sites
+}
+
+// through picks the flows that cross any of the places.
+func (at *atlas) through(places []place) (matches []seam.Match) {
+	for _, p := range places {
+		matches = append(matches, at.selector(p).Through...)
+	}
+	return matches
+}
+
+// tally adds one shard's answer to the census that it is for.
+func (t *trial) tally(r *seam.Reach) {
+	sum := &t.Reach
+	if t.Surveying {
+		sum = &t.surveyed
+	}
+	sum.Flows, sum.Share, sum.PrefixCount = sum.Flows+r.Flows, sum.Share+r.Share, sum.PrefixCount+r.PrefixCount
+	sum.Sites, sum.Senders, sum.Prefixes = append(sum.Sites, r.Sites...), append(sum.Senders, r.Senders...), append(sum.Prefixes, r.Prefixes...)
+}
+
+// shown returns the verdict with its toll. That only adds to it, since a census misses the flows that a dead link cuts short.
+func (in *incident) shown() verdict.Verdict {
+	v, tl := in.Verdict, &in.Toll
+	if !in.InNetwork || v.Impact == nil || v.Evidence == nil {
+		return v
+	}
+	hurt, e := *v.Impact, *v.Evidence
+	sites := distinct(slices.Concat(e.Sites, tl.Across.Sites), cmp.Compare)
+	prefixes := distinct(slices.Concat(e.Prefixes, tl.Across.Prefixes), netip.Prefix.Compare)
+	hurt.TrafficShare, hurt.Sites = min(1, max(hurt.TrafficShare, tl.Across.Share)), max(hurt.Sites, len(sites))
+	hurt.Prefixes = max(hurt.Prefixes, len(prefixes), int(math.Ceil(tl.Across.PrefixCount-1e-6)))
+	e.Sites, e.Prefixes, e.PrefixCount = sites, prefixes[:min(len(prefixes), seam.MaxPrefixes)], hurt.Prefixes
+	v.Impact, v.Evidence, e.Site = &hurt, &e, tl.Site
+	return v
+}
