@@ -19,6 +19,8 @@ type folder struct {
 	worries       []*worry
 	// echoShare is the most traffic whose replies were seen to cross it.
 	echoShare float64
+	// echoes are the worries that were put down to those replies.
+	echoes []*worry
 }
 
 // file finds the incident of each finding and worry.
@@ -224,7 +226,7 @@ func (s *Solver) fileWorry(w *worry, folders map[int]folder) {
 	if w.Echo = w.Echo && !w.total() || s.isEcho(w, causes); w.Echo {
 		if s.absorb(w); len(causes) == 1 && w.wide() {
 			f := folders[causes[0].ID]
-			f.echoShare = max(f.echoShare, w.Reach.Share)
+			f.echoShare, f.echoes = max(f.echoShare, w.Reach.Share), append(f.echoes, w)
 			folders[causes[0].ID] = f
 		}
 		w.Incident = 0

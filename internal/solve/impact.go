@@ -26,13 +26,16 @@ type toll struct {
 	Holds  []place
 	Across seam.Reach
 	Asked  clock.Time
-	// Site is as in verdict.Evidence.
-	Site string
+	// Site and BetweenSites are as in verdict.Evidence.
+	Site         string
+	BetweenSites bool
+	// Replies holds the ends whose replies were seen to suffer, and that no census has.
+	Replies seam.Reach
 }
 
 // survey takes in the census that was ordered a cut ago, and orders the next when it is due.
-func (s *Solver) survey(in *incident, found []*trial) {
-	tl := &in.Toll
+func (s *Solver) survey(in *incident, f folder) {
+	tl, found := &in.Toll, f.found
 	if !in.InNetwork || tl.Since != in.Verdict.Since {
 		*tl = toll{Since: in.Verdict.Since}
 	}
@@ -57,8 +60,31 @@ func (s *Solver) survey(in *incident, found []*trial) {
 	if len(senders) == 0 && found[0].Reach.Flows == 0 && tl.Site != "" {
 		return // A new finding's panel may hold nothing but flows towards that site.
 	}
-	if tl.Site = ""; len(senders) == 1 && !s.joinsOthers(found[0], senders[0]) {
+	if found[0].Reach.Flows > 0 && len(f.echoes) > 0 {
+		counted := in.shown().Evidence
+		for _, w := range f.echoes {
+			tl.hear(w, senders, counted)
+		}
+	}
+	tl.Site, tl.BetweenSites = "", len(senders) == 0 && s.uplinkOf(in) == ""
+	if len(senders) == 1 && !s.joinsOthers(found[0], senders[0]) && !slices.ContainsFunc(tl.Replies.Sites, func(site string) bool { return site != senders[0] }) {
 		tl.Site = senders[0]
+	}
+}
+
+// hear notes the ends of an echo's flows that have not been counted. One or two may have lost a probe by chance.
+func (tl *toll) hear(w *worry, senders []string, counted *verdict.Evidence) {
+	const least = 3
+	missed := slices.DeleteFunc(slices.Clone(w.Sufferers), func(f *seam.Flow) bool {
+		return f.Peer || counted == nil || slices.Contains(senders, f.Site) && (len(counted.Prefixes) < counted.PrefixCount || slices.Contains(counted.Prefixes, f.Prefix))
+	})
+	if len(missed) < least {
+		return
+	}
+	for _, f := range missed {
+		if tl.Replies.Sites = including(tl.Replies.Sites, f.Site); len(tl.Replies.Prefixes) < seam.MaxPrefixes {
+			tl.Replies.Prefixes = including(tl.Replies.Prefixes, f.Prefix)
+		}
 	}
 }
 
@@ -124,11 +150,12 @@ func (in *incident) shown() verdict.Verdict {
 		return v
 	}
 	hurt, e := *v.Impact, *v.Evidence
-	sites := distinct(slices.Concat(e.Sites, tl.Across.Sites), cmp.Compare)
-	prefixes := distinct(slices.Concat(e.Prefixes, tl.Across.Prefixes), netip.Prefix.Compare)
+	sites := distinct(slices.Concat(e.Sites, tl.Across.Sites, tl.Replies.Sites), cmp.Compare)
+	prefixes := distinct(slices.Concat(e.Prefixes, tl.Across.Prefixes, tl.Replies.Prefixes), netip.Prefix.Compare)
 	hurt.TrafficShare, hurt.Sites = min(1, max(hurt.TrafficShare, tl.Across.Share)), max(hurt.Sites, len(sites))
 	hurt.Prefixes = max(hurt.Prefixes, len(prefixes), int(math.Ceil(tl.Across.PrefixCount-1e-6)))
 	e.Sites, e.Prefixes, e.PrefixCount = sites, prefixes[:min(len(prefixes), seam.MaxPrefixes)], hurt.Prefixes
-	v.Impact, v.Evidence, e.Site = &hurt, &e, tl.Site
+	e.Site, e.BetweenSites, e.Echoed = tl.Site, tl.BetweenSites, len(tl.Replies.Sites) > 0
+	v.Impact, v.Evidence = &hurt, &e
 	return v
 }

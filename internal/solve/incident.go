@@ -105,7 +105,7 @@ func (s *Solver) publish(passed time.Duration) []verdict.Verdict {
 	var listed []*incident
 	for _, in := range s.Incidents {
 		if s.age(in, passed) && s.update(in, folders[in.ID]) && s.age(in, 0) {
-			s.survey(in, folders[in.ID].found)
+			s.survey(in, folders[in.ID])
 			v := in.shown()
 			if v.Watermark = s.Now; v.EndUnseen {
 				v.Ended = 0

@@ -38,3 +38,15 @@ func TestADeadUplinkStaysItsSitesAlone(t *testing.T) {
 		want: namedAnd(func(v *verdict.Verdict) bool { return v.Site == "site0" }),
 	}.run(t))
 }
+
+func TestAFaultOnTheWayOfRepliesIsNotOneSites(t *testing.T) {
+	t.Parallel()
+	// Only site5's traces cross n1>m1, which a quarter of the replies to all other sites do.
+	check(t, ending{
+		links:  "s0-a s1-a s2-a s3-a s4-a s5-z " + branches + lastHops,
+		events: []object{{"at_s": 30, "kind": "link_loss", "link": "m1-n1", "from": "n1", "loss": 0.1}}, from: 65, to: 70,
+		want: namedAnd(func(v *verdict.Verdict) bool {
+			return v.Site == "" && v.Impact.Sites > 1 && v.HurtsReplies([]string{"site0"})
+		}),
+	}.run(t))
+}

@@ -98,6 +98,8 @@ type Paths struct {
 	Incidents []verdict.Verdict `json:"incidents"`
 	Sent      uint64            `json:"sent"`
 	Lost      uint64            `json:"lost"`
+	// RepliesMayCross names the open verdicts that lie on none of these ways out, but may on the ways back, which no trace shows.
+	RepliesMayCross []string `json:"replies_may_cross,omitempty"`
 	// SilentSince is set if all of Sites have sent nothing for some seconds.
 	SilentSince clock.Time `json:"silent_since,omitzero"`
 }

@@ -41,7 +41,7 @@ func (v *Verdict) Follow(old *Verdict) {
 	}
 	if v.Site = old.Site; v.Evidence != nil {
 		v.Site = v.Evidence.Site
-		if sites := v.Evidence.Sites; v.Site == "" && len(sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
+		if sites := v.Evidence.Sites; v.Site == "" && !v.Evidence.BetweenSites && len(sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
 			v.Site = sites[0]
 		}
 	}

@@ -3,6 +3,7 @@ package verdict
 import (
 	"encoding/json"
 	"net/netip"
+	"slices"
 
 	"hopscope/internal/model/clock"
 )
@@ -29,6 +30,16 @@ type Evidence struct {
 	PrefixCount int            `json:"prefix_count"`
 	// Site is set if the place is on one site's way out and in, so that the other Sites suffer only towards that one.
 	Site string `json:"site,omitempty"`
+	// BetweenSites is set if only flows between agents are traced across the place. It leads to other sites, so their replies may cross it.
+	BetweenSites bool `json:"between_sites,omitempty"`
+	// Echoed is set if replies suffer with it between ends whose own flows do not cross it. Sites and Prefixes have those that were seen.
+	Echoed bool `json:"echoed,omitempty"`
+}
+
+// HurtsReplies reports whether the verdict is open, and may hurt flows of the sites that no trace leads across it.
+func (v *Verdict) HurtsReplies(sites []string) bool {
+	e := v.Evidence
+	return v.State != Cleared && e != nil && (e.BetweenSites || e.Echoed) && (e.Site == "" || slices.Contains(sites, e.Site))
 }
 
 // Counts sums end-to-end probes. Bad ones were lost, or slow in a delay verdict.

@@ -59,9 +59,9 @@ func heard(p *api.Paths) clock.Time {
 	return p.EvidenceThrough
 }
 
-// Healthy reports whether the flows have been measured, lose little, and run into no open incident. One lost probe in a few proves nothing.
+// Healthy reports whether the flows have been measured, lose little, and run into no open incident either way. One lost probe in a few proves nothing.
 func Healthy(p *api.Paths) bool {
-	return !silentSince(heard(p), p.Watermark) && openIncidents(p) == 0 && p.Sent > p.Lost && float64(p.Lost) <= max(healthyLoss*float64(p.Sent), 1)
+	return !silentSince(heard(p), p.Watermark) && openIncidents(p)+len(p.RepliesMayCross) == 0 && p.Sent > p.Lost && float64(p.Lost) <= max(healthyLoss*float64(p.Sent), 1)
 }
 
 // Health sums up all the flows that matched.
@@ -76,6 +76,8 @@ func Health(p *api.Paths) string {
 		return "Not measured: nothing here has answered, or been probed in the last two minutes."
 	case Healthy(p):
 		return "Healthy. " + loss
+	case len(p.RepliesMayCross) > 0:
+		return "No open incident lies on the way out, but replies may cross " + List(p.RepliesMayCross) + ". " + loss
 	case len(p.Incidents) > 0:
 		return Plural(len(p.Incidents), "incident has", "incidents have") + " just cleared on these paths, and none is open. " + loss
 	}

@@ -41,3 +41,10 @@ func TestAPathWithNoTimedProbesShowsNoRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestPathsWhoseRepliesMayCrossAFaultAreNotHealthy(t *testing.T) {
+	p := &api.Paths{Sent: 1000, RepliesMayCross: []string{"v-7"}}
+	if Healthy(p) || !strings.Contains(Health(p), "replies may cross v-7") {
+		t.Error(Health(p))
+	}
+}

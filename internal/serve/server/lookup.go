@@ -123,6 +123,11 @@ func (v *View) addIncidents(ctx context.Context, q api.Query, paths *api.Paths) 
 	}
 	paths.Sent, paths.Lost = found.Sent, found.Lost
 	paths.Incidents = slices.DeleteFunc(v.Answer(v.Now).Brief().Verdicts, func(other verdict.Verdict) bool { return !found.ids[other.ID] })
+	for i := range v.Verdicts {
+		if other := &v.Verdicts[i]; other.HurtsReplies(paths.Sites) && !found.ids[other.ID] {
+			paths.RepliesMayCross = append(paths.RepliesMayCross, other.ID)
+		}
+	}
 	return found.Probed, nil
 }
 
