@@ -8,6 +8,8 @@
 
 **Fix.** A place that only flows between agents cross leads to other sites, so it has no `site`, unless it is an uplink. The ends of its echoes that no census has are added to its impact, if at least three flows of one echo show them. While either holds, a look-up with no incident on its way out says that replies may cross that verdict. As with the [recount](bug-impact-frozen-at-naming.md), only the verdict that goes out changes.
 
+**Wrong guess.** On real nodes the first answer still had the label. A flow to an agent passes for one to a prefix until its first one-way result, so flows to any known agent are left out.
+
 **Tests.** `TestAFaultOnTheWayOfRepliesIsNotOneSites`, `TestPathsWhoseRepliesMayCrossAFaultAreNotHealthy`.
 
 **Cost.** No trace shows whose replies cross, so paths that the fault spares also lose their Healthy while it is open.

@@ -110,10 +110,21 @@ func (s *Solver) senders(found []*trial, latest seam.Reach) []string {
 	sites := slices.Clone(latest.Senders)
 	for _, t := range found {
 		if sites = append(sites, t.Reach.Senders...); t.Reach.Flows == 0 {
-			sites = append(sites, s.sendersAmong(t.Members, t.Finding.Holds)...)
+			sites = append(sites, s.sendersAmong(notToAgents(t.Members), t.Finding.Holds)...)
 		}
 	}
 	return distinct(sites, cmp.Compare)
+}
+
+// notToAgents also leaves out the flows that are too new to be known as Peer.
+func notToAgents(members []*member) []*member {
+	agents := map[netip.Addr]bool{}
+	for _, m := range members {
+		if agents[m.Flow.Tuple.Src] = true; m.Flow.Peer {
+			agents[m.Flow.Tuple.Dst] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return agents[m.Flow.Tuple.Dst] })
 }
 
 func (s *Solver) sendersAmong(members []*member, places []place) (sites []string) {

@@ -170,11 +170,20 @@ func (d *Desk) probed(id topo.FlowID) bool {
 
 func (d *Desk) census(matches []seam.Match) *seam.Reach {
 	reach, sites, senders, shares := new(seam.Reach), map[string]bool{}, map[string]bool{}, map[netip.Prefix]float32{}
-	for _, id := range d.place(matches).flows() {
+	// A new flow to an agent is not known as such until its first result, but others to that agent are.
+	ids, agents := d.place(matches).flows(), map[netip.Addr]bool{}
+	for _, id := range ids {
+		if d.Tally.Flows[id].Peer {
+			agents[d.Map.Flows[id].Tuple.Dst.Addr()] = true
+		}
+	}
+	for _, id := range ids {
 		f, share := &d.Map.Flows[id], d.share(id)
 		reach.Flows, reach.Share, sites[d.Map.Sites[f.Site].Name] = reach.Flows+1, reach.Share+float64(share), true
 		if !d.Tally.Flows[id].Peer {
-			senders[d.Map.Sites[f.Site].Name] = true
+			if !agents[f.Tuple.Dst.Addr()] {
+				senders[d.Map.Sites[f.Site].Name] = true
+			}
 			prefix := d.Prefix(f.Tuple.Dst.Addr())
 			if _, seen := shares[prefix]; !seen {
 				reach.PrefixCount += d.partOf(f)
