@@ -1,6 +1,6 @@
 # The cluster falls behind at Kestrel load
 
-This bug is open. It has not been run at this load since 14f837d, and it has no test, as it takes several machines.
+This bug is open. It has no test, as it takes several machines. On one machine, [a minute at that rate](bug-link-counts-unproved-at-full-load.md) from lighter agents kept every promised time.
 
 **Found by** [runs over several machines](kestrel-runs.md#with-one-solver).
 
@@ -11,4 +11,4 @@ This bug is open. It has not been run at this load since 14f837d, and it has no 
 | The largest node reached 10 GiB. | A heap over 1 GiB may double before it is collected. |
 | Agents' backlogs waited until the load stopped. | They are throttled while the solver is over 6 s behind. They stay in the spools meanwhile. |
 
-**Related.** A follower that was catching up [spent its link on checkpoints](bug-slow-link-spent-on-checkpoints.md), and copying the state [held up Raft](bug-checkpoint-held-up-raft.md). Both are mended. Neither is known to be the cause here.
+**Related.** A follower that was catching up [spent its link on checkpoints](bug-slow-link-spent-on-checkpoints.md), and copying the state [held up Raft](bug-checkpoint-held-up-raft.md). A stream also [encoded its whole backlog at once](bug-backlog-encoded-at-once.md). All three are mended. None is known to be the cause here.
