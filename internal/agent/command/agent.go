@@ -24,10 +24,10 @@ import (
 
 // ProbeFlags are shared by the commands that send probes.
 type ProbeFlags struct {
-	Targets     string  `placeholder:"FILE" help:"A file with an address or prefix on each line, then an optional weight."`
-	Forbidden   string  `placeholder:"FILE" help:"A file of addresses and prefixes never to probe."`
-	Rate        float64 `default:"667" placeholder:"N" help:"The most packets to send a second."`
-	NoIPOptions bool    `name:"no-ip-options" help:"Send no probe with an IP option. Fewer addresses are then known to share a router."`
+	Targets     string   `placeholder:"FILE" help:"A file with an address or prefix on each line, then an optional weight."`
+	Forbidden   []string `sep:"none" placeholder:"FILE" help:"A file of addresses and prefixes never to probe. Repeat it for more files."`
+	Rate        float64  `default:"667" placeholder:"N" help:"The most packets to send a second."`
+	NoIPOptions bool     `name:"no-ip-options" help:"Send no probe with an IP option. Fewer addresses are then known to share a router."`
 }
 
 // Load reads the files that the flags name.
@@ -39,8 +39,14 @@ func (f *ProbeFlags) Load() (cfg agent.Config, err error) {
 	if cfg.Targets, err = listfile.Load(f.Targets, listfile.Targets); err != nil {
 		return cfg, err
 	}
-	cfg.Forbidden, err = listfile.Load(f.Forbidden, listfile.Forbidden)
-	return cfg, err
+	for _, file := range f.Forbidden {
+		bans, err := listfile.Load(file, listfile.Forbidden)
+		if err != nil {
+			return cfg, err
+		}
+		cfg.Forbidden = append(cfg.Forbidden, bans...)
+	}
+	return cfg, nil
 }
 
 // Agent holds an agent's options.

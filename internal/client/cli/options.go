@@ -26,7 +26,20 @@ func optionSources() []kong.Option {
 			return nil, nil
 		})),
 		kong.Configuration(readOptionFile),
+		kong.KindMapper(reflect.String, kong.MapperFunc(readText)),
 	}
+}
+
+// readText refuses a second file where one is read. The first would be dropped, with all that it holds.
+func readText(ctx *kong.DecodeContext, target reflect.Value) error {
+	earlier := target.String()
+	if err := ctx.Scan.PopValueInto("string", target.Addr().Interface()); err != nil {
+		return err
+	}
+	if ctx.Value.Tag.PlaceHolder == "FILE" && earlier != "" && earlier != target.String() {
+		return fmt.Errorf("it takes one file, but was given %q and %q", earlier, target.String())
+	}
+	return nil
 }
 
 func variableOf(flag *kong.Flag) string {
@@ -87,6 +100,13 @@ func (f optionFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (a
 	}
 	if _, whole := flag.Target.Interface().(URLs); whole {
 		return list, nil
+	}
+	if flag.Target.Kind() == reflect.Slice && flag.Tag.Sep == -1 {
+		items := make([]any, len(list))
+		for i, item := range list {
+			items[i] = item
+		}
+		return items, nil
 	}
 	return strings.Join(list, ","), nil
 }

@@ -18,6 +18,8 @@ type someFlags struct {
 	Quiet   bool
 	Server  []string
 	Webhook URLs
+	Secret  string   `placeholder:"FILE"`
+	Bans    []string `sep:"none" placeholder:"FILE"`
 }
 
 func parseWithFile(t *testing.T, text string, args ...string) (someFlags, error) {
@@ -62,6 +64,24 @@ func TestAConfigFilesValuesAreTakenAsWritten(t *testing.T) {
 	for _, text := range []string{"site: [a, b]", "site: {a: b}", "server: [[a]]", "site: a\n---\nrate: 1", "site: a\n---\n---\n["} {
 		if got, err := parseWithFile(t, text); err == nil {
 			t.Errorf("%q gives %+v", text, got)
+		}
+	}
+}
+
+func TestNoFileThatIsNamedIsDropped(t *testing.T) {
+	both := someFlags{Secret: "s", Bans: []string{"a,b", "c"}}
+	for text, args := range map[string][]string{
+		"":                              {"--bans=a,b", "--bans=c", "--secret=s", "--secret=s"},
+		"bans: ['a,b', c]\nsecret: old": {"--secret=s"},
+	} {
+		got, err := parseWithFile(t, text, args...)
+		if diff := cmp.Diff(both, got); err != nil || diff != "" {
+			t.Errorf("%q: %v\n%s", text, err, diff)
+		}
+	}
+	for _, args := range [][]string{{"--secret=a", "--secret=b"}, {"--config", os.DevNull}} {
+		if got, err := parseWithFile(t, "", args...); err == nil {
+			t.Errorf("%q gives %+v", args, got)
 		}
 	}
 }
