@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (v *Verdict) hurtsHosts() bool {
 		return false
 	case v.State != Undetermined:
 		return v.State == Named && v.Scope == ScopeDestination
-	case v.Impact.Prefixes > 1, !slices.ContainsFunc(v.Candidates, func(p Place) bool { return p.Scope == ScopeDestination }):
+	case v.Impact.Prefixes > 1, !v.suspectsHost():
 		return false // Wider harm is graded by itself, after its wait for a name.
 	}
 	return slices.Contains([]string{LoneTarget, MayBeEnds, SilentLast, LastRouter, UnlikeALimit}, v.Reason) || v.Reason == MayBeLimit && v.Loss >= deadHost
@@ -39,25 +40,63 @@ func (v *Verdict) FailedWith(all []Verdict) (group []*Verdict, hurt Impact) {
 	for i := range all {
 		if o := &all[i]; v.hurtsHosts() && o.hurtsHosts() && v.beganWith(o) {
 			group = append(group, o)
-			hurt.Prefixes += o.Impact.Prefixes
-			hurt.TrafficShare = min(1, hurt.TrafficShare+o.Impact.TrafficShare)
 		}
 	}
-	return group, hurt
+	return group, harmOf(group)
+}
+
+func harmOf(group []*Verdict) (hurt Impact) {
+	for _, v := range group {
+		hurt.Prefixes += v.Impact.Prefixes
+		hurt.TrafficShare = min(1, hurt.TrafficShare+v.Impact.TrafficShare)
+	}
+	return hurt
 }
 
 func (i Impact) isOutage() bool { return i.Prefixes >= manyHosts && i.TrafficShare >= manyHostsShare }
 
-// pagedFor reports whether a verdict that began with v pages for their outage, even one that has lost its name or just cleared.
-func (v *Verdict) pagedFor(all []Verdict) bool {
+// needsPage reports whether the destinations that failed with v are an outage, without those that something pages for.
+func (v *Verdict) needsPage(all []Verdict) bool {
+	group, hurt := v.FailedWith(all)
+	if !hurt.isOutage() {
+		return false
+	}
 	for i := range all {
 		o := &all[i]
-		if o.Severity == Critical && (o.Scope == ScopeDestination || o.Scope == "") && v.beganWith(o) &&
-			(o.State != Cleared || v.Watermark.Sub(o.Ended) < clearTogether) {
-			return true
+		if o.Severity != Critical || !v.beganWith(o) || o.State == Cleared && v.Watermark.Sub(o.Ended) >= clearTogether {
+			continue
+		}
+		if o.standsForHosts() {
+			return false
+		}
+		if o.Scope == "" {
+			group = slices.DeleteFunc(group, o.takesIn)
 		}
 	}
-	return false
+	return harmOf(group).isOutage()
+}
+
+// standsForHosts reports whether a page for v is one for the hosts that failed with it, even if v has since lost its name.
+func (v *Verdict) standsForHosts() bool {
+	narrow := v.Impact == nil || v.Impact.Prefixes <= 1
+	return v.Scope == ScopeDestination || v.Scope == "" && narrow && (len(v.Candidates) == 0 || v.suspectsHost())
+}
+
+func (v *Verdict) suspectsHost() bool {
+	return slices.ContainsFunc(v.Candidates, func(p Place) bool { return p.Scope == ScopeDestination })
+}
+
+// takesIn reports whether all the prefixes of a verdict on hosts are known to be among those that v is about.
+func (v *Verdict) takesIn(hosts *Verdict) bool {
+	mine, theirs := v.prefixesConcerned(), hosts.prefixesConcerned()
+	return len(theirs) > 0 && !slices.ContainsFunc(theirs, func(p netip.Prefix) bool { return !slices.Contains(mine, p) })
+}
+
+func (v *Verdict) prefixesConcerned() (prefixes []netip.Prefix) {
+	for _, p := range v.Whereabouts() {
+		prefixes = append(prefixes, p.Prefixes...)
+	}
+	return prefixes
 }
 
 // GradeOutages makes one verdict critical for each outage that is spread over several verdicts on destinations.
@@ -82,7 +121,7 @@ func GradeOutages(all []Verdict) {
 			continue
 		}
 		tried[onset{v.Symptom, v.Since}] = true
-		if _, hurt := v.FailedWith(all); hurt.isOutage() && !v.pagedFor(all) {
+		if v.needsPage(all) {
 			v.Severity = Critical
 		}
 	}

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 )
@@ -25,6 +26,40 @@ func TestSuspectedHostsCountTowardsAnOutage(t *testing.T) {
 		all := append(slices.Repeat([]Verdict{suspected}, 11), Verdict{State: Named, Place: host, Severity: Info, Impact: &Impact{0.02, 5, 1}})
 		if GradeOutages(all); all[11].Severity != c.want || all[0].Severity != Info {
 			t.Errorf("%v: the named host is %s, and a suspected one %s", c, all[11].Severity, all[0].Severity)
+		}
+	}
+}
+
+func TestOnlyAPageAboutTheSameHostsStandsForTheirOutage(t *testing.T) {
+	prefixes := func(from, count int) (list []netip.Prefix) {
+		for i := range count {
+			list = append(list, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 1, byte(from + i)}), 24))
+		}
+		return list
+	}
+	for name, c := range map[string]struct {
+		suspect Scope
+		hurt    []netip.Prefix
+		want    Severity
+	}{
+		"other prefixes":            {ScopeLink, prefixes(100, 10), Critical},
+		"other hosts, perhaps":      {ScopeDestination, prefixes(100, 10), Critical},
+		"one of the hosts too":      {ScopeLink, prefixes(11, 10), Critical},
+		"a link that lost its name": {ScopeLink, prefixes(100, 1), Critical},
+		"the same prefixes":         {ScopeLink, prefixes(0, 12), Info},
+		"a host that lost its name": {ScopeDestination, prefixes(100, 1), Info},
+	} {
+		var all []Verdict
+		for i := range 12 {
+			all = append(all, Verdict{State: Named, Place: Place{Scope: ScopeDestination, Prefixes: prefixes(i, 1)}, Severity: Info, Impact: &Impact{0.02, 5, 1}})
+		}
+		all = append(all, Verdict{
+			State: Undetermined, Severity: Critical, Candidates: []Place{{Scope: c.suspect}},
+			Impact: &Impact{0.2, 5, len(c.hurt)}, Evidence: &Evidence{Prefixes: c.hurt},
+		})
+		GradeOutages(all)
+		if GradeOutages(all); all[0].Severity != c.want || all[1].Severity != Info {
+			t.Errorf("beside a page for %s, the first host is %s and the second %s", name, all[0].Severity, all[1].Severity)
 		}
 	}
 }
