@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,8 +29,9 @@ const (
 	readGoodFor = 5 * time.Second
 )
 
-// errRefused marks an answer that may be to what was posted, and not from a receiver that is down or busy.
-var errRefused = errors.New("it refused them")
+// errRefused marks a failure that may be due to what was posted, and not to a receiver that is down or busy.
+// Running out of time is one: fewer alerts may take less.
+var errRefused = errors.New("it did not take them")
 
 // A redirect would turn the POST into a GET, whose success delivers nothing.
 var poster = &http.Client{
@@ -109,6 +111,9 @@ func (r *receiver) post(ctx context.Context, message any) error {
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := poster.Do(request)
+	if os.IsTimeout(err) {
+		return fmt.Errorf("%w: %w", errRefused, withoutURL(err))
+	}
 	if err != nil {
 		return withoutURL(err)
 	}
@@ -117,8 +122,8 @@ func (r *receiver) post(ctx context.Context, message any) error {
 	switch code := response.StatusCode; {
 	case code/100 == 2:
 		return nil
-	case code/100 == 4 && code != http.StatusTooManyRequests, code == http.StatusInternalServerError:
-		return fmt.Errorf("%w with %s", errRefused, response.Status)
+	case code/100 == 4 && code != http.StatusTooManyRequests, code == http.StatusInternalServerError, code == http.StatusGatewayTimeout:
+		return fmt.Errorf("%w: it answered %s", errRefused, response.Status)
 	}
 	return fmt.Errorf("it answered %s", response.Status)
 }
