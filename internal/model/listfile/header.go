@@ -17,6 +17,7 @@ var (
 	entryLike   = regexp.MustCompile(`^(?i:ASN?)?\d+($|[^\pL\d])|^[[:xdigit:]]{4}:[[:xdigit:]*]`)
 	// A line with one of these is a sentence, such as "Prefixes by traffic".
 	joiningWord = regexp.MustCompile(`^(?i:a|an|the|and|or|by|with|of|per|for|in|on|then|each|our|its|their|is|are)$`)
+	wideGap     = regexp.MustCompile(`\s{2,}|\t`)
 )
 
 func isHeading(r row) bool {
@@ -109,18 +110,14 @@ type layout struct {
 	remarked bool
 }
 
-// layoutOf reads the line before the first entry, which may be a header or a mere title.
+// layoutOf reads a line before the first entry, which may be a header or a mere title.
 // If it is a header that leaves the columns in doubt, so much is said beside the best reading.
 func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt error) {
 	separator := sharedSeparator(heading, entry)
-	header, err := l.splitAt(strings.TrimLeft(heading, "# "), separator, layout{})
-	if err != nil || len(header.cells) < 2 || l.columns == nil {
-		return layout{}, nil //nolint:nilerr // A title need not split.
-	}
-	if separator == ' ' && slices.ContainsFunc(header.cells, joiningWord.MatchString) {
+	header, isTitle := l.splitHeader(heading, separator, line)
+	if isTitle {
 		return layout{}, nil
 	}
-	header.line = line
 	table = layout{header: header, meaning: slices.Repeat([]column{unknownColumn}, len(header.cells))}
 	for _, c := range l.columns {
 		at := cellsNamed(header.cells, c)
@@ -152,6 +149,24 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 		return table, err
 	}
 	return table, doubt
+}
+
+// splitHeader cuts a line into the names of columns, unless it can only be a title.
+func (l *list) splitHeader(heading string, separator rune, line int) (header row, isTitle bool) {
+	heading = strings.TrimLeft(heading, "# ")
+	header, err := l.splitAt(heading, separator, layout{})
+	if header.line = line; err != nil || len(header.cells) < 2 || l.columns == nil {
+		return header, true
+	}
+	if separator == ' ' && slices.ContainsFunc(header.cells, joiningWord.MatchString) {
+		// Wider gaps may part columns whose names have several words, such as "Seen by".
+		header.cells = wideGap.Split(strings.TrimFunc(heading, isBlank), -1)
+		if slices.ContainsFunc(header.cells, joiningWord.MatchString) || !namesAnAddress(header) || cellsNamed(header.cells, l.value) == nil {
+			return header, true
+		}
+		l.noteChange(line, "this line is now the header")
+	}
+	return header, false
 }
 
 // missesExtent refuses a header that passes over the cell which makes the first entry more than one address.

@@ -64,17 +64,12 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 	}
 	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, asnColumn, nameColumn}
 	l.value, l.valueName, l.valueHeader, l.named, l.byName = asnColumn, "the AS number", "asn", true, add
-	l.byPosition = func(r row) error {
-		f, doubt := networkFields(r)
-		if l.refuse(doubt) != nil {
-			return doubt
-		}
-		if prefixLength.MatchString(f[lengthColumn]) && noAS.MatchString(f[asnColumn]) {
-			l.noteChange(r.line, "the number is now the length of a prefix that has no AS")
-		}
-		return add(r, f)
-	}
+	lines := headerless{list: l, add: add}
+	l.byPosition = lines.take
 	err := l.read(name, r)
+	if err == nil {
+		err = lines.finish(name)
+	}
 	if err == nil && networks == nil {
 		err = l.refuse(lacking)
 	}
@@ -82,6 +77,54 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 		return nil, err
 	}
 	return networks, nil
+}
+
+const lengthAlone = "the number is now the length of a prefix that has no AS"
+
+// headerless reads networks by position.
+type headerless struct {
+	*list
+	add func(row, fields) error
+	// bare lines have only an address and what could be its length. They wait to see whether all the others are sized: have a length there.
+	bare           []row
+	sized, unsized bool
+}
+
+func (h *headerless) take(r row) error {
+	if len(r.cells) == 2 && !h.unsized && len(h.bare) < maxRows && !strings.Contains(r.cells[0], "/") &&
+		prefixLength.MatchString(r.cells[1]) && startsBlock(r.cells[0], r.cells[1]) {
+		h.bare = append(h.bare, r)
+		return nil
+	}
+	return h.use(r)
+}
+
+func (h *headerless) use(r row) error {
+	f, doubt := networkFields(r)
+	if h.refuse(doubt) != nil {
+		return doubt
+	}
+	if prefixLength.MatchString(f[lengthColumn]) && noAS.MatchString(f[asnColumn]) {
+		h.noteChange(r.line, lengthAlone)
+	}
+	if err := h.add(r, f); err != nil {
+		return err
+	}
+	h.sized, h.unsized = h.sized || f[lengthColumn] != "", h.unsized || f[lengthColumn] == ""
+	return nil
+}
+
+func (h *headerless) finish(name string) error {
+	if len(h.bare) > 0 && h.sized && !h.unsized {
+		h.noteChange(h.bare[0].line, lengthAlone)
+		return nil
+	}
+	for _, r := range h.bare {
+		if err := h.refuse(h.use(r)); err != nil {
+			return fmt.Errorf("%s:%d: %w", name, r.line, err)
+		}
+	}
+	return nil
 }
 
 // doubtNoAS refuses a line that has no AS number only because its cells are out of place.
