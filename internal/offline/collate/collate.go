@@ -53,12 +53,17 @@ func (r *Records) Each(ctx context.Context, stage string, visit func(ids []api.R
 	total := recording.Sum(r.Files)
 	r.meter.Stage(stage, int64(total.Records()))
 	var seen repeats
+	var unpacker recording.Unpacker
 	return r.sorted.merge(func(c *cursor) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		if seen.elsewhere(c.file, c.packed) {
-			r.Files[c.file].Repeated++
+			record, err := unpacker.Unpack(c.packed)
+			if err != nil {
+				return err
+			}
+			r.Files[c.file].Repeat(record)
 			r.meter.Add(1)
 			return nil
 		}

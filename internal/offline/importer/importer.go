@@ -29,7 +29,7 @@ const (
 // Result describes a finished import.
 type Result struct {
 	Files []recording.Summary
-	// Results is all that the files hold, and Added those that the cluster
+	// Results is all that the files hold, each once, and Added those that the cluster
 	// confirmed as new. It held the others already.
 	Results, Added uint64
 	// Status has a watermark that covers the files.
@@ -45,14 +45,15 @@ func Run(ctx context.Context, c *client.Client, paths []string, patience time.Du
 	}
 	defer records.Close()
 	s := sender{client: c, patience: patience, meter: meter}
-	result := &Result{Files: records.Files, Results: recording.Sum(records.Files).Results}
+	result := &Result{Files: records.Files}
 	if err = s.sendAll(ctx, records); err == nil {
 		err = s.call(ctx, api.PathSettle, nil, &result.Status)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; the import is not finished, and running it again will resume it", err)
 	}
-	result.Added = s.added.Load()
+	total := recording.Sum(records.Files)
+	result.Results, result.Added = total.Results-total.RepeatedResults, s.added.Load()
 	return result, nil
 }
 

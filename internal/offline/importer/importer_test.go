@@ -132,6 +132,16 @@ func TestEachRecordCountsOnceHoweverItIsRepeated(t *testing.T) {
 	c.expect(t, 7010, "")
 }
 
+func TestWhatFilesShareIsNotSaidToHaveBeenThereAlready(t *testing.T) {
+	c := newCluster(t, false)
+	shared := records(10, "a", 3)
+	for _, added := range []uint64{35, 0} {
+		if result := c.expect(t, 35, shared, shared+records(5, "b", 1)); result.Results != 35 || result.Added != added {
+			t.Errorf("added %d of %d", result.Added, result.Results)
+		}
+	}
+}
+
 func TestAnEditedFileCountsOnlyWhatIsNew(t *testing.T) {
 	c := newCluster(t, true)
 	var lines []string

@@ -11,7 +11,7 @@ import (
 type Summary struct {
 	Path           string
 	Traces, Probes int
-	// Results is the file's share of results_counted.
+	// Results is what the file alone would add to results_counted.
 	Results uint64
 	// Loose records did not hold the flow fixed.
 	Loose int
@@ -24,6 +24,14 @@ type Summary struct {
 	Skipped map[string]int
 	// Repeated records are in an earlier file too, and were counted there.
 	Repeated int
+	// RepeatedResults is their part of Results.
+	RepeatedResults uint64
+}
+
+// Repeat notes that an earlier file has given one of this file's records.
+func (s *Summary) Repeat(r *Record) {
+	s.Repeated++
+	s.RepeatedResults += r.results()
 }
 
 func (s *Summary) skip(reason string, n int) {
@@ -58,6 +66,7 @@ func (s *Summary) Add(other *Summary) {
 	s.Traces += other.Traces
 	s.Probes += other.Probes
 	s.Results += other.Results
+	s.RepeatedResults += other.RepeatedResults
 	s.Loose += other.Loose
 	s.Undated += other.Undated
 	s.Mapping += other.Mapping
