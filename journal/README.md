@@ -154,9 +154,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A clock that was set back stopped trimming](bug-clock-set-back-delays-trimming.md)
 - [A cold fleet overruns a router's limit](bug-cold-fleet-overruns-a-limit.md)
 - [A command on a node that another command removed failed with a false cause](bug-command-on-removed-node.md)
+- [A command whose connection broke did not try the next server](bug-command-loses-its-answer.md)
 - [A configuration file changed names and split addresses](bug-config-values.md)
 - [A crash in both copies of one shard dropped every shard](bug-crash-drops-all.md)
 - [A crashed site shard lost its totals, and the first copy to speak was believed](bug-crash-and-dissent.md)
+- [A dead branch that is drained and put back ends badly](bug-dead-branch-put-back-ends-badly.md)
 - [A dead branch was forgotten when agents restarted](bug-dead-branch-after-restart.md)
 - [A dead end's verdict waited for bursts that it never had](bug-dead-end-taken-for-bursts.md)
 - [A dead host named a prefix that is only probed at it](bug-dead-host-named-another-prefix.md)
@@ -166,31 +168,35 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A delay's size never changed](bug-delay-size-frozen.md)
 - [A delay's verdict outlived its flows](bug-delay-outlived-its-flows.md)
 - [A destination was named for a fault in the network](bug-destination-without-neighbours.md)
+- [A disk with no inodes left was not shown as full](bug-no-inodes-not-shown.md)
 - [A distant year wrapped round](bug-distant-years-wrap.md)
 - [A do-not-probe list that met a full disk was never saved](bug-recalled-list-not-saved-again.md)
-- [A drained branch is named after traffic moved twice during a cut](bug-drained-branch-named-after-a-cut.md)
+- [A drained branch was named after traffic moved twice during a cut](bug-drained-branch-named-after-a-cut.md)
 - [A fast clock still won some ties](bug-ties-of-clocks.md)
 - [A fault on another link took a cleared verdict's id](bug-cleared-id-taken-by-another-fault.md)
 - [A fault on one site's uplink muted the harm of other sites](bug-uplink-muted-other-sites.md)
 - [A fault on the way out was named as a way back](bug-way-out-named-as-way-back.md)
 - [A fault repaired during an outage was given the outage's start as its end](bug-end-that-nobody-saw.md)
 - [A fault that eased was cleared](bug-eased-fault-cleared.md)
+- [A fault that replies cross was put down to the site that saw it](bug-fault-on-replies-put-down-to-one-site.md)
 - [A fault that was lost from sight ended as `merged`](bug-unseen-fault-ends-as-merged.md)
 - [A fault waited a minute to page, as if it were a limit](bug-fault-waited-as-a-limit.md)
 - [A faulty link was clear under its router's other addresses](bug-all-clear-under-another-address.md)
 - [A faulty parallel link was left out of a claim](bug-parallel-link-cleared-too-soon.md)
 - [A file imported before an upgrade could count again](bug-reimport-after-upgrade.md)
 - [A finding that gets no verdict took one away](bug-quiet-finding-ended-a-verdict.md)
-- [A firewall and a rehash get a healthy link named](bug-firewall-and-rehash-name-a-healthy-link.md)
+- [A firewall and a rehash got a healthy link named](bug-firewall-and-rehash-name-a-healthy-link.md)
 - [A firewall or the host's own NAT made every hop silent](bug-rewritten-probes.md)
 - [A firewall that had always dropped some ports paged for good](bug-firewall-taken-for-a-dead-branch.md)
 - [A flapping link's outages were forgotten as surges](bug-flap-forgotten-as-a-surge.md)
 - [A flood added over 1 GiB to a node](bug-flood-copied-as-it-waited.md)
 - [A founder with a lost disk started a second history](bug-second-history.md)
+- [A full node confirmed a revoked admin's recovery](bug-full-node-confirmed-a-revoked-recovery.md)
 - [A full policer was named once its worst flows were set aside](bug-policer-behind-peeled-flows.md)
 - [A harmless reroute ended an older delay](bug-reroute-ended-an-older-delay.md)
 - [A held-up command undid later ones](bug-held-up-commands.md)
 - [A host that moved joined two routers](bug-moved-host-joined-routers.md)
+- [A host's burst of replies was taken for a rate, and the host was named](bug-burst-taken-for-a-rate.md)
 - [A lab of Linux routers was handed over before its IPv6 addresses worked](bug-lab-ready-before-its-addresses.md)
 - [A lasting or creeping delay became normal](bug-delay-became-normal.md)
 - [A late backlog from before a reroute counted on the new path](bug-late-backlog-after-reroute.md)
@@ -203,6 +209,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link that was down 2 s in every 10 had no verdict after a minute](bug-flaps-with-no-verdict.md)
 - [A link was named on hop counts alone](bug-named-on-hop-counts.md)
 - [A link was named though the well siblings crossed it too](bug-siblings-cross-the-claim.md)
+- [A list header above a comment was passed over](bug-header-above-a-comment.md)
 - [A list that an earlier release saved was not salvaged](bug-earlier-list-not-salvaged.md)
 - [A listed prefix was known only by the address that is probed](bug-prefix-probed-at-another-address.md)
 - [A long do-not-probe list was digested for each agent](bug-forbidden-list-digested-for-each-agent.md)
@@ -211,7 +218,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A lossy router was named as one of its links](bug-router-named-as-a-link.md)
 - [A named delay's echo gets a verdict of its own](bug-delay-echo-has-its-own-verdict.md)
 - [A named fault's echo was named as a second fault](bug-echo-borne-out-by-excused-replies.md)
+- [A named fault's impact was frozen, so a warning never became a page](bug-impact-frozen-at-naming.md)
 - [A new way back cleared a delay that lasted](bug-new-way-back-cleared-a-delay.md)
+- [A node blamed others for its own stall, and tests failed by chance](bug-tests-that-fail-in-a-stall.md)
 - [A node on a slow link was sent one checkpoint after another](bug-slow-link-never-catches-up.md)
 - [A node that was catching up spent its link on checkpoints](bug-slow-link-spent-on-checkpoints.md)
 - [A page resolved and fired every 30 s](bug-page-flaps-after-its-network-returns.md)
@@ -221,6 +230,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A plan could come from an abandoned history](bug-plan-from-another-history.md)
 - [A policer in a recording passed for a fault](bug-policer-in-a-recording.md)
 - [A policer was named on the strength of other loss](bug-policer-among-other-loss.md)
+- [A proof listed flows with no path as avoiding the place](bug-pathless-flow-in-a-proof.md)
+- [A quarter of faults get no name, and some no verdict](bug-faults-with-no-name.md)
 - [A receiver that was away never heard of a fault, or of its end](bug-alerts-lost-in-an-outage.md)
 - [A recording named a repaired fault again](bug-repaired-fault-named-again.md)
 - [A recording named the wrong direction](bug-direction-in-a-recording.md)
@@ -243,7 +254,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A revoked sender's batch was counted](bug-revoked-senders-batch-counts.md)
 - [A right name lost its way back, and became false](bug-way-back-dropped-by-luck.md)
 - [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
+- [A row with no origin stopped upgraded nodes](bug-empty-origin-stopped-an-upgrade.md)
+- [A salvage can fill a small disk (open)](bug-salvage-fills-a-small-disk.md)
 - [A search for `v-7.1` opened `v-7`](bug-search-dropped-the-generation.md)
+- [A second --forbidden dropped the first file](bug-second-file-dropped.md)
 - [A second YAML document was passed over](bug-second-yaml-document.md)
 - [A second fault was taken for a named one's echo](bug-second-fault-taken-for-an-echo.md)
 - [A second link into a router with one address had no verdict](bug-two-links-into-one-address.md)
@@ -255,10 +269,14 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A sick agent's finding took away a verdict that several agents bore out](bug-sick-agent-took-a-verdict.md)
 - [A site that lost every probe looked well](bug-dark-site-looked-well.md)
 - [A slow clock backdated a revoked admin's revocation](bug-slow-clock-backdates-a-stray-revocation.md)
+- [A slow link made a voter keep the whole log in memory](bug-slow-checkpoint-holds-the-log.md)
+- [A slow webhook heard no more ends](bug-slow-webhook-heard-no-ends.md)
 - [A span over a limited router is scored as nonexistent](bug-span-over-a-limited-router.md)
 - [A spoilt copy kept answering while a replay judged it](bug-spoilt-copy-kept-answering.md)
 - [A start that found damage deleted the entries after it](bug-damage-deletes-later-segments.md)
+- [A steady delay on the way to the cluster passes for a slow clock](bug-steady-delay-passes-for-an-offset.md)
 - [A stored list stopped inference, or changed its meaning](bug-stored-list-stopped-inference.md)
+- [A stream to a peer encoded its whole backlog before it sent a byte](bug-backlog-encoded-at-once.md)
 - [A target that died under an outage was taken for one that was always dead](bug-dead-target-after-an-outage.md)
 - [A target was named while a way back hurt its neighbours too](bug-target-named-beside-a-way-back.md)
 - [A trial waited 30 s for flows that were gone](bug-trial-outlives-its-flows.md)
@@ -273,6 +291,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A worker and `--listen :PORT`](bug-worker-and-a-node-with-no-address.md)
 - [A wrong map cleared the faulty link](bug-branches-joined-as-one-router.md)
 - [A wrongly joined address hid a router's limit](bug-joined-address-hid-a-limit.md)
+- [After a restart, nothing probed an open verdict's dead flows](bug-restart-hid-the-dead-flows.md)
 - [After a restore, the map kept old paths and cleared a dead link](bug-old-paths-after-a-rollback.md)
 - [After a rollback and an outage, a dead link was still cleared](bug-cleared-beyond-a-gap.md)
 - [After an outage or a restore, a healthy idle link was named](bug-named-on-old-paths.md)
@@ -284,12 +303,15 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An accepted loss took one survivor's fast clock for good](bug-recovery-took-a-fast-clock.md)
 - [An address that flows enter from both sides passed for one link](bug-address-entered-from-both-sides.md)
 - [An agent did not follow its host to a new address](bug-host-renumbered.md)
+- [An import counted what its files share as there already](bug-import-counted-overlap-as-known.md)
 - [An import hid a dead fleet](bug-import-hid-a-dead-fleet.md)
 - [An import's flows had no bound](bug-import-flows.md)
 - [An imported probe made an unwatched link fresh](bug-import-made-a-link-fresh.md)
 - [An inherited verdict went after an hour while its fault lasted](bug-inherited-verdict-timed-out.md)
+- [An old worker kept a damaged survivor in the cluster that it had left](bug-damaged-survivor-in-its-old-cluster.md)
 - [An open verdict could vanish at a handover, or after a crash of the solver](bug-verdict-without-an-heir.md)
 - [An outage just after a gap dropped the flows' old paths](bug-outage-drops-old-paths.md)
+- [An unrelated page muted an outage of hosts](bug-unrelated-page-muted-hosts.md)
 - [An unrelated reroute took a delay for its own](bug-unrelated-reroute-took-a-delay.md)
 - [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
 - [An upgrade dropped rows of a stored list](bug-stored-list-lost-its-rows.md)
@@ -305,10 +327,12 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Commands and `audit` stopped at the wrong server](bug-commands-stop-at-one-server.md)
 - [Commands went to a revoked node](bug-commands-to-a-revoked-node.md)
 - [Copying the state for a checkpoint held up Raft](bug-checkpoint-held-up-raft.md)
+- [Credentials never expire, and curl trusts a revoked node](bug-credentials-never-expire.md)
 - [Dead flows with no calm past got no verdict](bug-harm-with-no-calm-past.md)
+- [Each link's count was not proved at 2M results/s](bug-link-counts-unproved-at-full-load.md)
 - [Each stalled reader held its own copy of a list](bug-each-reader-held-a-list.md)
 - [Files that had been through a table were refused](bug-numbers-after-a-table.md)
-- [Flaps of 3 s in every 15 are cleared in a pause](bug-slow-flaps-cleared-in-a-pause.md)
+- [Flaps of 3 s in every 15 were cleared in a pause](bug-slow-flaps-cleared-in-a-pause.md)
 - [Flaps on a timer were waited for as if they were uneven](bug-regular-flaps-taken-for-uneven.md)
 - [Flaps that slowed down were cleared while they lasted](bug-flaps-that-slow-were-cleared.md)
 - [Flows that moved onto a dead branch got its healthy sibling named](bug-flows-on-a-dead-branch.md)
@@ -322,11 +346,13 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Heavy loss passes for a limit on probes](bug-heavy-loss-passes-for-a-limit.md)
 - [Less harm, or a pause in it, passed for a repair](bug-pause-taken-for-a-repair.md)
 - [Light loss in short clumps was cleared between them](bug-clumped-loss-cleared.md)
+- [Link totals went to the wrong link after a short outage with a reroute](bug-totals-after-a-short-outage.md)
 - [Long lists, and lists in a row, stalled the cluster](bug-long-and-repeated-lists.md)
 - [Loss inside a router got its next link named](bug-loss-inside-a-router.md)
 - [Loss soon after an agent replaced its flows got no verdict](bug-loss-after-new-flows.md)
 - [Loss that eased to a little on some flows was cleared](bug-light-loss-on-some-flows-cleared.md)
 - [Loss that narrowed to a tenth of a link's flows was cleared](bug-loss-narrowed-to-few-flows.md)
+- [Lost quorums, clones and lying agents can bend a verdict](bug-verdicts-bent-by-rare-causes.md)
 - [Lost replies pulled a claim before the fault](bug-claim-ends-inside-a-tunnel.md)
 - [Named 60% loss loses its name when it halves](bug-name-lost-as-loss-halved.md)
 - [No leader when only a worker holds its own promotion](bug-only-a-worker-holds-its-promotion.md)
@@ -345,22 +371,30 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Paths that nothing probed were healthy](bug-paths-healthy-when-stale.md)
 - [Probes around a reroute were counted on the wrong links](bug-link-totals-around-a-reroute.md)
 - [Probes left by the wrong uplink](bug-two-uplinks.md)
+- [Promised times were missed under load](bug-promised-times-missed.md)
 - [Readers of links throttled each other, and every look-up](bug-link-reads-throttled.md)
 - [Reading the log could stop short](bug-log-read-stops-short.md)
 - [Removals that were asked together dropped the last copies](bug-removals-asked-together.md)
+- [Replacing a voter with a full disk hung](bug-replacing-a-full-voter-hung.md)
+- [Restored voters waited for an election for ever](bug-later-membership-after-the-roll-call.md)
 - [Results that overtook their flows' definitions were left out of links' totals](bug-overtaken-definitions.md)
 - [Results were left out of links' totals if their definition came over a minute later](bug-definition-in-a-long-backlog.md)
 - [Salvage dropped imported records](bug-salvage-drops-imported-records.md)
+- [Salvage dropped the lists and retirements beyond damage](bug-salvage-stopped-at-damage.md)
 - [Salvage from a history whose time was ahead throttled its agents](bug-salvage-throttles-agents.md)
 - [Searches missed incidents](bug-search-misses-incidents.md)
+- [Senders that take no plans got no name, or a way back's](bug-senders-that-take-no-plans.md)
 - [Siblings that crossed the fault made it a way back](bug-siblings-that-cross-the-fault.md)
 - [Sites and agents' names had no limit](bug-names-without-a-limit.md)
 - [Sites that 14f837d retired came back in a salvage](bug-old-retirements-undone-by-salvage.md)
+- [Six outside networks each got a false claim](bug-false-claims-on-outside-workloads.md)
 - [Sound agents were called clones after a long outage](bug-sound-agents-called-clones.md)
 - [Swapping each disk in turn lost raw evidence](bug-swapping-disks-loses-raw-evidence.md)
 - [Targets and AS lists were misread, and ordinary ones refused](bug-lists-misread.md)
 - [The agent overwrote the operator's do-not-probe file](bug-agent-overwrites-own-list.md)
+- [The checker took a limited host's verdict for a link fault's](bug-limited-host-tied-to-a-link-fault.md)
 - [The closed loop fell under its floor](bug-closed-loop-under-its-floor.md)
+- [The cluster falls behind at Kestrel load](bug-falls-behind-at-full-load.md)
 - [The do-not-probe list was read as less than it said](bug-forbidden-list-read-as-less.md)
 - [The end of an outage passed for a limit that follows the load](bug-flaps-learnt-as-a-limit.md)
 - [The graph and the ticket marked a healthy link](bug-healthy-link-marked.md)
@@ -368,7 +402,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The ids of imported records had no bound](bug-imported-ids-unbounded.md)
 - [The link into a router was named for a fault on its link out](bug-link-into-a-hub.md)
 - [The links after a lossy router were named](bug-router-before-silence.md)
+- [The manual contradicted itself](bug-manual-contradicted-itself.md)
 - [The model of flows traced slow links as quick](bug-model-traces-without-delay.md)
+- [The note of the time had no checksum](bug-uptime-note-had-no-checksum.md)
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
 - [The rest of a damaged file was not set aside](bug-rest-of-a-damaged-file.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
@@ -383,6 +419,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
 - [What is left of a loss was misjudged beside another fault](bug-remnants-beside-other-faults.md)
 - [What the false claims on fresh seeds were](bug-false-claims-on-fresh-seeds.md)
+- [What was left of a loss passed for another fault's echo](bug-remnant-passed-for-an-echo.md)
+- [Where routers hash alike, a bad branch back convicts a healthy one out](bug-routers-that-hash-alike.md)
 - [With one voter down, cluster time followed a drifting clock](bug-drifting-clock-took-cluster-time.md)
 - [Workers with full disks kept shards that they could not speak for](bug-full-workers.md)
 - [Wrong clocks and last copies in recovery](bug-clocks-in-recovery.md)
@@ -396,4 +434,5 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [`import` ignored its patience at the start](bug-import-patience.md)
 - [`lab chaos` did not fail on a false all-clear](bug-chaos-ignored-all-clears.md)
 - [`lab chaos` took a slow read for a verdict's end](bug-overtaken-read-taken-for-an-all-clear.md)
+- [`lab router` held back every agent after `lab agents` was killed](bug-lab-router-waits-for-killed-agents.md)
 - [`no_quorum` came over 2 s after a call that was slow to connect](bug-refusal-after-a-slow-connect.md)

@@ -6,4 +6,4 @@ A tester's list of networks began `# prefix,rank,asn` and `# exported today`. Th
 - **Fix.** The header is the last heading that names the columns, or else the last such comment. A line with a joining word is a header if its wider gaps part it into cells that name the address and the value.
 - **Test.** `TestAHeaderIsFoundAmongTheLinesBeforeTheFirstEntry`.
 - **Cost.** A stored list of this kind is now read by its header, and the log says so.
-- **Left.** `Prefix Seen by ASN` with single spaces is still a title: it has the shape of `Prefixes by AS`.
+- **Refused.** `Prefix Seen by ASN` with single spaces has the shape of the title `Prefixes by AS`. If its first entry has two numbers that could be the AS, the file is refused (`TestATitleThatMayMoveTheASNumberIsRefused`).

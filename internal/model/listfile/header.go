@@ -116,7 +116,7 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 	separator := sharedSeparator(heading, entry)
 	header, isTitle := l.splitHeader(heading, separator, line)
 	if isTitle {
-		return layout{}, nil
+		return layout{}, l.doubtTitle(strings.Fields(strings.TrimLeft(heading, "# ")), strings.Fields(entry))
 	}
 	table = layout{header: header, meaning: slices.Repeat([]column{unknownColumn}, len(header.cells))}
 	for _, c := range l.columns {
@@ -167,6 +167,18 @@ func (l *list) splitHeader(heading string, separator rune, line int) (header row
 		l.noteChange(line, "this line is now the header")
 	}
 	return header, false
+}
+
+// doubtTitle refuses a title that may be a header which puts the AS number last, where position would take another number for it.
+func (l *list) doubtTitle(words, cells []string) error {
+	if l.value != asnColumn || len(cells) < 3 || len(words) <= len(cells) || !namesAColumn(words[0], prefixColumn) ||
+		!slices.Equal(cellsNamed(words, asnColumn), []int{len(words) - 1}) {
+		return nil
+	}
+	if second, last := cells[1], cells[len(cells)-1]; strings.Contains(cells[0], "/") && whole.MatchString(second) && origins.MatchString(last) {
+		return fmt.Errorf("%.20s or %.20s may be the AS number; put two spaces between the header's columns, or remove it", second, last)
+	}
+	return nil
 }
 
 // missesExtent refuses a header that passes over the cell which makes the first entry more than one address.

@@ -31,3 +31,14 @@ func TestAHeaderIsFoundAmongTheLinesBeforeTheFirstEntry(t *testing.T) {
 		t.Errorf("forbidden: %s", got)
 	}
 }
+
+func TestATitleThatMayMoveTheASNumberIsRefused(t *testing.T) {
+	if got := networks("Prefix Seen by ASN\n10.0.0.0/8 312 64500"); !strings.HasPrefix(got, "f:1: 312 or 64500 may be the AS number") {
+		t.Error(got)
+	}
+	for _, text := range []string{"Prefixes sorted by AS\n10.0.0.0/8 64500 Example", "Prefixes sorted by AS\n10.0.0.0 8 64500"} {
+		if got := networks(text); !strings.HasPrefix(got, "[{10.0.0.0/8 64500 ") {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+}
