@@ -9,6 +9,7 @@
 **Cause.** Both are hosts that give two replies a second, which a new fleet swamps. Naming one was the product's bug, and has its own fix in the solver.
 The verdict that went was right to go. It was `undetermined`, listed only that host, reported 96% loss, and went once the limit was shown. The scorer tied any unnamed verdict to the one fault of the time.
 
-**Fix.** It ties none whose only suspect is a host that limits its replies, if its loss is ten times the fault's. Every other verdict is judged as before.
+**Fix.** An unnamed verdict may go if its only suspect is a host that limits its replies, and its loss is ten times that of an even fault. Every other end is judged as before.
+A first version did not tie such a verdict at all. A reviewer showed that this also excused one that stayed open, and a fault in bursts.
 
 **Test.** `TestALimitedHostsVerdictMayGoBesideALightFault`, with two cases that must still count as false all-clears.

@@ -42,7 +42,7 @@ func (j *Judge) followEnd(e *scenario.Event, history []verdict.Line) (allClear, 
 				stuck = fmt.Sprintf("%s was still %s %d s after the repair", v.ID, v.State, graceS)
 			}
 		}
-		ended := untie(ties, &line)
+		ended := j.untie(ties, &line, e)
 		if allClear == "" && ended != "" && j.goesOn(e, line.AtS) && !slices.ContainsFunc(line.Verdicts, func(v verdict.Verdict) bool { return j.mayBeAbout(&v, e) }) {
 			allClear = fmt.Sprintf("%s at %.1f s", ended, line.AtS)
 		}
@@ -50,14 +50,15 @@ func (j *Judge) followEnd(e *scenario.Event, history []verdict.Line) (allClear, 
 	return allClear, stuck
 }
 
-// untie drops the verdicts that are no longer open, and says how one ended, unless all ended as unconfirmed.
-func untie(ties map[string]*tie, line *verdict.Line) (ended string) {
+// untie drops the verdicts that are no longer open, and says how one ended, unless all ended as unconfirmed or as a host's limit.
+func (j *Judge) untie(ties map[string]*tie, line *verdict.Line, e *scenario.Event) (ended string) {
 	for _, id := range slices.Sorted(maps.Keys(ties)) {
 		switch i := slices.IndexFunc(line.Verdicts, func(v verdict.Verdict) bool { return v.ID == id }); {
 		case i >= 0 && line.Verdicts[i].State != verdict.Cleared:
 			continue
 		case i >= 0:
 			ended = id + " was cleared"
+		case j.isOfLimitedHost(&ties[id].last, e):
 		case ties[id].last.State == verdict.Named || line.AtS-ties[id].since < verdict.UnprobedFor.Seconds():
 			ended = id + " was gone"
 		}
@@ -82,14 +83,14 @@ func (j *Judge) isAbout(v *verdict.Verdict, e *scenario.Event, atS float64) bool
 	if atS < e.AtS && !slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool { return samePlace(&o, e) && o.AtS <= atS && o.UntilS == e.AtS }) {
 		return false
 	}
-	return j.mayBeAbout(v, e) && !j.isOfLimitedHost(v, e) && !slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool {
+	return j.mayBeAbout(v, e) && !slices.ContainsFunc(j.view.Scenario.Events, func(o scenario.Event) bool {
 		return !samePlace(&o, e) && o.AtS <= atS && atS <= end(&o)+graceS && (o.Kind == scenario.AgentLoss || j.mayBeAbout(v, &o))
 	})
 }
 
-// isOfLimitedHost reports whether a verdict suspects only one host, which limits its replies and loses far more than the fault could take.
+// isOfLimitedHost reports whether a verdict suspects only one host, which limits its replies and loses far more than an even fault could take.
 func (j *Judge) isOfLimitedHost(v *verdict.Verdict, e *scenario.Event) bool {
-	if e.Kind != scenario.LinkLoss || v.Loss < 10*e.Loss || len(v.Candidates) != 1 {
+	if e.Kind != scenario.LinkLoss || e.BurstMs > 0 || e.FlowShare > 0 || v.State != verdict.Undetermined || v.Loss < 10*e.Loss || len(v.Candidates) != 1 {
 		return false
 	}
 	suspect := &v.Candidates[0]
