@@ -171,6 +171,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A disk with no inodes left was not shown as full](bug-no-inodes-not-shown.md)
 - [A distant year wrapped round](bug-distant-years-wrap.md)
 - [A do-not-probe list that met a full disk was never saved](bug-recalled-list-not-saved-again.md)
+- [A drained branch is named beside a dead one](bug-drained-beside-a-dead-branch.md)
 - [A drained branch was named after traffic moved twice during a cut](bug-drained-branch-named-after-a-cut.md)
 - [A fast clock still won some ties](bug-ties-of-clocks.md)
 - [A fault on another link took a cleared verdict's id](bug-cleared-id-taken-by-another-fault.md)
@@ -195,6 +196,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A full policer was named once its worst flows were set aside](bug-policer-behind-peeled-flows.md)
 - [A harmless reroute ended an older delay](bug-reroute-ended-an-older-delay.md)
 - [A held-up command undid later ones](bug-held-up-commands.md)
+- [A host that dies as its agents start has no name](bug-early-dead-host-has-no-name.md)
 - [A host that moved joined two routers](bug-moved-host-joined-routers.md)
 - [A host's burst of replies was taken for a rate, and the host was named](bug-burst-taken-for-a-rate.md)
 - [A lab of Linux routers was handed over before its IPv6 addresses worked](bug-lab-ready-before-its-addresses.md)

@@ -3,8 +3,10 @@
 package accuracy
 
 import (
+	"fmt"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/model/verdict"
@@ -30,4 +32,17 @@ func TestALimitedHostIsNotNamedAsAFleetStarts(t *testing.T) {
 			check(t, err)
 		})
 	}
+}
+
+func TestKnownAHostThatDiesAsAFleetStartsHasNoName(t *testing.T) {
+	t.Parallel()
+	dies := object{"at_s": 45, "kind": "target_loss", "prefix": "10.1.3.0/24", "loss": 1}
+	sc := ending{links: threeBranches, small: true, hosted: 32, events: []object{dies}, to: 90}.scenario(t)
+	sc.ProbesPerAgentPerS = 50
+	var last []verdict.Verdict
+	_, err := lab.Virtual{Scenario: sc, Cores: 1, Answered: func(a verdict.Answer) { last = a.Verdicts }}.Run(t.Context())
+	if check(t, err); !someNamed(last) {
+		err = fmt.Errorf("the verdicts are %+v", last)
+	}
+	knownbug.Shows(t, err)
 }
