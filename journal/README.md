@@ -211,7 +211,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link that was down 2 s in every 10 had no verdict after a minute](bug-flaps-with-no-verdict.md)
 - [A link was named on hop counts alone](bug-named-on-hop-counts.md)
 - [A link was named though the well siblings crossed it too](bug-siblings-cross-the-claim.md)
-- [A list header above a comment was passed over](bug-header-above-a-comment.md)
+- [A list header above a comment is passed over](bug-header-above-a-comment.md)
 - [A list that an earlier release saved was not salvaged](bug-earlier-list-not-salvaged.md)
 - [A listed prefix was known only by the address that is probed](bug-prefix-probed-at-another-address.md)
 - [A long do-not-probe list was digested for each agent](bug-forbidden-list-digested-for-each-agent.md)
@@ -421,6 +421,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
 - [What is left of a loss was misjudged beside another fault](bug-remnants-beside-other-faults.md)
 - [What the false claims on fresh seeds were](bug-false-claims-on-fresh-seeds.md)
+- [What the last checks found in link totals, salvage and impact](bug-last-checks-of-totals-and-salvage.md)
 - [What was left of a loss passed for another fault's echo](bug-remnant-passed-for-an-echo.md)
 - [Where routers hash alike, a bad branch back convicts a healthy one out](bug-routers-that-hash-alike.md)
 - [With one voter down, cluster time followed a drifting clock](bug-drifting-clock-took-cluster-time.md)

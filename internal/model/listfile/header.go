@@ -17,7 +17,6 @@ var (
 	entryLike   = regexp.MustCompile(`^(?i:ASN?)?\d+($|[^\pL\d])|^[[:xdigit:]]{4}:[[:xdigit:]*]`)
 	// A line with one of these is a sentence, such as "Prefixes by traffic".
 	joiningWord = regexp.MustCompile(`^(?i:a|an|the|and|or|by|with|of|per|for|in|on|then|each|our|its|their|is|are)$`)
-	wideGap     = regexp.MustCompile(`\s{2,}|\t`)
 )
 
 func isHeading(r row) bool {
@@ -110,14 +109,18 @@ type layout struct {
 	remarked bool
 }
 
-// layoutOf reads a line before the first entry, which may be a header or a mere title.
+// layoutOf reads the line before the first entry, which may be a header or a mere title.
 // If it is a header that leaves the columns in doubt, so much is said beside the best reading.
 func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt error) {
 	separator := sharedSeparator(heading, entry)
-	header, isTitle := l.splitHeader(heading, separator, line)
-	if isTitle {
-		return layout{}, l.doubtTitle(strings.Fields(strings.TrimLeft(heading, "# ")), strings.Fields(entry))
+	header, err := l.splitAt(strings.TrimLeft(heading, "# "), separator, layout{})
+	if err != nil || len(header.cells) < 2 || l.columns == nil {
+		return layout{}, nil //nolint:nilerr // A title need not split.
 	}
+	if separator == ' ' && slices.ContainsFunc(header.cells, joiningWord.MatchString) {
+		return layout{}, nil
+	}
+	header.line = line
 	table = layout{header: header, meaning: slices.Repeat([]column{unknownColumn}, len(header.cells))}
 	for _, c := range l.columns {
 		at := cellsNamed(header.cells, c)
@@ -149,36 +152,6 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 		return table, err
 	}
 	return table, doubt
-}
-
-// splitHeader cuts a line into the names of columns, unless it can only be a title.
-func (l *list) splitHeader(heading string, separator rune, line int) (header row, isTitle bool) {
-	heading = strings.TrimLeft(heading, "# ")
-	header, err := l.splitAt(heading, separator, layout{})
-	if header.line = line; err != nil || len(header.cells) < 2 || l.columns == nil {
-		return header, true
-	}
-	if separator == ' ' && slices.ContainsFunc(header.cells, joiningWord.MatchString) {
-		// Wider gaps may part columns whose names have several words, such as "Seen by".
-		header.cells = wideGap.Split(strings.TrimFunc(heading, isBlank), -1)
-		if slices.ContainsFunc(header.cells, joiningWord.MatchString) || !namesAnAddress(header) || cellsNamed(header.cells, l.value) == nil {
-			return header, true
-		}
-		l.noteChange(line, "this line is now the header")
-	}
-	return header, false
-}
-
-// doubtTitle refuses a title that may be a header which puts the AS number last, where position would take another number for it.
-func (l *list) doubtTitle(words, cells []string) error {
-	if l.value != asnColumn || len(cells) < 3 || len(words) <= len(cells) || !namesAColumn(words[0], prefixColumn) ||
-		!slices.Equal(cellsNamed(words, asnColumn), []int{len(words) - 1}) {
-		return nil
-	}
-	if second, last := cells[1], cells[len(cells)-1]; strings.Contains(cells[0], "/") && whole.MatchString(second) && origins.MatchString(last) {
-		return fmt.Errorf("%.20s or %.20s may be the AS number; put two spaces between the header's columns, or remove it", second, last)
-	}
-	return nil
 }
 
 // missesExtent refuses a header that passes over the cell which makes the first entry more than one address.

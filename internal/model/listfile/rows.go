@@ -20,8 +20,6 @@ const (
 	maxRows      = 4_000_000
 	// Up to this many lines of titles and headers may come before the first entry.
 	maxHeaderLines = 5
-	// A header is looked for among so many comments before it.
-	maxComments = 100
 )
 
 // Load opens path and reads it with one of this package's readers. An empty
@@ -72,7 +70,7 @@ type list struct {
 	// byPosition reads an entry that has no header, and byName one that has.
 	byPosition func(row) error
 	byName     func(row, fields) error
-	// noteHeader, if set, is shown the first entry and each line that may be its header, comments too.
+	// noteHeader, if set, is shown the first entry and the line before it, which may be a comment.
 	noteHeader func(header, first row, comment bool)
 	// named lists have names, which may hold a # or a quote.
 	named bool
@@ -92,10 +90,11 @@ func (l *list) refuse(err error) error {
 // reading is the progress through one file.
 type reading struct {
 	*list
-	// headings and comments are the lines before the first entry.
-	headings, comments []row
-	rows               int
-	table              layout
+	headings []row
+	// heading is the last line before the first entry, at headingLine.
+	heading           string
+	headingLine, rows int
+	table             layout
 }
 
 // read calls byPosition or byName for each entry.
@@ -137,21 +136,25 @@ func (f *reading) take(text string, line int) (int, error) {
 	case f.mayBeNumbered(text) && !f.stored:
 		return line, errors.New("this line may be an entry or a comment; quote its first cell, or put a space after the #")
 	case len(entry.cells) == 0:
-		if text = strings.TrimFunc(text, isBlank); f.rows == 0 && strings.HasPrefix(text, "#") && !addressLike.MatchString(text) {
-			f.comments = append(f.comments[max(0, len(f.comments)+1-maxComments):], row{line: line, text: text})
+		if text = strings.TrimFunc(text, isBlank); f.rows == 0 && f.headings == nil && strings.HasPrefix(text, "#") && !addressLike.MatchString(text) {
+			f.heading, f.headingLine = text, line
 		}
 		return 0, nil
 	case f.rows == 0 && ruled.MatchString(text):
 		return 0, nil
 	case f.rows == 0 && f.takesHeading(entry):
-		f.headings = append(f.headings, entry)
+		f.headings, f.heading, f.headingLine = append(f.headings, entry), text, line
 		return 0, nil
 	case f.rows == maxRows && !f.stored:
 		return line, errTooLong
 	}
-	if f.rows++; f.rows == 1 {
-		if at, err := f.findHeader(entry); f.refuse(err) != nil {
-			return at, err
+	if f.rows == 0 && f.noteHeader != nil {
+		header, _ := f.split(strings.TrimLeft(f.heading, "# "), entry.separator, layout{}) // A title need not split.
+		f.noteHeader(header, entry, f.headings == nil)
+	}
+	if f.rows++; f.rows == 1 && f.heading != "" {
+		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); f.refuse(err) != nil {
+			return f.headingLine, err
 		}
 		if entry, err = f.split(text, f.table.header.separator, f.table); f.refuse(err) != nil || len(entry.cells) == 0 {
 			return line, err
@@ -169,25 +172,6 @@ func (f *reading) take(text string, line int) (int, error) {
 		}
 	}
 	return line, err
-}
-
-// findHeader takes the last heading if that names the columns, and else the last comment that does. With an error it returns the line at fault.
-func (f *reading) findHeader(first row) (at int, err error) {
-	lines := slices.Concat(f.comments, f.headings[max(0, len(f.headings)-1):])
-	for i, line := range slices.Backward(lines) {
-		if f.noteHeader != nil {
-			header, _ := f.split(strings.TrimLeft(line.text, "# "), first.separator, layout{}) // A title need not split.
-			f.noteHeader(header, first, i < len(f.comments))
-		}
-		if f.table, err = f.layoutOf(line.text, first.text, line.line); err == nil && f.table.meaning == nil {
-			continue
-		}
-		if i < len(lines)-1 && !f.table.usual() {
-			f.noteChange(line.line, "this comment is now the header")
-		}
-		return line.line, err
-	}
-	return 0, nil
 }
 
 // mayBeNumbered reports whether a line starts with a cell such as #101, in a table whose first column is not the address.
