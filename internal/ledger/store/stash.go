@@ -21,6 +21,9 @@ func (s *Store) SaveStash(name string, index uint64, content []byte) error {
 	if !held {
 		return fmt.Errorf("cannot stash entry %d, which is not in this node's log", index)
 	}
+	if _, disk := s.roomAfter(int64(len(content))); disk.Tight {
+		return ErrNoSpace
+	}
 	return s.publish(func(file io.Writer) (string, error) {
 		return name + stashSuffix, c.write(file, func(w io.Writer) error {
 			_, err := w.Write(content)

@@ -263,6 +263,18 @@ func BenchmarkCheckpoint(b *testing.B) {
 	}
 }
 
+func TestAStashNeverFillsTheDisk(t *testing.T) {
+	fs := vfs.NewMem()
+	s := started(t, fs)
+	write(t, s, 1, 1, 5)
+	// The reserve is 1 MiB, so this is short, and 1 MiB above tight.
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 12 << 20, AvailBytes: 3 << 20})
+	check(t, s.SaveStash("small", 5, make([]byte, 1<<20)))
+	if err := s.SaveStash("large", 5, make([]byte, 1<<20+1)); !errors.Is(err, ErrNoSpace) || s.Stashed("large") != 0 {
+		t.Errorf("a stash that leaves too little room gave %v", err)
+	}
+}
+
 func TestStashIsFoundOnlyBesideTheLogThatBuiltIt(t *testing.T) {
 	fs := vfs.NewMem()
 	s := started(t, fs)

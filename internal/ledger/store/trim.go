@@ -22,6 +22,8 @@ type Disk struct {
 	Cramped bool `json:"-"`
 	// Short means that room is running out, and only a newer checkpoint can make more.
 	Short bool `json:"short"`
+	// Tight means that it is nearly full, and has no room for stashes.
+	Tight bool `json:"-"`
 	// Full means that the node has stopped taking proposals for lack of room.
 	Full bool `json:"full"`
 	// Exhausted means that it takes no entries from the leader either, to keep room for a checkpoint.
@@ -80,7 +82,10 @@ func (s *Store) Hold() (release func()) {
 }
 
 // room returns how many more bytes should be free, and how bad things are.
-func (s *Store) room() (missing int64, disk Disk) {
+func (s *Store) room() (missing int64, disk Disk) { return s.roomAfter(0) }
+
+// roomAfter is what room would return once size more bytes are written.
+func (s *Store) roomAfter(size int64) (missing int64, disk Disk) {
 	usage, err := s.opts.FS.GetDiskUsage(s.opts.Dir)
 	if err != nil || usage.TotalBytes == 0 {
 		return 0, disk
@@ -91,9 +96,9 @@ func (s *Store) room() (missing int64, disk Disk) {
 		checkpoint = c.size
 	}
 	s.mu.Unlock()
-	spare, reserve := int64(usage.AvailBytes)-checkpoint, int64(min(usage.TotalBytes/12, 256<<20))
+	spare, reserve := int64(usage.AvailBytes)-size-checkpoint, int64(min(usage.TotalBytes/12, 256<<20))
 	missing = 4*reserve + checkpoint - spare
-	return missing, Disk{Short: missing > 0, Full: spare < reserve, Exhausted: spare < reserve/2}
+	return missing, Disk{Short: missing > 0, Tight: spare < 2*reserve, Full: spare < reserve, Exhausted: spare < reserve/2}
 }
 
 // retire ends a segment that fills too slowly, so that it can be trimmed in time.

@@ -107,7 +107,8 @@ func (h *Host) keepStash(ctx context.Context, id tier.ID, s *stash) error {
 		c = r.sound.Load()
 	}
 	// What a copy that turned out unsound has stashed may be unsound too.
-	if r == nil || s.of != nil && s.of != c || h.ledger.Status().Disk.Short {
+	// A disk that is only short keeps its stashes: a flood makes it so, just when a replay would take longest.
+	if r == nil || s.of != nil && s.of != c || h.ledger.Status().Disk.Tight {
 		if s.gone {
 			return nil
 		}
