@@ -191,6 +191,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A firewall that had always dropped some ports paged for good](bug-firewall-taken-for-a-dead-branch.md)
 - [A flapping link's outages were forgotten as surges](bug-flap-forgotten-as-a-surge.md)
 - [A flood added over 1 GiB to a node](bug-flood-copied-as-it-waited.md)
+- [A flood cost a node its stashes, just when a replay would take longest](bug-short-disk-dropped-stashes.md)
 - [A founder with a lost disk started a second history](bug-second-history.md)
 - [A full node confirmed a revoked admin's recovery](bug-full-node-confirmed-a-revoked-recovery.md)
 - [A full policer was named once its worst flows were set aside](bug-policer-behind-peeled-flows.md)
