@@ -12,4 +12,4 @@
 
 **Test.** `TestACommandWhoseAnswerIsLostGoesOnIfARepeatIsSafe`.
 
-**Cost.** If the first try took effect, the repeat is refused, and the command exits 1 and says so.
+**Cost.** If the first try took effect, the repeat was refused, until [tries got one name](bug-repeat-overtaken-by-itself.md).

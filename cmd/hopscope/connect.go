@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -59,13 +60,16 @@ func (f *clusterFlags) at(node string) *clusterFlags {
 func (f *clusterFlags) command(ctx context.Context, method, path string, body []byte, out any) error {
 	var errs []error
 	var after string // A repeat keeps it, and so cannot undo a later command.
-	sent := false
+	id, sent := rand.Text(), false
 	for _, node := range f.Server {
 		var status api.Status
 		err := f.at(node).get(ctx, api.PathStatus, &status)
 		if err == nil {
 			after = cmp.Or(after, strconv.FormatUint(status.Commands, 10))
-			header := func(h http.Header) { h.Set(api.HeaderAfter, after) }
+			header := func(h http.Header) {
+				h.Set(api.HeaderAfter, after)
+				h.Set(api.HeaderCommand, id)
+			}
 			err = f.at(node).send(ctx, client.Request{Method: method, Path: path, Body: body, Header: header, Timeout: time.Hour}, out)
 			if err != nil && sent {
 				err = fmt.Errorf("%w (an earlier try was not confirmed, and may have taken effect)", err)

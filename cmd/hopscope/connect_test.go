@@ -64,3 +64,25 @@ func TestACommandWhoseAnswerIsLostGoesOnIfARepeatIsSafe(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheTriesOfOneCommandShareAnID(t *testing.T) {
+	ids := make(chan string, 4)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathStatus {
+			_ = json.NewEncoder(w).Encode(api.Status{})
+		} else if ids <- r.Header.Get(api.HeaderCommand); len(ids)%2 == 1 {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	defer server.Close()
+	var f clusterFlags
+	f.Server = slices.Repeat([]string{server.Listener.Addr().String()}, 2)
+	for range 2 {
+		if err := f.command(t.Context(), http.MethodPut, api.PathSettings+"targets", nil, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if a, again, b := <-ids, <-ids, <-ids; a != again || a == b {
+		t.Errorf("the ids are %q, %q and then %q", a, again, b)
+	}
+}

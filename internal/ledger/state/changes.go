@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 )
 
 // Change is a small, rare edit. Any of its fields may be set.
@@ -21,6 +22,10 @@ type Change struct {
 	Uptime Uptime `json:"uptime,omitzero"`
 	// RetireSite stops a site from counting as behind, until it reports again.
 	RetireSite string `json:"retire_site,omitempty"`
+	// Heard goes with it, for salvage: the last batch of each start of that site's agents.
+	Heard []evidence.BatchID `json:"heard,omitempty"`
+	// Confirms names a command that has taken effect, for salvage.
+	Confirms Ticket `json:"confirms,omitempty"`
 	// ClockOffsets, unless nil, replaces the voters' logged clock offsets.
 	ClockOffsets map[string]time.Duration `json:"clock_offsets,omitzero"`
 }
@@ -34,6 +39,14 @@ type revoker struct {
 
 // ChangeEntry makes a change.
 func ChangeEntry(ticket Ticket, c Change) ([]byte, error) { return jsonEntry(kindChange, ticket, c) }
+
+// changeIn returns the change in an entry, which is empty for any other kind.
+func changeIn(entry []byte) (c Change) {
+	if len(entry) < entryHeaderSize || kind(entry[1]) != kindChange || json.Unmarshal(entry[entryHeaderSize:], &c) != nil {
+		return Change{}
+	}
+	return c
+}
 
 func (s *State) applyChange(body []byte) Outcome {
 	var c Change

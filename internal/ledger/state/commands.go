@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"hopscope/internal/model/api"
 )
@@ -16,7 +17,7 @@ type Command struct {
 	Subject string
 	// After is the count of commands that had taken effect when it was given.
 	After uint64
-	// Origin is the ticket that a command from another history had there, and otherwise 0.
+	// Origin, unless it is 0, names a command that came before under another ticket: in another history, or as its sender's earlier try.
 	Origin Ticket
 	// Partial entries overwrite nothing: they are evidence, or prepare for a later entry.
 	Partial bool
@@ -59,6 +60,9 @@ func SentBy(credential string, entry []byte) []byte {
 	return Command{Author: credential, Partial: true}.Entry(entry)
 }
 
+// name is alike for every try of a command, in every history.
+func (c Command) name(ticket Ticket) Ticket { return cmp.Or(c.Origin, ticket) }
+
 func ticketOf(entry []byte) Ticket { return Ticket(binary.LittleEndian.Uint64(entry[2:])) }
 
 // readCommand undoes Entry, given its body.
@@ -80,7 +84,7 @@ func (s *State) applyCommand(body []byte) Outcome {
 		return Outcome{Err: err}
 	}
 	switch {
-	case s.Overtaken(c) && s.Overwrites[c.Subject].Ticket == ticketOf(inner):
+	case s.Overtaken(c) && (s.Overwrites[c.Subject].Ticket == ticketOf(inner) || c.Origin != 0 && slices.Contains(s.lineage(c.Subject), c.Origin)):
 		return Outcome{}
 	case s.Revoked[c.Author]:
 		return Outcome{Err: api.Errorf(api.Unauthorized, "the credential was revoked before the request took effect")}
@@ -92,7 +96,7 @@ func (s *State) applyCommand(body []byte) Outcome {
 	// One that changed nothing counts too: an earlier one must not undo it.
 	if out.Err == nil && !c.Partial {
 		s.Commands++
-		lineage = appendBounded(lineage, cmp.Or(c.Origin, ticketOf(inner)), rememberedCommands)
+		lineage = appendBounded(lineage, c.name(ticketOf(inner)), rememberedCommands)
 		s.Overwrites[c.Subject] = overwrite{s.Commands, ticketOf(inner), c.Author, lineage}
 	}
 	return out

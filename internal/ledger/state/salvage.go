@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -12,20 +11,6 @@ import (
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
-
-// ApplyPastDamage is Apply for another history's log, of which earlier entries are lost. Such a state serves only for salvage.
-func (s *State) ApplyPastDamage(entry []byte) {
-	if len(entry) < entryHeaderSize || kind(entry[1]) == kindAnswer { // An answer builds on the one before.
-		return
-	}
-	if kind(entry[1]) == kindCommand {
-		// The lost commands count, or one that was refused as overtaken would take effect.
-		if c, _, err := readCommand(entry[entryHeaderSize:]); err == nil {
-			s.Commands = max(s.Commands, c.After)
-		}
-	}
-	s.Apply(entry)
-}
 
 // StrayEvidence is EvidenceEntry for an entry of the log that built s. It leaves out what that log refused as a revoked sender's.
 func (s *State) StrayEvidence(ticket Ticket, entry []byte) []byte {
@@ -141,12 +126,7 @@ func ChunkWithout(ticket Ticket, entry []byte, known []int, now clock.Time) ([]b
 }
 
 // Revocation returns the change in an entry. Its Revoke is "" if the entry revokes nothing.
-func Revocation(entry []byte) (c Change) {
-	if len(entry) < entryHeaderSize || kind(entry[1]) != kindChange || json.Unmarshal(entry[entryHeaderSize:], &c) != nil {
-		return Change{}
-	}
-	return c
-}
+func Revocation(entry []byte) Change { return changeIn(entry) }
 
 // Revokes reports whether an entry revokes a credential.
 func Revokes(entry []byte, id string) bool { return id != "" && Revocation(entry).Revoke == id }
@@ -217,12 +197,8 @@ func (s *State) StrayRetirements(stray *State) map[string]Command {
 			commands[name] = Command{Author: last.Author, Subject: subject, After: s.Commands}
 		}
 	}
-	for name, agent := range s.Agents {
-		for start, inc := range agent.Incarnations {
-			if !stray.Counted(evidence.BatchID{Agent: name, Incarnation: start, Seq: inc.Counted[len(inc.Counted)-1].Last}) {
-				delete(commands, agent.Site)
-			}
-		}
-	}
+	maps.DeleteFunc(commands, func(site string, _ Command) bool {
+		return slices.ContainsFunc(s.lastBatches(site), func(id evidence.BatchID) bool { return !stray.hasHeard(id) })
+	})
 	return commands
 }

@@ -18,6 +18,8 @@ import (
 // the other methods return stays valid, and must not be changed.
 type State struct {
 	data
+	// heard is the Heard of retirements that were read past damage. Only a state for salvage has any.
+	heard map[agentStart]uint64
 }
 
 // data is everything that a checkpoint holds of State.
@@ -66,7 +68,7 @@ type Totals struct {
 
 // New returns the state of an empty log.
 func New() *State {
-	return &State{data{
+	return &State{data: data{
 		Agents:       map[string]*agentRecord{},
 		Sites:        map[string]*siteRecord{},
 		Imports:      recordSet{},

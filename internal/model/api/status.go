@@ -75,6 +75,10 @@ type Found struct {
 // The command is refused if what it overwrites has been changed since.
 const HeaderAfter = "Hopscope-After"
 
+// HeaderCommand gives a random id that all tries of a command share, as they do HeaderAfter.
+// A repeat of one that has taken effect then succeeds, and changes nothing.
+const HeaderCommand = "Hopscope-Command"
+
 // Saved answers a PUT of a setting.
 type Saved struct {
 	Entries int `json:"entries"`

@@ -2,9 +2,12 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
@@ -37,6 +40,15 @@ func (n *Node) beginCommand(r *http.Request, caller auth.Principal, subject stri
 	return command, nil
 }
 
+// named gives every try of a command one Origin, if its sender asks. The content counts, so an id that is used again confirms nothing else.
+func named(command state.Command, r *http.Request, content []byte) state.Command {
+	if id := r.Header.Get(api.HeaderCommand); id != "" {
+		name := fmt.Sprintf("%q %q %q %d %d", id, command.Author, command.Subject, command.After, xxhash.Sum64(content))
+		command.Origin = state.Ticket(xxhash.Sum64String(name) | 1)
+	}
+	return command
+}
+
 func (n *Node) commandCount() (count uint64) {
 	n.inspect(func(s *state.State) { count = s.Commands })
 	return count
@@ -47,6 +59,13 @@ func (n *Node) commitCommand(ctx context.Context, command state.Command, ticket 
 	if !command.Partial && !wait.Sleep(ctx, hangUpNotice) {
 		return errUnconfirmed
 	}
-	_, err := n.commit(ctx, commandPatience, ticket, command.Entry(entry))
-	return err
+	if _, err := n.commit(ctx, commandPatience, ticket, command.Entry(entry)); err != nil || command.Partial {
+		return err
+	}
+	// The command holds without this. Only a salvage past damage needs it, and otherwise leaves the command to the operator.
+	note := newTicket()
+	if entry, err := state.ChangeEntry(note, command.Confirmation(ticket)); err == nil {
+		_, _ = n.commit(ctx, evidencePatience, note, entry)
+	}
+	return nil
 }

@@ -59,7 +59,8 @@ func (s *strayState) Restore(_ uint64, checkpoint io.Reader) error {
 // salvageLog takes revocations first: they are urgent, and decide whose lists may follow.
 func (n *Node) salvageLog(ctx context.Context, name string) error {
 	stray := strayState{state.New()}
-	if err := n.ledger.ReplayStray(ctx, name, &stray, func(entry []byte) { stray.ApplyPastDamage(entry) }); err != nil {
+	doubts, err := n.replayStray(ctx, name, &stray)
+	if err != nil {
 		return err
 	}
 	if !n.awaitCurrent(ctx) {
@@ -93,6 +94,9 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 		}
 	})
 	if err = cmp.Or(commits.Wait(), err, n.salvageRetirements(ctx, stray.State)); err != nil {
+		return err
+	}
+	if err := n.leaveDoubts(name, doubts); err != nil {
 		return err
 	}
 	folder, err := n.ledger.Salvaged(name)

@@ -51,7 +51,7 @@ func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 		if name == api.Targets && entries == 0 && !r.URL.Query().Has(api.AllowEmpty) {
 			return api.Errorf(api.Invalid, "the list has no targets, so the cluster would watch none; if that is meant, give --%s (or ?%[1]s)", api.AllowEmpty)
 		}
-		if err := n.saveSetting(r.Context(), command, name, text); err != nil {
+		if err := n.saveSetting(r.Context(), named(command, r, text), name, text); err != nil {
 			return err
 		}
 		n.log.Info("changed a setting", "setting", name, "entries", entries, "by", caller)
@@ -158,12 +158,14 @@ func (n *Node) retireSite(w http.ResponseWriter, r *http.Request, caller auth.Pr
 	if err != nil {
 		return err
 	}
-	return n.confirm(w, r, caller, n.saveRetirement(r.Context(), command, site))
+	return n.confirm(w, r, caller, n.saveRetirement(r.Context(), named(command, r, nil), site))
 }
 
 func (n *Node) saveRetirement(ctx context.Context, command state.Command, site string) error {
 	ticket := newTicket()
-	entry, err := state.ChangeEntry(ticket, state.Change{RetireSite: site})
+	var change state.Change
+	n.inspect(func(s *state.State) { change = s.Retirement(site) })
+	entry, err := state.ChangeEntry(ticket, change)
 	if err != nil {
 		return err
 	}

@@ -53,6 +53,7 @@ func (n *Node) moveShard(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		if err := json.Unmarshal(body, &move.Move); err != nil {
 			return api.Errorf(api.Invalid, "%v", err)
 		}
+		command = named(command, r, body)
 		return nil
 	})
 	if err != nil {
