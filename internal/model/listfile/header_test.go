@@ -40,6 +40,7 @@ func TestAHeaderWhoseColumnsCannotBePartedIsRefused(t *testing.T) {
 func TestATitleMovesNoASNumberThatANumberFollows(t *testing.T) {
 	for _, title := range []string{
 		"Prefixes by AS", "Prefixes  by  AS", "Prefixes sorted by AS", "Prefix list by origin AS", "# Prefix and origin AS", "# Prefix to ASN",
+		"# prefix -> asn", "# Routes from AS",
 		"# Prefix Origin AS Name", "# cut from: prefix,peers,asn", "# Top prefixes, Frankfurt, ranked by AS", "# prefix,rank,asn\n# prefix,asn,name",
 	} {
 		for _, entry := range []string{"10.0.0.0/8 64500 360", "10.0.0.0/8 64500 360 Net", "10.0.0.0/8,64500,360", "10.0.0.0 8 64500", "10.0.0.0/8 64500 AS64500"} {

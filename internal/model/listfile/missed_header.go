@@ -21,7 +21,7 @@ func (f *reading) findMissedHeader(first row) {
 	if at < 0 || !origins.MatchString(placed[asnColumn]) && !noAS.MatchString(placed[asnColumn]) {
 		return
 	}
-	// Among spaces, the second number may just start a name.
+	// Among spaces, a title such as "Routes from AS" has an entry's columns if its name is a number.
 	spaced := first.separator == ' '
 	for _, line := range slices.Backward(f.preamble) {
 		table, named, fits := f.exactLayout(line, first)
@@ -32,7 +32,12 @@ func (f *reading) findMissedHeader(first row) {
 			continue
 		}
 		f.unparted = nil
-		if table.meaning[at] != asnColumn && (!spaced || !namesAColumn(table.header.cells[at], asnColumn) && !sameAS(placed[asnColumn], named[asnColumn])) {
+		if at >= len(table.meaning) || table.meaning[at] == asnColumn {
+			return
+		}
+		word := table.header.cells[at]
+		prose := letters(word) == "" || namesAColumn(word, addressColumn, asnColumn) || sameAS(placed[asnColumn], named[asnColumn])
+		if !spaced || !prose {
 			f.table = table
 			f.noteChange(line.line, "this line is now the header")
 		}
