@@ -62,6 +62,9 @@ func (h *heir) rule(cut *state.Cut, found *verdict.Answer, r *ruling, lastProbed
 	if found != nil && h.Results+found.ResultsCounted != cut.Results {
 		panic(fmt.Sprintf("the shards have counted %d results, but the log holds %d", h.Results+found.ResultsCounted, cut.Results))
 	}
+	if cut.Forked {
+		h.Estate.Fork(cut.Time, h.Given)
+	}
 	if r.Directive.Retell {
 		h.Estate = h.Estate.Restart(h.Given)
 	}

@@ -40,7 +40,24 @@ func Holds(addr netip.Addr) bool {
 	if err == nil {
 		_ = conn.Close() // It was only bound.
 	}
-	return !errors.Is(err, syscall.EADDRNOTAVAIL)
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return false
+	}
+	// With ip_nonlocal_bind, any address can be bound.
+	held, err := assigned()
+	return err != nil || addr.IsLoopback() || slices.Contains(held, addr.WithZone(""))
+}
+
+// assigned lists the addresses of the host's interfaces.
+func assigned() (addrs []netip.Addr, err error) {
+	held, err := net.InterfaceAddrs()
+	for _, a := range held {
+		if prefix, ok := a.(*net.IPNet); ok {
+			addr, _ := netip.AddrFromSlice(prefix.IP)
+			addrs = append(addrs, addr.Unmap())
+		}
+	}
+	return addrs, err
 }
 
 // Addrs lists the host's addresses that other machines might reach. The ones
@@ -57,12 +74,9 @@ func Addrs(toward []netip.Addr) ([]netip.Addr, error) {
 	for _, dst := range append(slices.Clip(toward), netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")) {
 		add(Source(dst))
 	}
-	held, err := net.InterfaceAddrs()
-	for _, a := range held {
-		if prefix, ok := a.(*net.IPNet); ok {
-			addr, _ := netip.AddrFromSlice(prefix.IP)
-			add(addr.Unmap())
-		}
+	held, err := assigned()
+	for _, addr := range held {
+		add(addr)
 	}
 	const most = 16
 	return addrs[:min(len(addrs), most)], err

@@ -18,6 +18,9 @@ const eraTerms = 1_000_000
 
 func era(term uint64) uint64 { return term / eraTerms }
 
+// History changes with each accepted loss, whether that begins an era or a cluster.
+func (s *Status) History() uint64 { return s.Cluster + era(s.Term) }
+
 // nextEra also counts the seconds since 2026, so that it differs from the era of a recovery that these voters never heard of.
 func (c *Core) nextEra(term uint64) uint64 {
 	const start = 1_767_225_600

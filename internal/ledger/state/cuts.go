@@ -41,6 +41,8 @@ type Cut struct {
 	TargetsProbed clock.Time `json:"targets_probed,omitzero"`
 	// Lagging lists the sites that are behind or may soon be, by name.
 	Lagging []SiteTime `json:"lagging,omitempty"`
+	// Forked marks the first cut after an accepted loss.
+	Forked bool `json:"forked,omitzero"`
 }
 
 // EvidenceThrough is the time by which half of the active sites' newest evidence was measured, or 0.
@@ -107,6 +109,10 @@ func (s *State) applyCut(body []byte) Outcome {
 	s.LastCut = now
 	s.TargetsProbed = min(s.TargetsProbed, now)
 	cut := &Cut{Time: now, Results: s.Totals.Results, Fingerprint: s.Fingerprint, TargetsProbed: s.TargetsProbed}
+	if len(in.Rest()) > 0 {
+		history := in.Uvarint()
+		cut.Forked, s.History = s.History != 0 && s.History != history, history
+	}
 	var all, live []clock.Time
 	for name, site := range s.Sites {
 		// A node with a wrong idea of the time must not keep a site fresh into the future.

@@ -59,6 +59,11 @@ func CutEntry(now clock.Time) []byte {
 	return binary.AppendVarint(newEntry(kindCut, 0, binary.MaxVarintLen64), int64(now))
 }
 
+// CutEntryOf is a CutEntry that names its leader's history, by a number that each accepted loss changes.
+func CutEntryOf(history uint64, now clock.Time) []byte {
+	return binary.AppendUvarint(CutEntry(now), history)
+}
+
 // TierEntry starts an entry whose body, which the caller appends, State only passes on.
 func TierEntry(ticket Ticket, bodySize int) []byte { return newEntry(kindTier, ticket, bodySize) }
 

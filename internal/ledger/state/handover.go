@@ -12,7 +12,7 @@ func (e *Estate) HandOver(generation int, committed []verdict.Verdict, keep func
 	left, heirs := byID(committed), map[string]ancestor{}
 	keep(func(v *verdict.Verdict) bool {
 		id := v.ID + e.suffix()
-		if was, isHeir := e.Heirs[id]; isHeir {
+		if was, isHeir := e.Heirs[v.ID]; isHeir {
 			id = was.ID
 		}
 		now := left[id]

@@ -55,7 +55,9 @@ func generationOf(id string) int {
 type Estate struct {
 	Generation int
 	// Restarts counts the solvers that have started afresh within the generation.
-	Restarts  int
+	Restarts int
+	// Forked is the first cut after the last accepted loss within the generation, or 0.
+	Forked    clock.Time
 	Unclaimed []bequest
 	// Heirs gives, for an id of the new engine, the verdict that it carries on.
 	Heirs map[string]ancestor
@@ -72,7 +74,8 @@ type bequest struct {
 }
 
 type ancestor struct {
-	ID    string
+	ID string
+	// Since is 0 if the verdict's own holds.
 	Since clock.Time
 }
 
@@ -90,13 +93,32 @@ func NewEstate(generation int, verdicts []verdict.Verdict) Estate {
 // Restart leaves the verdicts to a solver that starts afresh within the generation.
 func (e *Estate) Restart(verdicts []verdict.Verdict) Estate {
 	next := NewEstate(e.Generation, verdicts)
-	next.Restarts = e.Restarts + 1
+	next.Restarts, next.Forked = e.Restarts+1, e.Forked
 	return next
+}
+
+// Fork gives later verdicts other ids than those of the history that was lost, which may have paged. The given ones keep theirs.
+func (e *Estate) Fork(at clock.Time, given []verdict.Verdict) {
+	heirs, older := map[string]ancestor{}, map[string]bool{}
+	for own, was := range e.Heirs {
+		heirs[own], older[was.ID] = was, true
+	}
+	for i := range e.Unclaimed {
+		older[e.Unclaimed[i].Verdict.ID] = true
+	}
+	for i := range given {
+		if own, isOwn := strings.CutSuffix(given[i].ID, e.suffix()); isOwn && !older[given[i].ID] {
+			heirs[own] = ancestor{ID: given[i].ID}
+		}
+	}
+	e.Heirs, e.Forked = heirs, at
 }
 
 // suffix keeps a solver's ids apart from those of all before it.
 func (e *Estate) suffix() string {
 	switch {
+	case e.Forked != 0:
+		return fmt.Sprint(".", e.Generation, ".", e.Restarts, ".", int64(e.Forked)/int64(time.Second))
 	case e.Restarts > 0:
 		return fmt.Sprint(".", e.Generation, ".", e.Restarts)
 	case e.Generation > 0:
@@ -172,7 +194,7 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 		}
 		if isHeir {
 			heirs[v.ID] = was
-			v.ID, v.Since = was.ID, was.Since
+			v.ID, v.Since = was.ID, cmp.Or(was.Since, v.Since)
 		} else {
 			v.ID += e.suffix()
 		}

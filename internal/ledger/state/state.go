@@ -32,9 +32,11 @@ type data struct {
 	// Fingerprint is a checksum of all counted evidence, in order.
 	Fingerprint uint32
 	LastCut     clock.Time
-	Agents      map[string]*agentRecord
-	Sites       map[string]*siteRecord
-	Imports     recordSet
+	// History is that of the last cut that named one.
+	History uint64
+	Agents  map[string]*agentRecord
+	Sites   map[string]*siteRecord
+	Imports recordSet
 	// ImportsWhole is when imports have all of their allowance again.
 	ImportsWhole clock.Time
 	// TargetsProbed is the time of the newest probe of a target. It is 0 until targets are first listed.

@@ -57,10 +57,13 @@ func (e *episode) follow(v *verdict.Verdict, logged bool) {
 	e.ends, e.latest = 0, v
 }
 
-// otherParty reports whether none of the networks first named is named now. A silence on those must not hide it.
+// otherParty reports whether a network that was first named has given way to another. A silence on the first must not hide it.
 func otherParty(first, now *verdict.Verdict) bool {
+	lacks := func(these, those []uint32) bool {
+		return slices.ContainsFunc(those, func(asn uint32) bool { return !slices.Contains(these, asn) })
+	}
 	named := parties(first)
-	return len(named) > 0 && len(now.ASNs) > 0 && !slices.ContainsFunc(now.ASNs, func(asn uint32) bool { return slices.Contains(named, asn) })
+	return lacks(now.ASNs, named) && lacks(named, now.ASNs)
 }
 
 // leftSite reports whether harm that was one site's alone is no longer. A silence on that site must not hide it.

@@ -19,3 +19,12 @@ func TestAPageSaysWhenItsNetworkIsAGuess(t *testing.T) {
 		}
 	}
 }
+
+func TestABorderLinkThatChangesProviderPagesAnew(t *testing.T) {
+	s, c := newStory(t), Config{}
+	s.become(verdict.Named, ownedBy(1, 2)).expect("Fault/v-1 firing")
+	alerts := s.become(verdict.Named, ownedBy(1, 3)).expect("Fault/v-1 ended replaced; Fault/v-1 firing")
+	if asn := c.forAlertmanager(alerts, s.Now).([]postable)[1].Labels["asn"]; asn != "1,3" {
+		t.Errorf("the new alert's asn is %q", asn)
+	}
+}

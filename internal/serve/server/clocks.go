@@ -122,7 +122,7 @@ func (n *Node) tick(ctx context.Context) {
 		// Cuts that are made while the state is being restored would only add to the replay.
 		if status.IsLeader && caughtUp && n.mayCutAfter(ticks) {
 			ticks = 0
-			n.cut(voters, heardAll || time.Since(leaderSince) > firstCutPatience)
+			n.cut(status.History(), voters, heardAll || time.Since(leaderSince) > firstCutPatience)
 		} else if !status.IsLeader && caughtUp && ticks >= ticksPerCut {
 			ticks = 0
 			n.settleTie(voters)
@@ -200,7 +200,7 @@ func (n *Node) crowded() bool {
 }
 
 // cut proposes a cut if one is due, and the voters' clock offsets if they have moved.
-func (n *Node) cut(voters []string, mayBeFirst bool) {
+func (n *Node) cut(history uint64, voters []string, mayBeFirst bool) {
 	now, due := n.clocks.now()
 	crowded, unsolved := n.crowded(), n.host.Unsolved()
 	n.inspect(func(s *state.State) {
@@ -210,7 +210,7 @@ func (n *Node) cut(voters []string, mayBeFirst bool) {
 		return
 	}
 	// The offsets go first, so that no log has a cut and nothing to say whose clock made it.
-	if err := cmp.Or(n.logOffsets(voters), n.proposeAndForget(state.CutEntry(now))); err != nil {
+	if err := cmp.Or(n.logOffsets(voters), n.proposeAndForget(state.CutEntryOf(history, now))); err != nil {
 		n.log.Error("cannot propose a cut", "error", err)
 	}
 }
