@@ -60,5 +60,9 @@ func TestAWaitingChangeEndsWhenItsAuthorIsRevoked(t *testing.T) {
 	if err := unaware.AddVoter(briefly(t), "ex", late.cfg.Listen); err == nil {
 		t.Error("the leader obeyed a revoked author")
 	}
+	unaware.expect()
+	if slices.ContainsFunc(unaware.Status().Members, func(m ledger.Member) bool { return m.Addr == late.cfg.Listen && m.Voter }) {
+		t.Error("a revoked author's command failed, and still made a voter")
+	}
 	check(t, unaware.AddVoter(t.Context(), "ops", late.cfg.Listen))
 }

@@ -155,14 +155,13 @@ func (n *node) expect(want ...string) {
 	}
 }
 
-// forceRecover gives its order again only if a stall of this process made it lapse.
+// forceRecover gives its order again if a stall of this process made it lapse, but only twice.
 func (n *node) forceRecover(by string) {
 	n.t.Helper()
-	var err error
-	eventually(n.t, "an order that holds", func() bool {
+	err := ledger.ErrLapsed
+	for tries := 0; tries < 3 && errors.Is(err, ledger.ErrLapsed); tries++ {
 		err = n.ForceRecover(n.t.Context(), by)
-		return !errors.Is(err, ledger.ErrLapsed)
-	})
+	}
 	check(n.t, err)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"hopscope/internal/agent"
 	"hopscope/internal/base/knownbug"
@@ -120,7 +121,7 @@ func (b blackHole) run(t *testing.T) error {
 				*first = fmt.Sprintf("at %.0f s %s", at, what)
 			}
 		}
-		due, told, open := at >= b.from && at <= b.repair, false, 0
+		due, told, seen, open := at >= b.from && at <= b.repair, false, false, 0
 		for _, v := range a.Verdicts {
 			if v.State == verdict.Cleared {
 				continue
@@ -129,7 +130,10 @@ func (b blackHole) run(t *testing.T) error {
 			fail(v.State == verdict.Named && !holds(v.Place), blamed)
 			fail(due && v.Reason == verdict.Drained, "traffic is said not to cross the link")
 			told = told || holds(v.Place) || !b.named && (b.unmapped || slices.ContainsFunc(v.Candidates, holds))
+			shown := v.Reason == verdict.DeadEnd || slices.ContainsFunc(v.Whereabouts(), holds)
+			seen = seen || shown && a.Watermark.Sub(v.Measured) < 10*time.Second
 		}
+		fail(at == b.repair && b.restart != nil && b.known != untold && !seen, "the new flows have shown nothing")
 		fail(due && !told, untold)
 		fail(due && b.named && open > 1, "it has a second verdict")
 		fail(b.restart == nil && at >= b.repair+40 && open > 0, "a verdict waits for bursts")

@@ -110,22 +110,22 @@ func check(t *testing.T, err error) {
 
 // swept is one case of lab sweep --noiseless.
 func swept(family string, seed uint64, only string) replay {
-	return sweptCase(family, seed, only, true)
+	return sweptCase(family, seed, only, "loss", true)
 }
 
 // sweptWithNoise is one case of lab sweep.
 func sweptWithNoise(family string, seed uint64, only string) replay {
-	return sweptCase(family, seed, only, false)
+	return sweptCase(family, seed, only, "loss", false)
 }
 
-func sweptCase(family string, seed uint64, only string, noiseless bool) replay {
+func sweptCase(family string, seed uint64, only, kind string, noiseless bool) replay {
 	return func(t *testing.T) (problems []string) {
 		net, err := gen.Realistic.New(family, "tiny", seed)
 		check(t, err)
 		cases := 0
 		check(t, sweep.Run(t.Context(), sweep.Config{
 			Network: func(int) (*scenario.Scenario, error) { return net.Scenario, nil }, Networks: 1,
-			Where: []string{"links", "routers"}, Kind: "loss", Only: only, WarmS: 30, AfterS: 20, Noiseless: noiseless, Jobs: 1,
+			Where: []string{"links", "routers"}, Kind: kind, Only: only, WarmS: 30, AfterS: 20, Noiseless: noiseless, Jobs: 1,
 			Solver: func() seam.Solver { return solve.New(solve.Defaults()) },
 		}, func(r *sweep.Result) { problems, cases = r.Problems(), cases+1 }))
 		if cases != 1 {

@@ -29,7 +29,16 @@ func (c cluster) expectForbidden(want string) {
 }
 
 // slowPut sends its body only after the node has asked for it and meanwhile has run.
-func (m *member) slowPut(as *auth.Credential, text string, meanwhile func()) int {
+// A stall can have it refused before it begins. It then waits that out and tries again, but only twice.
+func (m *member) slowPut(as *auth.Credential, text string, meanwhile func()) (status int) {
+	for tries, early := 0, true; tries < 3 && early; tries++ {
+		eventually(m.t, "the end of a stall", func() bool { return !m.clocks.stalled(clock.Now()) })
+		status, early = m.slowPutOnce(as, text, meanwhile)
+	}
+	return status
+}
+
+func (m *member) slowPutOnce(as *auth.Credential, text string, meanwhile func()) (status int, refusedEarly bool) {
 	transport := &http.Transport{TLSClientConfig: as.ClientTLS(), ExpectContinueTimeout: time.Minute}
 	defer transport.CloseIdleConnections()
 	body, sender := io.Pipe()
@@ -52,10 +61,7 @@ func (m *member) slowPut(as *auth.Credential, text string, meanwhile func()) int
 		m.t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusServiceUnavailable && body.Close() == nil && !<-asked {
-		return m.slowPut(as, text, meanwhile) // A stall had it refused before it began.
-	}
-	return response.StatusCode
+	return response.StatusCode, response.StatusCode == http.StatusServiceUnavailable && body.Close() == nil && !<-asked
 }
 
 func TestAnUploadThatIsHeldUpUndoesNothing(t *testing.T) {

@@ -125,7 +125,7 @@ func TestARecoveredMajorityCountsOnAfterDamageAnywhere(t *testing.T) {
 				m.start()
 			}
 			err := ledger.ErrLapsed
-			for errors.Is(err, ledger.ErrLapsed) { // Only a stall of this process does that.
+			for tries := 0; tries < 3 && errors.Is(err, ledger.ErrLapsed); tries++ { // Only a stall of this process does that.
 				err = survivors[0].ledger.ForceRecover(f.t.Context(), "")
 			}
 			if err != nil {
