@@ -9,4 +9,4 @@ One vigil had five flows, of which some were late. That proved neither.
 
 **Fix.** Such a vigil is given up once it has watched for 24 s with no answer, since either answer would end the verdict.
 
-**Test.** That test became an expected failure in `TestKnownEndings`, when [the rule for rehashes was undone](bug-rehash-named-as-a-way-back.md). This fix has none of its own now.
+**Test.** That test became an expected failure in `TestKnownEndings`, when [the rule for rehashes was undone](bug-rehash-named-as-a-way-back.md). `TestADelayThatMayBeUsualIsNotHeldOpenByFlowsThatProveNothing` now tests the rule by itself, and fails without it.

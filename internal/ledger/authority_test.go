@@ -62,7 +62,7 @@ func TestAWaitingChangeEndsWhenItsAuthorIsRevoked(t *testing.T) {
 	}
 	unaware.expect()
 	if slices.ContainsFunc(unaware.Status().Members, func(m ledger.Member) bool { return m.Addr == late.cfg.Listen && m.Voter }) {
-		t.Error("a revoked author's command failed, and still made a voter")
+		t.Error("a revoked author made a voter")
 	}
 	check(t, unaware.AddVoter(t.Context(), "ops", late.cfg.Listen))
 }

@@ -25,6 +25,16 @@ func TestKnownLossThatNarrowsAsAgentsRestartIsCleared(t *testing.T) {
 	}))
 }
 
+// About 1 day in 10 shows it.
+func TestKnownLossThatNarrowsBesideAHeavyFaultIsCleared(t *testing.T) {
+	t.Parallel()
+	events := []object{lossy(25, 0, "m3-n3", 0.5, 0), lossy(35, 65, "m1-n1", 0.5, 0), lossy(65, 0, "m1-n1", 0.5, 0.1)}
+	knownbug.MayShow(t, onSomeDay(4, 3, func(later uint64) error {
+		d := ending{links: plain, small: true, events: events, to: 100, later: later}.keep(t, lab.Virtual{})
+		return d.wrongIf(d.ever(65, isCleared), "loss that lasts is cleared")
+	}))
+}
+
 // With no loss on the way back, the link is cleared within 10 s.
 func TestKnownARepairedLinkStaysOpenBesideHeavyLossOnItsWayBack(t *testing.T) {
 	t.Parallel()
