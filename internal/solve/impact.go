@@ -33,7 +33,7 @@ type toll struct {
 	Replies seam.Reach
 }
 
-// survey takes in the census that was ordered a cut ago, and orders the next when it is due.
+// survey takes in the census that this cut has answered, and orders the next when it is due.
 func (s *Solver) survey(in *incident, f folder) {
 	tl, found := &in.Toll, f.found
 	if !in.InNetwork || tl.Since != in.Verdict.Since {
@@ -144,12 +144,26 @@ func (at *atlas) through(places []place) (matches []seam.Match) {
 	return matches
 }
 
-// tally adds one shard's answer to the census that it is for.
-func (t *trial) tally(r *seam.Reach) {
-	sum := &t.Reach
-	if t.Surveying {
-		sum = &t.surveyed
+// takeCensus sums the shards' answers, if the cut has any. All answer a census in one cut, but in a cluster that
+// may be any number of cuts after the order. So an answer replaces the last, and a finding that has no count takes it.
+func (t *trial) takeCensus(panels []*seam.Panel) {
+	t.surveyed, t.Surveying = seam.Reach{}, t.Surveying && t.Reach.Flows > 0
+	var sum seam.Reach
+	answered := false
+	for _, p := range panels {
+		if p.Reach != nil {
+			addReach(&sum, p.Reach)
+			answered = true
+		}
 	}
+	if t.Surveying {
+		t.surveyed = sum
+	} else if answered {
+		t.Reach = sum
+	}
+}
+
+func addReach(sum, r *seam.Reach) {
 	sum.Flows, sum.Share, sum.PrefixCount = sum.Flows+r.Flows, sum.Share+r.Share, sum.PrefixCount+r.PrefixCount
 	sum.Sites, sum.Senders, sum.Prefixes = append(sum.Sites, r.Sites...), append(sum.Senders, r.Senders...), append(sum.Prefixes, r.Prefixes...)
 }

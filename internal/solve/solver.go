@@ -138,11 +138,10 @@ func (s *Solver) weigh(cut *seam.Cut) {
 	}
 	parallel.Each(runtime.GOMAXPROCS(0), len(all), func(_, i int) {
 		t, excess := all[i], all[i].Excess
-		t.surveyed = seam.Reach{}
 		for _, p := range panels[t.ID] {
 			t.absorb(p)
 		}
-		t.Surveying = false
+		t.takeCensus(panels[t.ID])
 		if 3*t.Excess < excess {
 			t.forget(s.Now) // Until the figure fell, late replies passed for timely ones, which would look like a lull.
 		}

@@ -89,7 +89,7 @@ type trial struct {
 	Guards bool
 	// Retry is set if the suspect has been tried before.
 	Retry bool
-	// Surveying is set from when it orders a census for its incident's toll until the next cut, whose answers surveyed sums.
+	// Surveying is set while its latest census is for its incident's toll. surveyed sums this cut's answers to one.
 	Surveying bool
 	surveyed  seam.Reach
 
@@ -269,9 +269,6 @@ func (t *trial) absorb(p *seam.Panel) {
 			t.count(m, &p.Counts[i])
 			t.refigure(p.Counts[i].At)
 		}
-	}
-	if p.Reach != nil {
-		t.tally(p.Reach)
 	}
 }
 
