@@ -74,7 +74,10 @@ func (t *Tally) keepPast(id topo.FlowID, p Past) {
 	if t.Pasts == nil {
 		t.Pasts = map[topo.FlowID]Past{}
 	}
-	p.Stints, p.Used = p.Stints[max(0, len(p.Stints)-mostStints):], SecondOf(t.Now)
+	if p.Used = SecondOf(t.Now); len(p.Stints) > mostStints {
+		p.Stints = p.Stints[len(p.Stints)-mostStints:]
+		t.forgetSightings(id, p.Stints[0].From)
+	}
 	t.Pasts[id], t.Flows[id].PastUntil = p, uint32(SecondOf(p.Until))
 }
 
@@ -88,6 +91,7 @@ func (t *Tally) applyOldTrace(id topo.FlowID, trace *evidence.Trace, at clock.Ti
 	}
 	added := Stint{From: at, Links: t.m.LinksThen(id, trace, at, then, now)}
 	if slices.Equal(added.Links, then) {
+		t.sight(id, trace, at)
 		return
 	}
 	t.Grow()
@@ -95,17 +99,35 @@ func (t *Tally) applyOldTrace(id topo.FlowID, trace *evidence.Trace, at clock.Ti
 	p := t.Pasts[id]
 	p.Stints = slices.Clone(p.Stints)
 	i := p.at(at)
-	old := &p.Stints[i]
+	old, end := &p.Stints[i], p.Until
+	if i+1 < len(p.Stints) {
+		end = p.Stints[i+1].From
+	}
+	// The flow was on the old path whenever a trace showed a hop that only that one has.
+	apart, stints := t.m.Apart(old.Links, added.Links), []Stint(nil)
 	if old.From <= at {
 		old.Paid, added.Paid = old.Paid.split(SecondOf(at))
 		i++
 	} else {
+		end = old.From
 		added.Paid, old.Paid = old.Paid.split(SecondOf(old.From) - 1)
+		if from, seen := t.firstSighted(id, apart, 0, at); seen {
+			stints = []Stint{{From: from, Links: old.Links}}
+			stints[0].Paid, added.Paid = added.Paid.split(SecondOf(at))
+		}
+	}
+	back, returned := t.firstSighted(id, apart, at, end)
+	if returned {
+		resumed := Stint{From: back, Links: old.Links}
+		added.Paid, resumed.Paid = added.Paid.split(SecondOf(back) - 1)
+		stints = append(stints, added, resumed)
+	} else {
+		stints = append(stints, added)
 	}
 	sent, lost := added.Paid.sum()
 	t.debit(old.Links, sent, lost)
 	t.credit(added.Links, sent, lost)
-	p.Stints = slices.Insert(p.Stints, i, added)
+	p.Stints = slices.Insert(p.Stints, i, stints...)
 	t.keepPast(id, p)
 }
 
@@ -138,13 +160,19 @@ func (t *Tally) payPast(id topo.FlowID, when clock.Time, sent, lost uint32) bool
 	return true
 }
 
+// outOfUse reports whether no backlog is expected to need what was kept of a flow.
+func (t *Tally) outOfUse(id topo.FlowID, used Second) bool {
+	return SecondOf(t.Now)-used > Horizon && (t.Awaited == nil || !t.Awaited(t.m.Flows[id].Agent))
+}
+
 // tidyPast drops a flow's past once it is out of use. Until then it keeps its links on the map.
 func (t *Tally) tidyPast(id topo.FlowID, gone bool) {
-	if t.Flows[id].PastUntil == 0 {
+	if t.tidySightings(id, gone); t.Flows[id].PastUntil == 0 {
 		return
 	}
 	p := t.Pasts[id]
-	if gone || SecondOf(t.Now)-p.Used > Horizon && (t.Awaited == nil || !t.Awaited(t.m.Flows[id].Agent)) {
+	if gone || t.outOfUse(id, p.Used) {
+		t.forgetSightings(id, p.Until)
 		delete(t.Pasts, id)
 		t.Flows[id].PastUntil = 0
 		return

@@ -29,6 +29,8 @@ type State struct {
 	FreeSpills []uint32
 	// Pasts holds the earlier paths of flows that have lately moved.
 	Pasts map[topo.FlowID]Past
+	// Sighted holds the traces that moved nothing, of flows whose earlier traces may be missing.
+	Sighted map[topo.FlowID]Sightings
 	// Seen has an entry for each agent.
 	Seen  []Seen
 	Queue Queue
@@ -42,7 +44,7 @@ func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
-	c.Pasts, c.Seen = maps.Clone(s.Pasts), slices.Clone(s.Seen)
+	c.Pasts, c.Sighted, c.Seen = maps.Clone(s.Pasts), maps.Clone(s.Sighted), slices.Clone(s.Seen)
 	return c
 }
 

@@ -33,6 +33,9 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 		}
 		return
 	}
+	if change == topo.Kept || change == topo.ReturnMoved {
+		t.sight(id, trace, at)
+	}
 	// A flow that is slow as well has left its way, and the old round trip would make it slow for good.
 	if change == topo.Kept && flow.Path.Link != before.Link && t.m.MayHaveMoved(&flow.Path, &before, at) {
 		timing := t.Timing(id)

@@ -34,3 +34,34 @@ func (m *Map) fits(r *route, links []LinkID) bool {
 	}
 	return true
 }
+
+// Shown returns a bit for each TTL at which a trace has an address. One that reached its destination also shows all beyond.
+func Shown(t *evidence.Trace) (hops uint64) {
+	for i, h := range t.Hops {
+		switch {
+		case h.TTL == 0:
+		case t.Reached && i == len(t.Hops)-1:
+			hops |= ^uint64(0) << (h.TTL - 1)
+		case h.Addr.IsValid() && h.Flags&evidence.PerPacket == 0:
+			hops |= 1 << (h.TTL - 1)
+		}
+	}
+	return hops
+}
+
+// Apart returns a bit for each TTL that tells two paths apart: by their addresses, or else by their lengths.
+func (m *Map) Apart(a, b []LinkID) uint64 {
+	one, other := m.routeAlong(a), m.routeAlong(b)
+	if differs, _ := one.compare(&other); differs != 0 {
+		return differs
+	}
+	return (uint64(1)<<one.n - 1) ^ (uint64(1)<<other.n - 1)
+}
+
+func (m *Map) routeAlong(links []LinkID) (r route) {
+	for _, l := range links {
+		r.n += int(m.Links[l].Hidden) + 1
+		r.stops[r.n-1].addr = m.Links[l].Far
+	}
+	return r
+}
