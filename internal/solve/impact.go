@@ -15,7 +15,7 @@ import (
 // A finding is counted as it is made, but routes and weights change while it stands. What it has come to hurt
 // is added only to the verdict that goes out: filing, and so probing, goes by the count that the finding began with.
 
-// surveyEvery is how often the traffic across a named place is counted again.
+// surveyEvery is how often the traffic across a named place, or to a named host, is counted again.
 const surveyEvery = 10 * time.Second
 
 // A toll is what an incident hurts beyond its findings' first count.
@@ -33,13 +33,16 @@ type toll struct {
 	Replies seam.Reach
 }
 
+// tolled reports whether the incident has a place that a census can cover.
+func (in *incident) tolled() bool { return in.InNetwork || in.atHost() }
+
 // survey takes in the census that this cut has answered, and orders the next when it is due.
 func (s *Solver) survey(in *incident, f folder) {
 	tl, found := &in.Toll, f.found
-	if !in.InNetwork || tl.Since != in.Verdict.Since {
+	if !in.tolled() || tl.Since != in.Verdict.Since {
 		*tl = toll{Since: in.Verdict.Since}
 	}
-	if !in.InNetwork || len(found) == 0 {
+	if !in.tolled() || len(found) == 0 {
 		return
 	}
 	var holds []place
@@ -54,7 +57,16 @@ func (s *Solver) survey(in *incident, f folder) {
 		tl.Holds, tl.Across, tl.Asked = holds, seam.Reach{}, s.Now
 	}
 	if t := found[0]; s.Now.Sub(tl.Asked) >= surveyEvery && t.order.Census == nil {
-		t.order.Census, t.Surveying, tl.Asked = s.atlas.through(holds), true, s.Now
+		if t.Surveying, tl.Asked = true, s.Now; in.InNetwork {
+			t.order.Census = s.atlas.through(holds)
+		} else {
+			t.order.CensusTo = in.Holds[0].Far
+		}
+	}
+	if !in.InNetwork {
+		// A host has one prefix, whatever the shards' parts in it add up to.
+		*tl = toll{Since: tl.Since, Holds: holds, Asked: tl.Asked, Across: seam.Reach{Share: tl.Across.Share, Sites: tl.Across.Sites}}
+		return
 	}
 	senders := s.senders(found, tl.Across)
 	if len(senders) == 0 && found[0].Reach.Flows == 0 && tl.Site != "" {
@@ -171,7 +183,7 @@ func addReach(sum, r *seam.Reach) {
 // shown returns the verdict with its toll. That only adds to it, since a census misses the flows that a dead link cuts short.
 func (in *incident) shown() verdict.Verdict {
 	v, tl := in.Verdict, &in.Toll
-	if !in.InNetwork || v.Impact == nil || v.Evidence == nil {
+	if !in.tolled() || v.Impact == nil || v.Evidence == nil {
 		return v
 	}
 	hurt, e := *v.Impact, *v.Evidence

@@ -6,6 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"hopscope/internal/engine"
+	"hopscope/internal/lab"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/plan"
 	"hopscope/internal/model/verdict"
 )
 
@@ -29,6 +33,34 @@ func TestImpactFollowsTrafficOntoANamedLink(t *testing.T) {
 			return v.Site == "" && v.Impact.Sites == 6 && v.Impact.TrafficShare > 0.3
 		}),
 	}.run(t))
+}
+
+func TestImpactFollowsANewWeightOfANamedHost(t *testing.T) {
+	t.Parallel()
+	dead := object{"kind": "target_loss", "prefix": "10.1.3.0/24", "loss": 1, "at_s": 60}
+	sc := ending{links: plain, events: []object{dead}, to: 150}.scenario(t)
+	// The other 39 prefixes weigh 1 each.
+	weights, shares := map[float64]float64{0.25: 0.01, 110: 13}, map[float64]float64{}
+	run := lab.Virtual{Scenario: sc, Cores: 1, Inspect: func(now clock.Time, e *engine.Engine) {
+		if weight, due := weights[now.Sub(lab.VirtualStart).Seconds()]; due {
+			var targets []plan.Target
+			for _, p := range sc.Prefixes {
+				targets = append(targets, plan.Target{Prefix: p.Prefix, Addr: p.Target, Weight: 1})
+			}
+			targets[3].Weight = weight
+			e.SetTargets(targets)
+		}
+	}, Answered: func(a verdict.Answer) {
+		for _, v := range a.Verdicts {
+			if v.State == verdict.Named && v.Scope == verdict.ScopeDestination && v.Impact.Prefixes == 1 {
+				shares[a.Watermark.Sub(lab.VirtualStart).Seconds()] = v.Impact.TrafficShare
+			}
+		}
+	}}
+	_, err := run.Run(t.Context())
+	if check(t, err); shares[110] == 0 || shares[110] > 0.001 || shares[150] < 0.2 || shares[150] > 0.3 {
+		t.Errorf("its share goes from %.5f to %.5f, and should go from 0.00026 to 0.25", shares[110], shares[150])
+	}
 }
 
 func TestADeadUplinkStaysItsSitesAlone(t *testing.T) {

@@ -86,7 +86,9 @@ func (s *shard) obeyOne(t *trial, o *seam.Order) {
 		}
 	}
 	if len(o.Census) > 0 {
-		t.panel.Reach = s.census(o.Census)
+		t.panel.Reach = s.census(s.crossing(o.Census))
+	} else if o.CensusTo.IsValid() {
+		t.panel.Reach = s.census(s.flowsTo(o.CensusTo))
 	}
 }
 
@@ -333,10 +335,17 @@ func holeBeside(f, kin *seam.Flow, matches []seam.Match) bool {
 	return false
 }
 
-func (s *shard) census(matches []seam.Match) *seam.Reach {
+func (s *shard) flowsTo(dest netip.Addr) (flows []*flow) {
+	for _, i := range s.candidates(nil, dest) {
+		flows = append(flows, s.flows[i])
+	}
+	return flows
+}
+
+func (s *shard) census(flows []*flow) *seam.Reach {
 	reach := &seam.Reach{}
 	var targets []int32
-	for _, f := range s.crossing(matches) {
+	for _, f := range flows {
 		reach.Flows, reach.Share = reach.Flows+1, reach.Share+float64(f.known.Share)
 		if !slices.Contains(reach.Sites, f.known.Site) {
 			reach.Sites = append(reach.Sites, f.known.Site)

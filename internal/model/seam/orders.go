@@ -39,6 +39,8 @@ type Order struct {
 	Revivals []Revival
 	// Census asks once for the Reach of the flows that cross any of these.
 	Census []Match
+	// CensusTo asks instead for that of the flows to a destination.
+	CensusTo netip.Addr
 }
 
 // Match picks the steps from any of Near to any of Far. An empty list allows every address.

@@ -111,7 +111,9 @@ func (d *Desk) obey(t *Trial, o *seam.Order) {
 		d.revive(t, &o.Revivals[i])
 	}
 	if len(o.Census) > 0 {
-		t.News.Reach = d.census(o.Census)
+		t.News.Reach = d.census(d.place(o.Census).flows())
+	} else if o.CensusTo.IsValid() {
+		t.News.Reach = d.census(d.flowsTo(o.CensusTo))
 	}
 }
 

@@ -168,10 +168,24 @@ func (d *Desk) probed(id topo.FlowID) bool {
 	return d.shown(id) && !f.Abroad() && (!f.Guest || d.Tally.Flows[id].Echo) && (f.Recorded || d.live(id))
 }
 
-func (d *Desk) census(matches []seam.Match) *seam.Reach {
+// flowsTo returns the flows that stand for a destination's traffic, in id order.
+// One with no plan yet is taken for an average flow, which may carry far more than the whole of a light destination.
+func (d *Desk) flowsTo(dest netip.Addr) (ids []topo.FlowID) {
+	id := d.Map.FindDest(dest)
+	if id == 0 {
+		return nil
+	}
+	ids = slices.DeleteFunc(slices.Sorted(slices.Values(d.Map.DestFlows(id))), func(id topo.FlowID) bool { return !d.probed(id) })
+	if slices.ContainsFunc(ids, func(id topo.FlowID) bool { return d.Flows[id].Planned > 0 }) {
+		return slices.DeleteFunc(ids, func(id topo.FlowID) bool { return d.Flows[id].Planned == 0 })
+	}
+	return ids
+}
+
+func (d *Desk) census(ids []topo.FlowID) *seam.Reach {
 	reach, sites, senders, shares := new(seam.Reach), map[string]bool{}, map[string]bool{}, map[netip.Prefix]float32{}
 	// A new flow to an agent is not known as such until its first result, but others to that agent are.
-	ids, agents := d.place(matches).flows(), map[netip.Addr]bool{}
+	agents := map[netip.Addr]bool{}
 	for _, id := range ids {
 		if d.Tally.Flows[id].Peer {
 			agents[d.Map.Flows[id].Tuple.Dst.Addr()] = true
