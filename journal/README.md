@@ -154,6 +154,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A clock that was set back stopped trimming](bug-clock-set-back-delays-trimming.md)
 - [A cold fleet overruns a router's limit](bug-cold-fleet-overruns-a-limit.md)
 - [A command on a node that another command removed failed with a false cause](bug-command-on-removed-node.md)
+- [A command was overtaken by its own first try](bug-repeat-overtaken-by-itself.md)
 - [A command whose connection broke did not try the next server](bug-command-loses-its-answer.md)
 - [A configuration file changed names and split addresses](bug-config-values.md)
 - [A crash in both copies of one shard dropped every shard](bug-crash-drops-all.md)
@@ -168,6 +169,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A delay's size never changed](bug-delay-size-frozen.md)
 - [A delay's verdict outlived its flows](bug-delay-outlived-its-flows.md)
 - [A destination was named for a fault in the network](bug-destination-without-neighbours.md)
+- [A destination's impact was counted only once](bug-host-impact-counted-once.md)
+- [A detour in a backlog took the later probes of the link that its flow went back to](bug-detour-took-later-probes.md)
 - [A disk with no inodes left was not shown as full](bug-no-inodes-not-shown.md)
 - [A distant year wrapped round](bug-distant-years-wrap.md)
 - [A do-not-probe list that met a full disk was never saved](bug-recalled-list-not-saved-again.md)
@@ -221,6 +224,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A lossy router was named as one of its links](bug-router-named-as-a-link.md)
 - [A named delay's echo gets a verdict of its own](bug-delay-echo-has-its-own-verdict.md)
 - [A named fault's echo was named as a second fault](bug-echo-borne-out-by-excused-replies.md)
+- [A named fault's impact was added to itself](bug-impact-added-up.md)
 - [A named fault's impact was frozen, so a warning never became a page](bug-impact-frozen-at-naming.md)
 - [A new way back cleared a delay that lasted](bug-new-way-back-cleared-a-delay.md)
 - [A node blamed others for its own stall, and tests failed by chance](bug-tests-that-fail-in-a-stall.md)
@@ -270,6 +274,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A shard was copied from an abandoned history](bug-shard-from-another-history.md)
 - [A shard whose last copy was wrecked started afresh, though its log was whole](bug-wrecked-copy-not-rebuilt.md)
 - [A sick agent's finding took away a verdict that several agents bore out](bug-sick-agent-took-a-verdict.md)
+- [A silence on a border link's old provider hid its page](bug-silence-outlived-its-provider.md)
 - [A site that lost every probe looked well](bug-dark-site-looked-well.md)
 - [A slow clock backdated a revoked admin's revocation](bug-slow-clock-backdates-a-stray-revocation.md)
 - [A slow link made a voter keep the whole log in memory](bug-slow-checkpoint-holds-the-log.md)
@@ -297,6 +302,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [After a restart, nothing probed an open verdict's dead flows](bug-restart-hid-the-dead-flows.md)
 - [After a restore, the map kept old paths and cleared a dead link](bug-old-paths-after-a-rollback.md)
 - [After a rollback and an outage, a dead link was still cleared](bug-cleared-beyond-a-gap.md)
+- [After an accepted loss, a new fault took a paged fault's id](bug-ids-reused-after-an-accepted-loss.md)
 - [After an outage or a restore, a healthy idle link was named](bug-named-on-old-paths.md)
 - [Agents probed forbidden addresses](bug-forbidden-host-still-probed.md)
 - [Agents were acknowledged for ever with no plan](bug-acknowledged-with-no-plan.md)
@@ -369,6 +375,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [One unlucky swing took heavy loss for a limit](bug-heavy-loss-taken-for-a-limit.md)
 - [One upload, or stalled watchers, shut out agents](bug-one-client-takes-all.md)
 - [One-way routes were taken for a tunnel](bug-one-way-routes-taken-for-a-tunnel.md)
+- [Open bugs that had no test, and tests that had become loose](open-bugs-that-had-no-test.md)
 - [Outages were learnt as limits](bug-outage-learnt-as-limit.md)
 - [Pages stayed green without evidence](bug-green-without-evidence.md)
 - [Paths that nothing probed were healthy](bug-paths-healthy-when-stale.md)
@@ -382,9 +389,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Restored voters waited for an election for ever](bug-later-membership-after-the-roll-call.md)
 - [Results that overtook their flows' definitions were left out of links' totals](bug-overtaken-definitions.md)
 - [Results were left out of links' totals if their definition came over a minute later](bug-definition-in-a-long-backlog.md)
+- [Salvage dropped a retirement in `.aside` files](bug-salvage-drops-a-retirement-set-aside.md)
 - [Salvage dropped imported records](bug-salvage-drops-imported-records.md)
 - [Salvage dropped the lists and retirements beyond damage](bug-salvage-stopped-at-damage.md)
 - [Salvage from a history whose time was ahead throttled its agents](bug-salvage-throttles-agents.md)
+- [Salvage set a list that had been refused](bug-salvage-sets-a-refused-list.md)
 - [Searches missed incidents](bug-search-misses-incidents.md)
 - [Senders that take no plans got no name, or a way back's](bug-senders-that-take-no-plans.md)
 - [Siblings that crossed the fault made it a way back](bug-siblings-that-cross-the-fault.md)
@@ -425,6 +434,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [What the last checks found in link totals, salvage and impact](bug-last-checks-of-totals-and-salvage.md)
 - [What was left of a loss passed for another fault's echo](bug-remnant-passed-for-an-echo.md)
 - [Where routers hash alike, a bad branch back convicts a healthy one out](bug-routers-that-hash-alike.md)
+- [With `ip_nonlocal_bind`, an agent never followed a lost address](bug-lost-address-under-nonlocal-bind.md)
 - [With one voter down, cluster time followed a drifting clock](bug-drifting-clock-took-cluster-time.md)
 - [Workers with full disks kept shards that they could not speak for](bug-full-workers.md)
 - [Wrong clocks and last copies in recovery](bug-clocks-in-recovery.md)

@@ -14,4 +14,4 @@
 
 **Cost.** One census for each named place every 10 s, and no probes.
 
-**Left.** Impact does not fall below the count at naming. A destination's is still counted once.
+**Left.** Impact does not fall below the count at naming. A destination's was [counted once](bug-host-impact-counted-once.md) until later.
