@@ -215,7 +215,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link that was down 2 s in every 10 had no verdict after a minute](bug-flaps-with-no-verdict.md)
 - [A link was named on hop counts alone](bug-named-on-hop-counts.md)
 - [A link was named though the well siblings crossed it too](bug-siblings-cross-the-claim.md)
-- [A list header above a comment is passed over](bug-header-above-a-comment.md)
+- [A list header above a comment was passed over](bug-header-above-a-comment.md)
 - [A list that an earlier release saved was not salvaged](bug-earlier-list-not-salvaged.md)
 - [A listed prefix was known only by the address that is probed](bug-prefix-probed-at-another-address.md)
 - [A long do-not-probe list was digested for each agent](bug-forbidden-list-digested-for-each-agent.md)
