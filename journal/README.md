@@ -262,6 +262,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A right name lost its way back, and became false](bug-way-back-dropped-by-luck.md)
 - [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
 - [A row with no origin stopped upgraded nodes](bug-empty-origin-stopped-an-upgrade.md)
+- [A running node exited while it set its log aside](bug-writer-outlives-its-store.md)
 - [A salvage can fill a small disk (open)](bug-salvage-fills-a-small-disk.md)
 - [A search for `v-7.1` opened `v-7`](bug-search-dropped-the-generation.md)
 - [A second --forbidden dropped the first file](bug-second-file-dropped.md)

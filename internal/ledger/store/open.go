@@ -173,7 +173,9 @@ func (s *Store) list() error {
 	slices.Sort(names)
 	for _, name := range names {
 		info, err := s.opts.FS.Stat(s.path(name))
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) && (isStash(name) || !IsData(name)) {
+			continue // A writer from before a reopening has cleared it away.
+		} else if err != nil {
 			return err
 		}
 		if g, ok := parseSegmentName(name); ok {

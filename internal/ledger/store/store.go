@@ -74,6 +74,10 @@ type Store struct {
 	// layout is shared to read at an offset or delete a file, and held to replace one. It is taken before mu.
 	layout sync.RWMutex
 
+	// placing is held to give a file its name, and is taken last. Once closed, the directory may be another store's.
+	placing sync.Mutex
+	closed  bool
+
 	mu          sync.Mutex
 	state       State
 	log         index
@@ -131,6 +135,9 @@ func (s *Store) Membership(index uint64) []byte {
 func (s *Store) Close() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	s.placing.Lock()
+	s.closed = true
+	s.placing.Unlock()
 	var errs []error
 	for _, c := range []io.Closer{s.active, s.mark, s.lock} {
 		if c != nil {

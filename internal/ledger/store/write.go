@@ -214,10 +214,19 @@ func (s *Store) publishBy(fill func(io.Writer) (string, error), place func(renam
 		}
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
-		err = place(func() error { return s.opts.FS.Rename(temporary, s.path(name)) })
+		err = place(func() error { return s.giveName(temporary, name) })
 	}
 	if err != nil {
 		return errors.Join(writeError(err), s.opts.FS.Remove(temporary))
 	}
 	return s.syncDir(s.opts.Dir)
+}
+
+func (s *Store) giveName(temporary, name string) error {
+	s.placing.Lock()
+	defer s.placing.Unlock()
+	if s.closed {
+		return fmt.Errorf("the data directory was closed while %s was being written", name)
+	}
+	return s.opts.FS.Rename(temporary, s.path(name))
 }
