@@ -17,6 +17,8 @@ const (
 	// These are the most traffic that an echo is taken to hurt, for each part that its causes do. A link may carry
 	// more replies than probes. But where several faults have begun together, one more is no surprise.
 	echoOfOne, echoOfSeveral = 2, 1. / 3
+	// Harm that spares some flows looks like their echo, and its share is only reckoned from a sample.
+	scatteredEchoOfSeveral = 1
 	// A fault's share is counted within this of its naming.
 	countedAfter = 2 * time.Second
 )
@@ -29,14 +31,16 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 			continue
 		}
 		var causes []*incident
+		scattered := true
 		for _, w := range s.Worries {
 			if w.Reason == verdict.MayBeEcho && verdictID(w.Incident) == v.ID {
+				scattered = scattered && w.scattered()
 				for _, in := range s.echoed(w) {
 					causes = including(causes, in)
 				}
 			}
 		}
-		if len(causes) > 0 && v.Impact.TrafficShare > s.mostEcho(causes) {
+		if len(causes) > 0 && v.Impact.TrafficShare > s.mostEcho(causes, scattered) {
 			v.Reason = verdict.BesideFaults
 		}
 	}
@@ -122,6 +126,9 @@ func (s *Solver) singledOut(w *worry, in *incident) bool {
 // total reports whether it spares no flow of a place that leads to several prefixes.
 func (w *worry) total() bool { return w.Whole && len(w.Reach.Prefixes) > 1 }
 
+// scattered reports whether it has been seen to spare some flows of its place, and still does.
+func (w *worry) scattered() bool { return w.Partial != 0 && !w.Even }
+
 // keepShape keeps what an earlier look has shown of the flows that the harm spares.
 func (w *worry) keepShape(old *worry) {
 	w.Whole, w.Partial = w.Whole || old.Whole && w.Even && old.Harm.Place == w.Harm.Place, max(w.Partial, old.Partial)
@@ -175,7 +182,7 @@ func (s *Solver) severalFaults(causes []*incident) bool {
 }
 
 // mostEcho returns the largest share of traffic that is put down to the faults' replies. It is all, until each has been counted.
-func (s *Solver) mostEcho(causes []*incident) float64 {
+func (s *Solver) mostEcho(causes []*incident, scattered bool) float64 {
 	var largest, sum float64
 	for _, in := range causes {
 		fresh := func(t *trial) bool { return t.Incident == in.ID && s.Now.Sub(t.Finding.At) < countedAfter }
@@ -184,8 +191,11 @@ func (s *Solver) mostEcho(causes []*incident) float64 {
 		}
 		largest, sum = max(largest, in.Verdict.Impact.TrafficShare), sum+in.Verdict.Impact.TrafficShare
 	}
-	if s.severalFaults(causes) {
-		return echoOfSeveral * sum
+	switch {
+	case !s.severalFaults(causes):
+		return echoOfOne * largest
+	case scattered:
+		return scatteredEchoOfSeveral * sum
 	}
-	return echoOfOne * largest
+	return echoOfSeveral * sum
 }

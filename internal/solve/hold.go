@@ -237,15 +237,28 @@ func (v *view) reopen() {
 	v.Finding, v.Peak, v.Aimed, v.Opened = finding{}, 0, v.now, max(v.Opened, v.now.Add(-v.Patience))
 }
 
-// redraw calls for new witnesses, less often the longer there have been none.
+// redraw calls for new witnesses, less often the longer there have been none to be had.
 func (v *view) redraw() {
-	if v.now.Sub(v.Drawn) < min(max(v.Patience, v.now.Sub(v.Finding.Measured)/4), time.Minute) || v.Suspect.Kind == target && len(v.panel) > 0 && v.now.Sub(v.Heard) < blindAfter/2 {
+	wait := min(max(v.Patience, v.now.Sub(v.Finding.Measured)/4), time.Minute)
+	if v.backInUse() {
+		wait = v.Patience
+	}
+	if v.now.Sub(v.Drawn) < wait || v.Suspect.Kind == target && len(v.panel) > 0 && v.now.Sub(v.Heard) < blindAfter/2 {
 		return
 	}
 	if len(v.Calls) > 100 {
 		v.Calls = v.Calls[:100]
 	}
 	v.callPanel(v.court)
+}
+
+// backInUse reports whether steady probes cross a place in the network that was out of sight, on flows that no other finding takes.
+func (v *view) backInUse() bool {
+	if f := &v.Finding; !v.Live || f.Kind != inNetwork || !outOfSight(f.Doubt) || v.taken > 0 {
+		return false
+	}
+	rate, _ := steady(v.gauges.across(v.selector(v.Suspect)))
+	return rate > 0
 }
 
 // census asks how much traffic crosses the finding.
