@@ -22,8 +22,8 @@ func TestALossIsNamedAgainSoonAfterItsAgentsReturn(t *testing.T) {
 			named, refuted := false, false
 			run := lab.Virtual{
 				Scenario: ending{links: plain, events: []object{lossy(40, 0, "m1-n1", 0.2, 0)}, to: back + within}.scenario(t), Cores: 1,
-				Paused:   func(s float64) bool { return away < s && s < back },
-				Restart:  func(s float64, _ int, _ *agent.Config) bool { return s == back },
+				Paused:  func(s float64) bool { return away < s && s < back },
+				Restart: func(s float64, _ int, _ *agent.Config) bool { return s == back },
 				Answered: func(a verdict.Answer) {
 					if last = a.Verdicts; a.Watermark.Sub(lab.VirtualStart).Seconds() < away {
 						named = someNamed(last)
