@@ -185,6 +185,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A fault that replies cross was put down to the site that saw it](bug-fault-on-replies-put-down-to-one-site.md)
 - [A fault that was lost from sight ended as `merged`](bug-unseen-fault-ends-as-merged.md)
 - [A fault waited a minute to page, as if it were a limit](bug-fault-waited-as-a-limit.md)
+- [A fault went a minute without its name after its agents came back](bug-slow-to-name-after-agents-return.md)
 - [A faulty link was clear under its router's other addresses](bug-all-clear-under-another-address.md)
 - [A faulty parallel link was left out of a claim](bug-parallel-link-cleared-too-soon.md)
 - [A file imported before an upgrade could count again](bug-reimport-after-upgrade.md)
@@ -418,6 +419,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The manual contradicted itself](bug-manual-contradicted-itself.md)
 - [The model of flows traced slow links as quick](bug-model-traces-without-delay.md)
 - [The note of the time had no checksum](bug-uptime-note-had-no-checksum.md)
+- [The replies that cross two named faults paged](bug-echo-of-two-faults-paged.md)
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
 - [The rest of a damaged file was not set aside](bug-rest-of-a-damaged-file.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
