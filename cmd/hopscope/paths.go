@@ -71,8 +71,10 @@ func (c *pathsCommand) query(ctx context.Context) (api.Query, error) {
 		}
 		if site := api.SiteNamed(agents, strings.TrimSpace(c.What)); site != "" {
 			q = api.Query{Site: site}
-		} else if q.Site != "" && !c.isImported(ctx, q) {
-			return q, fmt.Errorf("%q is no prefix, address, link or AS number, and no site has that name; for an incident, use hopscope explain", c.What)
+		} else if q.Site != "" {
+			if err := c.requireImported(ctx, q); err != nil {
+				return q, err
+			}
 		}
 	}
 	if q.ASN != 0 && (c.JSON || c.From != "") {
@@ -82,10 +84,13 @@ func (c *pathsCommand) query(ctx context.Context) (api.Query, error) {
 	return q, nil
 }
 
-// isImported reports whether a site with no agents has paths from a file.
-func (c *pathsCommand) isImported(ctx context.Context, q api.Query) bool {
+// requireImported fails unless a site with no agents has paths from a file. A refused read does not show that it has none.
+func (c *pathsCommand) requireImported(ctx context.Context, q api.Query) error {
 	var paths api.Paths
-	return c.get(ctx, api.PathPaths+"?"+q.Encode(), &paths) == nil && paths.Total > 0
+	if err := c.get(ctx, api.PathPaths+"?"+q.Encode(), &paths); err != nil || paths.Total > 0 {
+		return err
+	}
+	return fmt.Errorf("%q is no prefix, address, link or AS number, and no site has that name; for an incident, use hopscope explain", c.What)
 }
 
 func (c *pathsCommand) showLinks(ctx context.Context, q api.Query) (found bool, err error) {
