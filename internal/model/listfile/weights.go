@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// maxWeight keeps the sum of any list finite. Every share of an infinite one is 0.
+const maxWeight = 1e300
+
 // numberStyle is what a file shows of its decimal mark. Alone, 1.500 and 1,500 may each be 1.5 or 1500.
 type numberStyle struct {
 	points, commas, semicolons, stored bool
@@ -85,6 +88,9 @@ func (s *numberStyle) weight(text string) (float64, error) {
 	weight, err := strconv.ParseFloat(strings.Replace(number, ",", ".", 1), 64)
 	if err != nil || !(weight >= 0) || math.IsInf(weight, 0) {
 		return 0, notWeight(text)
+	}
+	if weight > maxWeight && !s.stored {
+		return 0, fmt.Errorf("weight %.80q is too large to add up; scale all weights down", text)
 	}
 	if percent {
 		weight /= 100
