@@ -148,6 +148,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
 - [A backlog from old starts cut an agent off its plan](bug-old-starts.md)
+- [A blackhole route is taken for a fault on the way back](bug-blackhole-route-taken-for-a-way-back.md)
 - [A changed solver could not replay the last release's log](bug-upgrade-handover.md)
 - [A checkpoint's shards were newer than its state](bug-checkpoint-ahead.md)
 - [A claim across a hole left out the faulty link](bug-ways-through-holes.md)
@@ -216,7 +217,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link that was down 2 s in every 10 had no verdict after a minute](bug-flaps-with-no-verdict.md)
 - [A link was named on hop counts alone](bug-named-on-hop-counts.md)
 - [A link was named though the well siblings crossed it too](bug-siblings-cross-the-claim.md)
-- [A list header above a comment was passed over](bug-header-above-a-comment.md)
+- [A list header above a comment is passed over](bug-header-above-a-comment.md)
 - [A list that an earlier release saved was not salvaged](bug-earlier-list-not-salvaged.md)
 - [A listed prefix was known only by the address that is probed](bug-prefix-probed-at-another-address.md)
 - [A long do-not-probe list was digested for each agent](bug-forbidden-list-digested-for-each-agent.md)
@@ -283,6 +284,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A slow webhook heard no more ends](bug-slow-webhook-heard-no-ends.md)
 - [A span over a limited router is scored as nonexistent](bug-span-over-a-limited-router.md)
 - [A spoilt copy kept answering while a replay judged it](bug-spoilt-copy-kept-answering.md)
+- [A stale read was taken for an unknown site](bug-stale-read-taken-for-an-unknown-site.md)
 - [A start that found damage deleted the entries after it](bug-damage-deletes-later-segments.md)
 - [A steady delay on the way to the cluster passes for a slow clock](bug-steady-delay-passes-for-an-offset.md)
 - [A stored list stopped inference, or changed its meaning](bug-stored-list-stopped-inference.md)
@@ -432,6 +434,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Two agents could answer each other for ever](bug-bench-run-never-ends.md)
 - [Two ways in which a verdict on light loss lost its harm](bug-verdict-lost-its-own-harm.md)
 - [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
+- [Weights whose sum overflows made every fault small](bug-weights-whose-sum-overflows.md)
 - [What is left of a loss was misjudged beside another fault](bug-remnants-beside-other-faults.md)
 - [What the false claims on fresh seeds were](bug-false-claims-on-fresh-seeds.md)
 - [What the last checks found in link totals, salvage and impact](bug-last-checks-of-totals-and-salvage.md)

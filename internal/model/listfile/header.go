@@ -121,7 +121,16 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 		return layout{}, nil
 	}
 	header.line = line
-	table, doubt = l.namedBy(header)
+	table = layout{header: header, meaning: slices.Repeat([]column{unknownColumn}, len(header.cells))}
+	for _, c := range l.columns {
+		at := cellsNamed(header.cells, c)
+		if len(at) > 0 && table.meaning[at[0]] == unknownColumn {
+			table.meaning[at[0]] = c
+		}
+		if len(at) > 1 && c == l.value {
+			doubt = fmt.Errorf("the header has both %.40q and %.40q; rename the one that is not %s", header.cells[at[0]], header.cells[at[1]], l.valueName)
+		}
+	}
 	first, err := l.splitAt(entry, separator, table)
 	if err != nil {
 		return layout{}, nil //nolint:nilerr // The entry's own error is given when it is read.
@@ -141,21 +150,6 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 			return l.layoutOf(heading, before, line)
 		}
 		return table, err
-	}
-	return table, doubt
-}
-
-// namedBy gives each column the meaning of its name.
-func (l *list) namedBy(header row) (table layout, doubt error) {
-	table = layout{header: header, meaning: slices.Repeat([]column{unknownColumn}, len(header.cells))}
-	for _, c := range l.columns {
-		at := cellsNamed(header.cells, c)
-		if len(at) > 0 && table.meaning[at[0]] == unknownColumn {
-			table.meaning[at[0]] = c
-		}
-		if len(at) > 1 && c == l.value {
-			doubt = fmt.Errorf("the header has both %.40q and %.40q; rename the one that is not %s", header.cells[at[0]], header.cells[at[1]], l.valueName)
-		}
 	}
 	return table, doubt
 }

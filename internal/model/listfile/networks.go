@@ -110,9 +110,6 @@ func (h *headerless) use(r row) error {
 	if err := h.add(r, f); err != nil {
 		return err
 	}
-	if h.unparted != nil && !nameMayBeAS(f) {
-		h.unparted = nil
-	}
 	h.sized, h.unsized = h.sized || f[lengthColumn] != "", h.unsized || f[lengthColumn] == ""
 	return nil
 }
@@ -126,9 +123,6 @@ func (h *headerless) finish(name string) error {
 		if err := h.refuse(h.use(r)); err != nil {
 			return fmt.Errorf("%s:%d: %w", name, r.line, err)
 		}
-	}
-	if h.unparted != nil {
-		return h.refuse(fmt.Errorf("%s:%d: either of two columns may be the AS number; put two spaces between the header's columns, or remove this line", name, h.unparted.line))
 	}
 	return nil
 }

@@ -20,8 +20,6 @@ const (
 	maxRows      = 4_000_000
 	// Up to this many lines of titles and headers may come before the first entry.
 	maxHeaderLines = 5
-	// A missed header is looked for among so many comments and titles.
-	maxPreamble = 100
 )
 
 // Load opens path and reads it with one of this package's readers. An empty
@@ -79,8 +77,6 @@ type list struct {
 	// stored lists were taken by a cluster already, perhaps under a release that refused less.
 	stored bool
 	change *Change
-	// unparted is a title that may be a header whose columns cannot be told apart.
-	unparted *row
 }
 
 // refuse returns its argument, except for a stored list. Nothing refuses that, and the best reading of it stands.
@@ -95,8 +91,6 @@ func (l *list) refuse(err error) error {
 type reading struct {
 	*list
 	headings []row
-	// preamble has those and the comments.
-	preamble []row
 	// heading is the last line before the first entry, at headingLine.
 	heading           string
 	headingLine, rows int
@@ -142,17 +136,14 @@ func (f *reading) take(text string, line int) (int, error) {
 	case f.mayBeNumbered(text) && !f.stored:
 		return line, errors.New("this line may be an entry or a comment; quote its first cell, or put a space after the #")
 	case len(entry.cells) == 0:
-		if text = strings.TrimFunc(text, isBlank); f.rows == 0 && strings.HasPrefix(text, "#") && !addressLike.MatchString(text) {
-			if f.notePreamble(text, line); f.headings == nil {
-				f.heading, f.headingLine = text, line
-			}
+		if text = strings.TrimFunc(text, isBlank); f.rows == 0 && f.headings == nil && strings.HasPrefix(text, "#") && !addressLike.MatchString(text) {
+			f.heading, f.headingLine = text, line
 		}
 		return 0, nil
 	case f.rows == 0 && ruled.MatchString(text):
 		return 0, nil
 	case f.rows == 0 && f.takesHeading(entry):
 		f.headings, f.heading, f.headingLine = append(f.headings, entry), text, line
-		f.notePreamble(text, line)
 		return 0, nil
 	case f.rows == maxRows && !f.stored:
 		return line, errTooLong
@@ -164,9 +155,6 @@ func (f *reading) take(text string, line int) (int, error) {
 	if f.rows++; f.rows == 1 && f.heading != "" {
 		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); f.refuse(err) != nil {
 			return f.headingLine, err
-		}
-		if err == nil && f.table.meaning == nil && f.value == asnColumn {
-			f.findMissedHeader(entry)
 		}
 		if entry, err = f.split(text, f.table.header.separator, f.table); f.refuse(err) != nil || len(entry.cells) == 0 {
 			return line, err
