@@ -54,6 +54,8 @@ type finding struct {
 	// Lapsed is when the counts that removed its rivals grew too old, until fresh ones do.
 	Lapsed   clock.Time
 	Evidence *verdict.Evidence
+	// Forsaken is what the last look learnt of a link that may have been drained, with or without a place.
+	Forsaken forsakenLink
 }
 
 type findingKind uint8
@@ -108,9 +110,14 @@ func (t *trial) look(c *court) {
 	v := t.view(c)
 	defer v.scratch.release()
 	v.pairUp()
-	if t.testing() {
+	switch {
+	case t.testing():
 		v.try()
-	} else {
+	case t.Finding.Kind == inNetwork && v.forsakenAt().IsValid():
+		link := t.Finding.Forsaken
+		v.reopen()
+		t.Finding.Forsaken = link
+	default:
 		v.hold()
 	}
 	t.Hopeful = v.gain >= v.Witness && v.bearing.outward() > -v.Bracket && v.bearing.controls < v.Witness && v.why != onWayBack
@@ -153,7 +160,7 @@ func (v *view) try() {
 		return
 	}
 	v.Rise = max(v.meanRise(), v.p*shares[v.cell/len(rates)]/2)
-	if v.endsAt = v.findDeadEnd(); v.endsAt.IsValid() {
+	if v.endsAt = cmp.Or(v.forsakenAt(), v.findDeadEnd()); v.endsAt.IsValid() {
 		v.why = deadEnd
 		v.giveUp(nil)
 		return
