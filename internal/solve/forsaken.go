@@ -18,15 +18,28 @@ type forsakenLink struct {
 	At  clock.Time
 }
 
-// forsakenAt returns the router at which the panel's dead flows stop, if it may send nothing by the link that their paths have.
-func (v *view) forsakenAt() netip.Addr {
-	dead := v.typicalDead()
-	if dead == nil {
+// forsakenAt returns the router of a stretch that may send nothing by the stretch's next link, if the flows that suffer lose everything.
+func (v *view) forsakenAt(b bounds) netip.Addr {
+	if v.Symptom != loss || !v.Live || b.witness == nil || v.p < 0.9 {
 		return netip.Addr{}
 	}
-	router, far := v.outletOf(dead)
+	for ttl := max(1, b.from); ttl < min(b.to, len(b.Flow.Hops)); ttl++ {
+		if !b.path[ttl].hole() && v.forsaken(b.witness, ttl) {
+			return b.path[ttl].Kin
+		}
+	}
+	return netip.Addr{}
+}
+
+// forsaken reports whether the link that a flow's path takes from a TTL may have been drained.
+func (v *view) forsaken(w *witness, ttl int) bool {
+	_, next := w.after(ttl)
+	router, far := w.path[ttl].Kin, next.Addr
+	if !far.IsValid() {
+		return false
+	}
 	on, beside := v.parted(router, far)
-	at := v.deserted(dead, on, beside)
+	at := v.deserted(w, router, on, beside)
 	// A name that has stood is a likelier end for the flows than a second fault.
 	if v.testing() || v.now.Sub(v.Finding.At) < v.Patience {
 		at = max(at, v.movedAsTheyDied(router, far, on))
@@ -35,34 +48,27 @@ func (v *view) forsakenAt() netip.Addr {
 		at = max(at, v.gauges.Forsaken[i].At)
 	}
 	if at == 0 {
-		return netip.Addr{}
+		return false
 	}
 	if reachedSince(far, on, at) {
-		at, router = 0, netip.Addr{}
+		at = 0
 	}
 	v.Finding.Forsaken = forsakenLink{far, at}
-	return router
+	return at != 0
 }
 
-// typicalDead returns a flow that stops where most of the panel's dead flows do, and whose path goes on as theirs do, or nil.
-func (v *view) typicalDead() *witness {
-	traced := v.deadAndTraced()
-	ends := map[[2]netip.Addr]int{}
+// deadLink returns the link at which most of the panel's dead flows stop, on one of them, if there is one.
+func (v *view) deadLink() bounds {
+	traced, ends := v.deadAndTraced(), map[[2]netip.Addr]int{}
 	for _, w := range traced {
-		router, far := v.outletOf(w)
-		end := [2]netip.Addr{router, far}
-		if ends[end]++; far.IsValid() && 2*ends[end] > len(traced) {
-			return w
+		ttl := v.stop(w)
+		to, next := w.after(ttl)
+		end := [2]netip.Addr{w.path[ttl].Kin, next.Addr}
+		if ends[end]++; 2*ends[end] > len(traced) {
+			return bounds{w, stretch{ttl, to}}
 		}
 	}
-	return nil
-}
-
-// outletOf returns the router at which a dead flow stops, and the next address on its path.
-func (v *view) outletOf(w *witness) (router, far netip.Addr) {
-	ttl := v.stop(w)
-	_, hop := w.after(ttl)
-	return w.path[ttl].Kin, hop.Addr
+	return bounds{}
 }
 
 // parted returns the flows whose paths leave a router for an address, and those that were seen to leave it for another.
@@ -82,41 +88,54 @@ func (v *view) parted(router, far netip.Addr) (on, beside []*witness) {
 	return on, beside
 }
 
-// deserted returns when flows left a dead flow's link, if it has kept much less than the even share that a rehash would leave it.
-func (v *view) deserted(dead *witness, on, beside []*witness) clock.Time {
-	router, _ := v.outletOf(dead)
+// deserted returns when flows left a flow's link out of a router, if it has kept much less than the even share that a rehash would leave it.
+func (v *view) deserted(along *witness, router netip.Addr, on, beside []*witness) clock.Time {
 	var ways []netip.Addr
 	var moves []clock.Time
-	for _, w := range keep(beside, func(w *witness) bool { return w.Flow.Live && v.drawnOff(w, dead) }) {
-		_, hop := w.after(w.meet(router))
-		ways, moves = including(ways, hop.Addr), append(moves, w.Flow.Since)
+	for _, w := range beside {
+		if v.drawnAs(w, along, false) {
+			_, hop := w.after(w.meet(router))
+			ways, moves = including(ways, hop.Addr), append(moves, w.Flow.Since)
+		}
 	}
-	if kept := len(keep(on, func(w *witness) bool { return w.Flow.Live })); 3*kept*(len(ways)+1) >= 2*(kept+len(moves)) {
+	kept := len(keep(on, func(w *witness) bool { return v.drawnAs(w, along, true) }))
+	if 3*kept*(len(ways)+1) >= 2*(kept+len(moves)) {
 		return 0
 	}
 	return dateOf(moves)
 }
 
-// drawnOff reports whether a flow was drawn across a place which it has since left, and which another still crosses.
-func (v *view) drawnOff(w, other *witness) bool {
-	return slices.ContainsFunc(w.Calls, func(i int) bool {
+// drawnAs reports whether a live flow was drawn across a place that another crosses, and whether it still crosses that is as wanted.
+func (v *view) drawnAs(w, other *witness, stays bool) bool {
+	return w.Flow.Live && slices.ContainsFunc(w.Calls, func(i int) bool {
 		if i >= len(v.Calls) || v.Calls[i].Purpose != forPanel {
 			return i < len(v.Calls) && v.Calls[i].Purpose == forRevival
+		}
+		if !stays && !w.Flow.Moved {
+			return false
 		}
 		d := v.selector(v.Calls[i].Place)
 		_, still := locate(&d, w.Flow)
 		_, crosses := locate(&d, other.Flow)
-		return w.Flow.Moved && crosses && !still
+		return crosses && still == stays
 	})
 }
 
 // movedAsTheyDied returns when a router moved flows onto its other branches, if that was about when those on one link died.
 func (v *view) movedAsTheyDied(router, far netip.Addr, on []*witness) clock.Time {
 	died := max(v.Onset, lastAnswered(keep(on, (*witness).dead)))
+	onward := map[netip.Addr]bool{}
+	for _, w := range on {
+		for _, n := range w.path[w.meet(router)+1 : len(w.Flow.Hops)+1] {
+			onward[n.Kin] = !n.hole()
+		}
+	}
+	// Only a branch that meets the link's flows again can have taken them.
+	rejoins := func(h seam.Hop) bool { return h.Addr.IsValid() && onward[v.router(h.Addr).Kin] }
 	moves := map[seam.FlowID]clock.Time{}
 	note := func(f *seam.Flow) {
 		// An agent takes some seconds to notice a move.
-		if lag := f.Since.Sub(died); f.Moved && lag > -2*v.Patience && lag < 3*v.Patience && v.turnsOff(f, router, far) {
+		if lag := f.Since.Sub(died); f.Moved && lag > -2*v.Patience && lag < 3*v.Patience && v.turnsOff(f, router, far) && slices.ContainsFunc(f.Hops, rejoins) {
 			moves[f.ID] = f.Since
 		}
 	}

@@ -113,7 +113,7 @@ func (t *trial) look(c *court) {
 	switch {
 	case t.testing():
 		v.try()
-	case t.Finding.Kind == inNetwork && v.forsakenAt().IsValid():
+	case t.Finding.Kind == inNetwork && v.forsakenAt(v.along()).IsValid():
 		link := t.Finding.Forsaken
 		v.reopen()
 		t.Finding.Forsaken = link
@@ -160,7 +160,7 @@ func (v *view) try() {
 		return
 	}
 	v.Rise = max(v.meanRise(), v.p*shares[v.cell/len(rates)]/2)
-	if v.endsAt = cmp.Or(v.forsakenAt(), v.findDeadEnd()); v.endsAt.IsValid() {
+	if v.endsAt = cmp.Or(v.forsakenAt(v.deadLink()), v.findDeadEnd()); v.endsAt.IsValid() {
 		v.why = deadEnd
 		v.giveUp(nil)
 		return
@@ -357,7 +357,7 @@ func (v *view) convict(all, open []*rival) {
 	}
 	dosed := v.dosed()
 	c := v.claimOf(all, open[0])
-	if v.endsAt = v.strayedAt(&c); v.endsAt.IsValid() {
+	if v.endsAt = cmp.Or(v.strayedAt(&c), v.forsakenAt(c.along)); v.endsAt.IsValid() {
 		v.why = deadEnd
 		return
 	}
