@@ -1,17 +1,31 @@
-# A drained branch is named beside a dead one
-
-These two bugs are open. There was no time left to try a fix.
+# A drained branch was named beside a dead one
 
 **Found by** two independent checks (model-run) of the rules for [moved flows](bug-drained-branch-named-after-a-cut.md) and for dead flows after a restart, on real processes.
 
-| how it showed | likely cause, from reading | test |
-| --- | --- | --- |
-| One of three branches dies, and a healthy one is drained 15 s later. The drained one is named, in 10 runs of 10. | Its flows move onto the dead branch and keep their old paths, so it passes for a link on which all flows die. | `TestKnownAHealthyBranchThatIsDrainedBesideADeadOneIsNamed` |
-| A dead link is repaired and drained at once, beside a sibling that drops a fifth of its flows. It stays named. | The flows that die at the sibling stop at the same router as before. | `TestKnownALinkThatIsRepairedAndDrainedBesideAFirewallStaysNamed` |
+**How it showed.** One of three branches dies, and a healthy one is drained 15 s later. The drained one was named. And a dead link that was repaired and drained at once stayed named, beside a sibling that drops a fifth of its flows.
 
-**Two fixes made them worse, and were kept.**
+**Cause.** A drained link's living flows are traced elsewhere. Those that die elsewhere keep their old paths, so it passed for a link on which all flows die.
 
-- In the first, if the dead link is dead both ways, `overtaken` now often withholds its true name: it was named in 10 of 24 runs, against 21. Without that rule a firewall and a rehash name a healthy link on 26 seeds of 30, which is worse.
-- In the second, a restart of the agents used to end the name. `lendPath` now gives a revived flow its old path, so the name comes back. Without revival, a link that drops half its flows is `cleared` after any restart, which is worse.
+**Fix** (`solve/forsaken.go`). Dead flows are no proof against a link if its router moved flows to parallel branches as they died, or if the link has kept under two thirds of the share that a rehash would leave it. The doubt lasts until three flows are seen to reach its far end, for at most a day. The solver's checkpoint holds it.
 
-**To try.** Doubt the path of every dead flow that stops at a router whose other branch is already named dead, and let a lent path keep a verdict open but never name it.
+**Test.** `TestAHealthyBranchThatIsDrainedBesideADeadOneIsNotNamed` and `TestALinkThatIsRepairedAndDrainedBesideAFirewallLosesItsName`. Each bug showed on 6 seeds of 6. The first now shows on none of 8, also with a restart, a late drain or a link that is dead both ways. In the second the name goes within 15 s on 7 seeds of 8, and after 21 s on the other. It was not tried on real processes.
+
+**Cost.** A link that is really dead can be `undetermined` for as long as it is:
+
+| day | seeds on which it is |
+| --- | --- |
+| A sibling is drained 3 s after it dies | nearly all of 8 |
+| It is named, and then a sibling is drained, with two agents a site | 4 of 8 |
+| It is named, and then a third branch is added | 3 of 8 |
+
+**Wrong guesses.**
+
+- The drained link's own trial sees no flow leave, since it opens after they have. Other faults' trials do.
+- With no memory, a later trial or a restart named the link again.
+- Waiting for traces that stop short let the name show for a second: a claim is ready after one lost probe a flow.
+
+**Left.**
+
+- If one branch dies in the second in which another is drained, the drained one was named on 1 seed of 8, 74 s later.
+- `overtaken` can still leave one of two branches `undetermined` if they die together within 90 s of a move onto one. Without it a firewall and a rehash name a healthy link on 26 seeds of 30.
+- If the next link dies while agents restart, and the named one is repaired, the next one often gets no name.
