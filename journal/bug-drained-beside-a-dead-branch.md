@@ -21,6 +21,7 @@
 **Wrong guesses.**
 
 - The drained link's own trial sees no flow leave, since it opens after they have. Other faults' trials do.
+- Moves from before the harm counted at first. A backlog brought some, and the dead link of `TestADrainedBranchIsNotNamedAfterTwoMovesInACut` got no name.
 - With no memory, a later trial or a restart named the link again.
 - Waiting for traces that stop short let the name show for a second: a claim is ready after one lost probe a flow.
 

@@ -93,7 +93,8 @@ func (v *view) deserted(along *witness, router netip.Addr, on, beside []*witness
 	var ways []netip.Addr
 	var moves []clock.Time
 	for _, w := range beside {
-		if v.drawnAs(w, along, false) {
+		// A backlog can bring moves from long before the harm, which may since have been undone.
+		if w.Flow.Since > v.Onset.Add(-2*v.Patience) && v.drawnAs(w, along, false) {
 			_, hop := w.after(w.meet(router))
 			ways, moves = including(ways, hop.Addr), append(moves, w.Flow.Since)
 		}
