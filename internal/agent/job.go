@@ -255,7 +255,7 @@ func (c *Core) finish(j *job) {
 		return
 	}
 	c.trimSilentEnd(j)
-	path := c.path(j)
+	path := c.beforeLoop(j, c.path(j))
 	if j.kind != spot { // it has heard nothing further on, so its silence may be loss
 		c.noteUnheard(j, path)
 	}
