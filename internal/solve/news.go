@@ -96,9 +96,20 @@ func (v *view) heedRation() {
 func (v *view) darkens(end *rival) bool {
 	const most = 0.5
 	own := end.first().Flow
-	return v.Symptom == loss && v.p >= most && !slices.ContainsFunc(slices.Concat(v.panel, v.others), func(w *witness) bool {
+	return v.Symptom == loss && max(v.p, v.lossOf(own.Agent)) >= most && !slices.ContainsFunc(slices.Concat(v.panel, v.others), func(w *witness) bool {
 		return w.Flow.Site == own.Site && w.Flow.Agent != own.Agent && w.gain[v.cell] < 0
 	})
+}
+
+// lossOf returns the share of an agent's probes that are lost. Where its flows suffer unequally, the fitted rate may be that of the mildest.
+func (v *view) lossOf(agent string) float64 {
+	var all count
+	for _, m := range v.Members {
+		if m.Flow.Agent == agent && !v.explained(v.Symptom, m.Flow, v.trial) {
+			all.add(m.since(0), 1)
+		}
+	}
+	return all.rate()
 }
 
 // amongRouters reports whether an address is likely a router's: it shares a link's /30 or /126 with one, or lies
