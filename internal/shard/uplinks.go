@@ -25,9 +25,12 @@ func (s *Shard) uplinks(owners map[netip.Addr]uint32) (all []api.Uplink) {
 	}
 	for site := range topo.SiteID(len(s.topo.Sites)) {
 		flows, at := s.topo.SiteList(site), map[uint32]int{}
-		sampled := min(len(flows), uplinkFlows)
-		for i := range sampled {
-			id := flows[i*len(flows)/sampled]
+		sample := make([]topo.FlowID, min(len(flows), uplinkFlows))
+		for i := range sample {
+			sample[i] = flows[i*len(flows)/len(sample)]
+		}
+		providers := s.providers(sample, networkOf)
+		for i, id := range sample {
 			f, counts := &s.topo.Flows[id], &s.tally.Flows[id]
 			var sent, lost float64
 			for bin := line.Bin(line.Now - uplinkSeconds); bin < line.Len(); bin++ {
@@ -37,12 +40,12 @@ func (s *Shard) uplinks(owners map[netip.Addr]uint32) (all []api.Uplink) {
 			if sent == 0 || f.Traced == 0 || counts.Peer || !s.tally.Usable(id) {
 				continue
 			}
-			asn := s.provider(f, networkOf)
+			asn := providers[i]
 			if _, listed := at[asn]; !listed {
 				at[asn], all = len(all), append(all, api.Uplink{Site: s.topo.Sites[site].Name, ASN: asn})
 			}
 			// Each flow counts alike, since suspicion sends more probes down the worst.
-			u, weight := &all[at[asn]], float64(len(flows))/float64(sampled)
+			u, weight := &all[at[asn]], float64(len(flows))/float64(len(sample))
 			u.Flows, u.Loss = u.Flows+weight, u.Loss+weight*lost/sent
 			if counts.Delay.Known() && lost < sent {
 				u.Timed, u.RTTMs = u.Timed+weight, u.RTTMs+weight*roundTrip(&counts.Delay)
@@ -57,23 +60,6 @@ func roundTrip(d *tally.Delay) float64 {
 		return float64(d.Usual + d.Excess)
 	}
 	return float64(d.Usual)
-}
-
-// provider returns the first network on a flow's path that is not the site's own, or 0.
-func (s *Shard) provider(f *topo.Flow, networkOf map[topo.AddrID]uint32) uint32 {
-	own, _ := s.lists.Network(f.Tuple.Src.Addr())
-	for _, l := range f.Path.Links() {
-		far := s.topo.Links[l].Far
-		asn, known := networkOf[far]
-		if !known {
-			owner, _ := s.lists.Network(s.topo.Addr(far))
-			asn, networkOf[far] = owner.ASN, owner.ASN
-		}
-		if asn != 0 && asn != own.ASN {
-			return asn
-		}
-	}
-	return 0
 }
 
 func (s *Shard) answered() (dests []netip.Addr) {

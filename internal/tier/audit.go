@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"context"
 	"fmt"
 
 	"hopscope/internal/ledger/state"
@@ -21,10 +22,10 @@ type Audit struct {
 // ReadAll is the set to read a checkpoint with for an audit.
 const ReadAll = everyShard
 
-// NewAudit starts from a checkpoint, and keeps its findings in report.
-func NewAudit(from *Saved, shop *Shop, report *api.Audit) *Audit {
+// NewAudit starts from a checkpoint, and keeps its findings in report. They mean nothing once ctx has ended.
+func NewAudit(ctx context.Context, from *Saved, shop *Shop, report *api.Audit) *Audit {
 	report.Inherited = from.State.Acknowledged().Results
-	return &Audit{replay: NewReplay(from, everyShard, shop), report: report, shop: shop}
+	return &Audit{replay: NewReplay(ctx, from, everyShard, shop), report: report, shop: shop}
 }
 
 // Apply takes the log's next entry.
@@ -56,8 +57,8 @@ func (a *Audit) Unchecked() (set Set) {
 }
 
 // Adopt goes on with those shards from a checkpoint of the last entry applied.
-func (a *Audit) Adopt(from *Saved, set Set) {
-	later := NewReplay(from, set, a.shop)
+func (a *Audit) Adopt(ctx context.Context, from *Saved, set Set) {
+	later := NewReplay(ctx, from, set, a.shop)
 	for _, c := range later.Copies {
 		a.replay.Copies[c.ID] = c
 	}

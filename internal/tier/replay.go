@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"context"
 	"slices"
 
 	"hopscope/internal/base/parallel"
@@ -18,14 +19,16 @@ type Replay struct {
 	// Errors are those that the copies have met.
 	Errors []error
 
+	stop    <-chan struct{}
 	workers int
 	items   []Item
 	bytes   int
 }
 
 // NewReplay starts the wanted shards from a checkpoint, which it uses up. One whose snapshot cannot be read is unsound.
-func NewReplay(from *Saved, wanted Set, shop *Shop) *Replay {
-	r := &Replay{State: from.State, Book: from.Book, workers: shop.Engine.Shards, items: from.items}
+// Once ctx ends, the copies take nothing more, and are of no use.
+func NewReplay(ctx context.Context, from *Saved, wanted Set, shop *Shop) *Replay {
+	r := &Replay{State: from.State, Book: from.Book, stop: ctx.Done(), workers: shop.Engine.Shards, items: from.items}
 	ids := slices.DeleteFunc(All(), func(id ID) bool { return !wanted.Has(id) })
 	r.Copies = make([]*Copy, len(ids))
 	r.each(func(i int) (err error) {
@@ -69,10 +72,27 @@ func (r *Replay) Apply(index uint64, entry []byte) state.Outcome {
 
 // Flush brings the copies up to date.
 func (r *Replay) Flush() {
+	// They wait for each other at each change of a list, since the shop keeps few versions parsed.
+	from := 0
+	for i := range r.items {
+		if r.items[i].Settings != nil || i == len(r.items)-1 {
+			r.give(r.items[from : i+1])
+			from = i + 1
+		}
+	}
+	r.items, r.bytes = nil, 0
+}
+
+func (r *Replay) give(items []Item) {
 	r.each(func(i int) (last error) {
 		c := r.Copies[i]
-		for j := range r.items {
-			if it := &r.items[j]; it.For.Has(c.ID) {
+		for j := range items {
+			select {
+			case <-r.stop:
+				return last
+			default:
+			}
+			if it := &items[j]; it.For.Has(c.ID) {
 				if err := c.Take(it); err != nil {
 					last = err
 				}
@@ -80,5 +100,4 @@ func (r *Replay) Flush() {
 		}
 		return last
 	})
-	r.items, r.bytes = nil, 0
 }

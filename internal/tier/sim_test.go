@@ -147,7 +147,7 @@ func (s *sim) load(id ID) *Copy {
 	if s.checkpoint != nil {
 		from, s.rebuilt = must(ReadCheckpoint(bytes.NewReader(s.checkpoint), 1<<id)), s.rebuilt+1
 	}
-	replay := NewReplay(from, 1<<id, s.shop)
+	replay := NewReplay(s.Context(), from, 1<<id, s.shop)
 	for i := s.saved; i < uint64(len(s.log)); i++ {
 		replay.Apply(i+1, s.log[i])
 	}

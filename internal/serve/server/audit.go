@@ -90,10 +90,11 @@ func (n *Node) recount(ctx context.Context, report *api.Audit, progress func()) 
 			replay, err = n.replay(ctx, report, progress)
 		}
 	}
-	if err == nil {
-		replay.Finish(live)
+	if err != nil {
+		return err
 	}
-	return err
+	replay.Finish(live)
+	return ctx.Err()
 }
 
 // auditFiles checks every stored byte, also of evidence that is too old to replay.
@@ -116,7 +117,7 @@ func (n *Node) replay(ctx context.Context, report *api.Audit, progress func()) (
 	if err != nil {
 		return nil, err
 	}
-	replay := tier.NewAudit(saved, n.host.Shop, report)
+	replay := tier.NewAudit(ctx, saved, n.host.Shop, report)
 	at := report.From
 	readTo := func(end uint64) error {
 		from := at + 1
@@ -137,7 +138,7 @@ func (n *Node) replay(ctx context.Context, report *api.Audit, progress func()) (
 		if unchecked := replay.Unchecked(); unchecked != 0 {
 			// A damaged one is reported with the files.
 			if saved, err := n.host.ReadCheckpoint(index, unchecked); err == nil {
-				replay.Adopt(saved, unchecked)
+				replay.Adopt(ctx, saved, unchecked)
 			}
 		}
 	}

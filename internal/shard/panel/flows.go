@@ -1,6 +1,8 @@
 package panel
 
 import (
+	"time"
+
 	"hopscope/internal/model/seam"
 	"hopscope/internal/shard/topo"
 )
@@ -37,6 +39,19 @@ func (d *Desk) live(id topo.FlowID) bool {
 		f = &d.Map.Flows[f.Mirror]
 	}
 	return f.Steerable() && d.Planner.Heeds(d.Map.Agents[f.Agent].Name, f.Incarnation)
+}
+
+// A recorded flow stands for present traffic for so long after its newest evidence: as long as its site is active,
+// unless the fleet has agents, which show the present better.
+const recordLasts, recordLastsBesideAgents = 15 * time.Minute, 2 * time.Minute
+
+// current reports whether a recorded flow speaks of the present. It is on the map for a while after any import, however old.
+func (d *Desk) current(id topo.FlowID) bool {
+	lasts := recordLasts
+	if d.Planner.Fleet > 0 {
+		lasts = recordLastsBesideAgents
+	}
+	return d.Tally.KeepRecorded || d.Tally.Now.Sub(max(d.Tally.Flows[id].Newest.Time(), d.Map.Flows[id].Traced)) <= lasts
 }
 
 // share is the flow's part of all traffic. Flows that no plan weighs count alike.

@@ -165,7 +165,7 @@ func (p place) flows() (ids []topo.FlowID) {
 // probed reports whether the flow crosses the seam, and may have more results to come.
 func (d *Desk) probed(id topo.FlowID) bool {
 	f := &d.Map.Flows[id]
-	return d.shown(id) && !f.Abroad() && (!f.Guest || d.Tally.Flows[id].Echo) && (f.Recorded || d.live(id))
+	return d.shown(id) && !f.Abroad() && (!f.Guest || d.Tally.Flows[id].Echo) && (f.Recorded && d.current(id) || d.live(id))
 }
 
 // flowsTo returns the flows that stand for a destination's traffic, in id order.

@@ -163,13 +163,16 @@ func (h *Host) replayFrom(from uint64, job *rebuild) (*tier.Replay, error) {
 	if err != nil {
 		return nil, err
 	}
-	replay := tier.NewReplay(saved, job.wanted, h.Shop)
+	replay := tier.NewReplay(job.ctx, saved, job.wanted, h.Shop)
 	err = h.ReadLog(job.ctx, from+1, job.upTo, func(index uint64, entry []byte) error {
 		replay.Apply(index, entry)
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
 	replay.Flush()
-	return replay, err
+	return replay, job.ctx.Err()
 }
 
 // ReadLog visits every entry from one up to another that the host has been given. The ledger learns a little later that it was applied.
