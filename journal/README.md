@@ -205,6 +205,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A host that dies as its agents start has no name](bug-early-dead-host-has-no-name.md)
 - [A host that moved joined two routers](bug-moved-host-joined-routers.md)
 - [A host's burst of replies was taken for a rate, and the host was named](bug-burst-taken-for-a-rate.md)
+- [A killed audit ran on, and parsed each list for each shard](bug-killed-audit-runs-on.md)
 - [A lab of Linux routers was handed over before its IPv6 addresses worked](bug-lab-ready-before-its-addresses.md)
 - [A lasting or creeping delay became normal](bug-delay-became-normal.md)
 - [A late backlog from before a reroute counted on the new path](bug-late-backlog-after-reroute.md)
@@ -224,6 +225,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A long gap was taken for a silent region](bug-long-gap-taken-for-silence.md)
 - [A longer way back stayed open on flows that proved nothing](bug-longer-way-held-open-by-doubt.md)
 - [A lossy router was named as one of its links](bug-router-named-as-a-link.md)
+- [A lossy site's loss was put on providers that it does not have](bug-provider-past-silence.md)
 - [A named delay's echo gets a verdict of its own](bug-delay-echo-has-its-own-verdict.md)
 - [A named fault's echo was named as a second fault](bug-echo-borne-out-by-excused-replies.md)
 - [A named fault's impact was added to itself](bug-impact-added-up.md)
@@ -263,6 +265,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A revoked sender's batch was counted](bug-revoked-senders-batch-counts.md)
 - [A right name lost its way back, and became false](bug-way-back-dropped-by-luck.md)
 - [A rolling restart erased the raw evidence](bug-rolling-restart-erases-raw-evidence.md)
+- [A routing loop that drops everything got no lasting verdict](bug-routing-loop-gets-no-verdict.md)
 - [A row with no origin stopped upgraded nodes](bug-empty-origin-stopped-an-upgrade.md)
 - [A running node exited while it set its log aside](bug-writer-outlives-its-store.md)
 - [A salvage can fill a small disk (open)](bug-salvage-fills-a-small-disk.md)
@@ -291,6 +294,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A stream to a peer encoded its whole backlog before it sent a byte](bug-backlog-encoded-at-once.md)
 - [A target that died under an outage was taken for one that was always dead](bug-dead-target-after-an-outage.md)
 - [A target was named while a way back hurt its neighbours too](bug-target-named-beside-a-way-back.md)
+- [A trace that is under a second late leaves probes on the old path (open)](bug-late-trace-within-a-second.md)
 - [A trial waited 30 s for flows that were gone](bug-trial-outlives-its-flows.md)
 - [A verdict listed links that the evidence does not bear out](bug-link-that-no-trace-shows.md)
 - [A verdict that nothing probed stayed for good, with a false reason](bug-verdict-with-no-end.md)
@@ -321,6 +325,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An import's flows had no bound](bug-import-flows.md)
 - [An imported probe made an unwatched link fresh](bug-import-made-a-link-fresh.md)
 - [An inherited verdict went after an hour while its fault lasted](bug-inherited-verdict-timed-out.md)
+- [An old import changed a live verdict's impact](bug-old-import-in-live-impact.md)
 - [An old worker kept a damaged survivor in the cluster that it had left](bug-damaged-survivor-in-its-old-cluster.md)
 - [An open verdict could vanish at a handover, or after a crash of the solver](bug-verdict-without-an-heir.md)
 - [An outage just after a gap dropped the flows' old paths](bug-outage-drops-old-paths.md)
@@ -425,6 +430,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
 - [The rest of a damaged file was not set aside](bug-rest-of-a-damaged-file.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
+- [The verdict on a site's only agent went while it lost 90%](bug-only-agent-loses-most-probes.md)
 - [The wait for another burst cost a verdict its name, or its end](bug-wait-for-another-burst.md)
 - [The wrong network was called](bug-wrong-network-called.md)
 - [Three messages misled an operator](bug-messages-that-mislead.md)

@@ -23,3 +23,4 @@ The next fault, on another link, was `v-1` too. A pager that merges on `key` fol
 
 **Left.** The tester's script still fails, since the first page gets no end before it expires: no node that recovered knows of it. `TestKnownAPageFromALostHistoryGetsNoEnd` shows that.
 Voters that are all restored from backups accept no loss, and cannot know of one, so they can still reuse ids.
+So can a survivor whose log is from before the upgrade, as a second tester showed: no cut in it names a history.
