@@ -32,8 +32,9 @@ const moveOnAfter = time.Minute
 
 // search is the hunt for an address and a method that get answers.
 type search struct {
-	method    uint8
-	candidate int
+	method uint8
+	// candidate counts the addresses tried so far, and again the likely hosts that this round has gone back to.
+	candidate, again int
 	// rounds counts the passes over every method that found nothing.
 	rounds int
 	alive  bool
@@ -51,14 +52,28 @@ func (c *Core) nextAddress(t *target) bool {
 	if !t.key.prefix.IsValid() {
 		return c.aim(t, t.key.addr.Addr())
 	}
-	const attempts = 256
+	const attempts = 512
 	for range attempts {
-		t.candidate++
-		if addr := plan.Candidate(t.key.prefix, t.candidate-1); c.mayProbe(addr) {
+		if addr := plan.Candidate(t.key.prefix, t.nextCandidate()); c.mayProbe(addr) {
 			return c.aim(t, addr)
 		}
 	}
 	return false
+}
+
+// nextCandidate starts each later round with the likely hosts, since one of those may only have been down.
+func (t *target) nextCandidate() int {
+	if each := plan.HostsPerRound(t.key.prefix); t.candidate > 0 && t.candidate%each == 0 && t.again < each {
+		t.again++
+		return t.again - 1
+	}
+	t.candidate, t.again = t.candidate+1, 0
+	return t.candidate - 1
+}
+
+// round numbers the round that t's present address is tried in.
+func (t *target) round() int {
+	return (t.candidate - 1 + min(t.again, 1)) / plan.HostsPerRound(t.key.prefix)
 }
 
 // searchOn moves to the next method or address, after one got no answer.
@@ -79,8 +94,9 @@ func (c *Core) searchOn(t *target) {
 		}
 	}
 	// Aiming again at a fixed address picks up a change of this host's own.
+	round := t.round()
 	aimed := c.nextAddress(t)
-	if aimed && t.key.prefix.IsValid() && !t.key.prefix.IsSingleIP() && t.candidate%plan.HostsPerRound(t.key.prefix) != 1 {
+	if aimed && t.key.prefix.IsValid() && !t.key.prefix.IsSingleIP() && t.round() == round {
 		return
 	}
 	rest := 15 * time.Second << min(t.rounds, 6)
@@ -140,5 +156,5 @@ func (c *Core) reviewSilence(t *target) {
 }
 
 func (t *target) searchAgain() {
-	t.search, t.length, t.retryAt = search{candidate: t.candidate}, 0, 0
+	t.search, t.length, t.retryAt = search{candidate: t.candidate, again: t.again}, 0, 0
 }

@@ -153,6 +153,7 @@ func (s *Solver) Restore(r io.Reader) error {
 	for i, t := range s.Trials {
 		t.members = map[seam.FlowID]*member{}
 		for _, m := range second.Members[:first.Members[i]] {
+			m.recount()
 			t.members[m.Flow.ID], t.Members = &m, append(t.Members, &m)
 		}
 		second.Members = second.Members[first.Members[i]:]
