@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/plan"
 )
@@ -39,4 +41,14 @@ func TestASearchRestsThoughItsFirstAddressIsForbidden(t *testing.T) {
 	if rounds := a.targets.list[0].rounds; rounds < 3 || rounds > 7 {
 		t.Errorf("it rested %d times", rounds)
 	}
+}
+
+func TestKnownASearchPassesAnUnlikelyHostThatIsDownInItsTurn(t *testing.T) {
+	w, a := searching(t, plan.Candidate(netip.MustParsePrefix("10.0.0.0/24"), 8), 200)
+	w.runUntil(900)
+	var wrong error
+	if sent, _ := a.tally(890, 898); sent == 0 {
+		wrong = errors.New("the host is not probed 11 minutes after it came back")
+	}
+	knownbug.Shows(t, wrong)
 }

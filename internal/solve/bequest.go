@@ -25,7 +25,9 @@ func (s *Solver) inherit(open []verdict.Verdict) (news []verdict.Verdict) {
 		vigils := slices.DeleteFunc(slices.Clone(s.Vigils), func(g *vigil) bool { return g.Bequest != v.ID })
 		if len(vigils) == 0 {
 			for _, h := range s.harmsOf(&v) {
-				s.newVigil(h).Bequest = v.ID
+				g := s.newVigil(h)
+				g.Bequest = v.ID
+				g.recall(&v)
 			}
 		} else if s.settleBequest(&v, vigils) || s.remeasure(&v, vigils) {
 			news = append(news, v)

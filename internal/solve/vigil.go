@@ -258,6 +258,9 @@ func (g *vigil) weigh(v *view) {
 	if stage != notEased && g.sweep(v.court) {
 		stage = min(stage, lessened)
 	}
+	if stage == repaired && v.recalling() {
+		stage = eased
+	}
 	v.easing = stage == eased
 	v.why = fmt.Sprintf("vigil %d: %.3f over %.3f", stage, rate, h.Calm)
 	var sum gains
@@ -324,7 +327,7 @@ func (g *vigil) prescribe(v *view) {
 	if v.patchy && v.Worst < heavy {
 		most *= 2
 	}
-	want.share(append(heard, fresh...), most, v.PanelRate*dose*v.plenty())
+	want.share(v.recalledFirst(append(heard, fresh...)), most, v.PanelRate*dose*v.plenty())
 	v.Wants = nil // It takes no part in the sharing out of limits.
 	v.ask(want)
 }

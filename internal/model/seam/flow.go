@@ -12,6 +12,9 @@ import (
 // FlowID names a flow on every node, and is never used for another. Its top byte is its shard.
 type FlowID uint64
 
+// Unnamed is the first of the ids that no shard gives. They stand for flows that are known only by their tuples.
+const Unnamed FlowID = 255 << 56
+
 // Shard returns the shard that owns the flow.
 func (id FlowID) Shard() int { return int(id >> 56) }
 

@@ -20,7 +20,7 @@ type Revival struct {
 // revive gives the trial the flow that has taken the place of one that has gone, or else calls for it.
 // Until it has been answered it is not shown, so no other trial and no gauge hears of it.
 func (d *Desk) revive(t *Trial, r *seam.Revival) {
-	if was := d.find(r.Flow); r.Flow.Shard() != d.Shard || was != 0 && d.live(was) {
+	if was := d.find(r.Flow); r.Flow.Shard() != d.Shard && r.Flow < seam.Unnamed || was != 0 && d.live(was) {
 		return
 	}
 	want, like := topo.TupleOf(r.Tuple), topo.FlowID(0)
