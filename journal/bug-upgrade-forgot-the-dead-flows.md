@@ -22,3 +22,6 @@ On 7 seeds of the second, a verdict with no listed flows, which is treated as al
 
 **Left.** An inherited verdict that lists no dead IPv4 flow is still cleared: `TestKnownAnInheritedVerdictThatListsNoDeadFlowIsClearedOnceAgentsRestart`.
 The evidence does not give an IPv6 flow's label. Agents that restart as an earlier release revive nothing, which only the wait puts off.
+
+One of 4 real upgrades with both fixes still ended in a false clear, 12 s after the name had come back. The other 3 lasted until the repair. The cause was not traced, and 35 virtual days with a restart did not show it: `TestKnownALinkThatDropsSomeFlowsMayBeClearedSoonAfterAgentsRestart`.
+A lead: the vigil lost its revived flows to flows that work, and a trial's own probes may be shared out likewise.

@@ -79,3 +79,12 @@ func TestKnownAnInheritedVerdictThatListsNoDeadFlowIsClearedOnceAgentsRestart(t 
 	}
 	knownbug.Shows(t, wrong)
 }
+
+// Real processes showed it in one upgrade, after the name had come back. No day in virtual time has yet.
+func TestKnownALinkThatDropsSomeFlowsMayBeClearedSoonAfterAgentsRestart(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, onSomeDay(0, 1, func(later uint64) error {
+		d := ending{links: plain, small: true, events: []object{lossy(55, 0, "m1-n1", 1, 0.3)}, to: 120, later: later}.keep(t, lab.Virtual{Restart: restartAt(80)})
+		return d.wrongIf(d.ever(80, isCleared), "loss that lasts is cleared")
+	}))
+}
