@@ -333,6 +333,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An unrelated reroute took a delay for its own](bug-unrelated-reroute-took-a-delay.md)
 - [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
 - [An upgrade dropped rows of a stored list](bug-stored-list-lost-its-rows.md)
+- [An upgrade forgot which flows were dead](bug-upgrade-forgot-the-dead-flows.md)
 - [An upgrade took a true name back after 10 s](bug-inherited-name-taken-back-early.md)
 - [An uplink paged twice if its site hosted watched prefixes](bug-uplink-paged-twice-for-its-own-prefixes.md)
 - [An uplink was first shown with no traffic](bug-uplink-first-shown-with-no-traffic.md)
@@ -430,6 +431,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The resolver of aliases was quadratic, and `analyze` ran it every second](bug-wide-routers.md)
 - [The rest of a damaged file was not set aside](bug-rest-of-a-damaged-file.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
+- [The search of a prefix never went back to a host that had been down](bug-search-never-went-back.md)
 - [The verdict on a site's only agent went while it lost 90%](bug-only-agent-loses-most-probes.md)
 - [The wait for another burst cost a verdict its name, or its end](bug-wait-for-another-burst.md)
 - [The wrong network was called](bug-wrong-network-called.md)

@@ -1,16 +1,25 @@
 # A drained branch was named beside a dead one
 
+This bug is open: its fix was undone.
+
 **Found by** two independent checks (model-run) of the rules for [moved flows](bug-drained-branch-named-after-a-cut.md) and for dead flows after a restart, on real processes.
 
 **How it showed.** One of three branches dies, and a healthy one is drained 15 s later. The drained one was named. And a dead link that was repaired and drained at once stayed named, beside a sibling that drops a fifth of its flows.
 
 **Cause.** A drained link's living flows are traced elsewhere. Those that die elsewhere keep their old paths, so it passed for a link on which all flows die.
 
-**Fix** (`solve/forsaken.go`). Dead flows are no proof against a link if its router moved flows to parallel branches as they died, or if the link has kept under two thirds of the share that a rehash would leave it. The doubt lasts until three flows are seen to reach its far end, for at most a day. The solver's checkpoint holds it.
+**Tried.** Dead flows were no proof against a link if its router moved flows to parallel branches as they died, or if the link has kept under two thirds of the share that a rehash would leave it. The doubt lasted until three flows were seen to reach its far end, for at most a day.
 
-**Test.** `TestAHealthyBranchThatIsDrainedBesideADeadOneIsNotNamed` and `TestALinkThatIsRepairedAndDrainedBesideAFirewallLosesItsName`. Each bug showed on 6 seeds of 6. The first now shows on none of 8, also with a restart, a late drain or a link that is dead both ways. In the second the name goes within 15 s on 7 seeds of 8, and after 21 s on the other. It was not tried on real processes.
+Each bug had shown on 6 seeds of 6. With that rule the first showed on none of 8, and in the second the name went within 21 s.
 
-**Cost.** A link that is really dead can be `undetermined` for as long as it is:
+**Why it was undone.** A new tester compared both programs on the same seeds. A dead link got no name if its router rehashed, or added or drained a branch, within some seconds of its death. On a link with under 1% of traffic that lost the page, 4 times of 4.
+If the dead link was then drained, its verdict was `cleared` on 11 runs of 12, against none before: with no finding, nothing held it as drained. That is worse than the bug.
+
+**To try.** Keep the finding, and withhold only its name, so that the rules for a drained link still hold it.
+
+**Tests.** `TestKnownAHealthyBranchThatIsDrainedBesideADeadOneIsNamed` and `TestKnownALinkThatIsRepairedAndDrainedBesideAFirewallStaysNamed`.
+
+**What its author had measured.** A link that was really dead could stay `undetermined`:
 
 | day | seeds on which it is |
 | --- | --- |
@@ -27,6 +36,5 @@
 
 **Left.**
 
-- If one branch dies in the second in which another is drained, the drained one was named on 1 seed of 8, 74 s later.
 - `overtaken` can still leave one of two branches `undetermined` if they die together within 90 s of a move onto one. Without it a firewall and a rehash name a healthy link on 26 seeds of 30.
 - If the next link dies while agents restart, and the named one is repaired, the next one often gets no name.

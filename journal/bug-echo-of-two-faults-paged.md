@@ -11,7 +11,7 @@ When its trial moved on to a site's uplink, that figure reached 46% of the fault
 
 **Test.** `TestAnEchoThatIsReckonedHighDoesNotPage`.
 
-**Cost.** A real fault that spares some flows, and begins with several named faults, now waits for their end unless it hurts more traffic than they do.
+**Cost.** A real fault that spares some flows, and begins with several named faults, now waits for their end unless it hurts more traffic than they do. A new tester showed that in 2 stories of 6. The fix stays: that takes three faults at once and the verdict is still shown, while the false page took two.
 
 **Wrong guesses.** The recount of impact and `beyond` played no part in the failed seeds that were traced: both faults counted as causes, with steady shares.
 Reckoning only from flows drawn for the last suspect was no steadier, and reached 70%.

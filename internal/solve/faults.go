@@ -7,11 +7,6 @@ func (c *court) noteFaults(trials []*trial) {
 		if t.faulty() {
 			c.faults = append(c.faults, &trial{ID: t.ID, Symptom: t.Symptom, Onset: t.Onset, Finding: t.Finding, Members: t.movedAndDead()})
 			c.noteFaulty(t)
-			for _, m := range t.Members {
-				if m.Flow.Moved && c.now.Sub(m.Flow.Since) < deadTraced {
-					c.moved = append(c.moved, m.Flow)
-				}
-			}
 		}
 	}
 }

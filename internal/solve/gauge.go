@@ -58,8 +58,6 @@ type gauges struct {
 	Background count
 	// Dark holds the links that have lost their lanes, oldest first. It is replaced, never changed.
 	Dark []darkLink
-	// Forsaken holds the links that may have only dead flows' old paths on them. It too is replaced, never changed.
-	Forsaken []forsakenLink
 
 	lanes      map[seam.Step]*lane
 	byPlace    map[place]*gauge

@@ -54,8 +54,6 @@ type finding struct {
 	// Lapsed is when the counts that removed its rivals grew too old, until fresh ones do.
 	Lapsed   clock.Time
 	Evidence *verdict.Evidence
-	// Forsaken is what the last look learnt of a link that may have been drained, with or without a place.
-	Forsaken forsakenLink
 }
 
 type findingKind uint8
@@ -110,14 +108,9 @@ func (t *trial) look(c *court) {
 	v := t.view(c)
 	defer v.scratch.release()
 	v.pairUp()
-	switch {
-	case t.testing():
+	if t.testing() {
 		v.try()
-	case t.Finding.Kind == inNetwork && v.forsakenAt(v.along()).IsValid():
-		link := t.Finding.Forsaken
-		v.reopen()
-		t.Finding.Forsaken = link
-	default:
+	} else {
 		v.hold()
 	}
 	t.Hopeful = v.gain >= v.Witness && v.bearing.outward() > -v.Bracket && v.bearing.controls < v.Witness && v.why != onWayBack
@@ -160,7 +153,7 @@ func (v *view) try() {
 		return
 	}
 	v.Rise = max(v.meanRise(), v.p*shares[v.cell/len(rates)]/2)
-	if v.endsAt = cmp.Or(v.forsakenAt(v.deadLink()), v.findDeadEnd()); v.endsAt.IsValid() {
+	if v.endsAt = v.findDeadEnd(); v.endsAt.IsValid() {
 		v.why = deadEnd
 		v.giveUp(nil)
 		return
@@ -357,7 +350,7 @@ func (v *view) convict(all, open []*rival) {
 	}
 	dosed := v.dosed()
 	c := v.claimOf(all, open[0])
-	if v.endsAt = cmp.Or(v.strayedAt(&c), v.forsakenAt(c.along)); v.endsAt.IsValid() {
+	if v.endsAt = v.strayedAt(&c); v.endsAt.IsValid() {
 		v.why = deadEnd
 		return
 	}

@@ -193,7 +193,6 @@ type stir struct {
 }
 
 func (s *Solver) noteMoves(cut *seam.Cut) {
-	s.noteForsaken()
 	if n := len(s.Stirs); n == 0 || s.Now.Sub(s.Stirs[n-1].At) >= stirStep {
 		s.Stirs = append(s.Stirs[max(0, n+1-stirSteps):], stir{At: s.Now})
 	}

@@ -13,7 +13,14 @@ import (
 
 // strayedAt returns the router at which the dead flows of a claim stop, if they may have left it by another branch.
 func (v *view) strayedAt(c *claim) netip.Addr {
-	traced := v.deadAndTraced()
+	if v.Symptom != loss || !v.Live {
+		return netip.Addr{}
+	}
+	dead := keep(v.panel, (*witness).dead)
+	if 2*counted(dead).K <= counted(v.panel).K {
+		return netip.Addr{}
+	}
+	traced := keep(dead, func(w *witness) bool { return v.stop(w) > 0 })
 	for ttl := max(1, c.along.from); ttl < c.along.to; ttl++ {
 		router, next := c.along.path[ttl].Kin, c.along.path[ttl+1].addr
 		stopped := keep(traced, func(w *witness) bool { return w.path[v.stop(w)].Kin == router })
@@ -22,31 +29,6 @@ func (v *view) strayedAt(c *claim) netip.Addr {
 		}
 	}
 	return netip.Addr{}
-}
-
-// deadAndTraced returns the panel's dead flows that are seen to stop short, if dead flows make up most of its loss.
-func (v *view) deadAndTraced() []*witness {
-	dead := keep(v.panel, (*witness).dead)
-	if v.Symptom != loss || !v.Live || 2*counted(dead).K <= counted(v.panel).K {
-		return nil
-	}
-	return keep(dead, func(w *witness) bool { return v.stop(w) > 0 })
-}
-
-// lastAnswered returns when most probes of some flows last came back, or 0.
-func lastAnswered(ws []*witness) (at clock.Time) {
-	for _, b := range pastOf(ws) {
-		if b.Count.rate() < 0.5 {
-			at = b.At
-		}
-	}
-	return at
-}
-
-// turnsOff reports whether a flow's path goes from a router straight to another address than own.
-func (v *view) turnsOff(f *seam.Flow, router, own netip.Addr) bool {
-	next := 1 + slices.IndexFunc(f.Hops, func(h seam.Hop) bool { return h.Addr.IsValid() && v.router(h.Addr).Kin == router })
-	return next > 0 && next < len(f.Hops) && f.Hops[next].Addr.IsValid() && f.Hops[next].Addr != own
 }
 
 // movedUnseen reports whether most flows that stop at a router died as they moved, and no next router has answered them since.
@@ -73,7 +55,12 @@ func (v *view) overtaken(router, own netip.Addr, stopped []*witness) bool {
 	// A few are dated anew while they are dead, as their agents withdraw hops.
 	slices.Sort(came)
 	last := came[(len(came)-1)*3/4]
-	answered := lastAnswered(stopped)
+	var answered clock.Time
+	for _, b := range pastOf(stopped) {
+		if b.Count.rate() < 0.5 {
+			answered = b.At
+		}
+	}
 	// Those that a finding explains go by its onset.
 	dead := slices.DeleteFunc(v.movedAndDead(), func(m *member) bool { return v.byID[m.Flow.ID] == nil })
 	for _, t := range v.faults {
@@ -84,7 +71,9 @@ func (v *view) overtaken(router, own netip.Addr, stopped []*witness) bool {
 	}
 	moved, later := 0, 0
 	for _, m := range dead {
-		if v.turnsOff(m.Flow, router, own) {
+		hops := m.Flow.Hops
+		next := 1 + slices.IndexFunc(hops, func(h seam.Hop) bool { return h.Addr.IsValid() && v.router(h.Addr).Kin == router })
+		if next > 0 && next < len(hops) && hops[next].Addr.IsValid() && hops[next].Addr != own {
 			// Flows that lived long after a move would have shown it.
 			moved, later = moved+1, later+int(oneIf(m.Flow.Since > max(last, answered.Add(-deadTraced))))
 		}

@@ -24,8 +24,6 @@ type court struct {
 	stirred func(clock.Time) bool
 	// faults lists the trials that have found a fault inside the network, or lean to one.
 	faults []*trial
-	// moved holds the flows of those that have lately changed their paths.
-	moved []*seam.Flow
 	// sick has the addresses of the agents that were found to suffer alone.
 	sick []netip.Addr
 	// listed counts the verdicts that have named a place inside the network, and are still listed.
