@@ -6,7 +6,7 @@
 If one flow did join the panel, that was too little evidence, and the name was taken back. A new trial then had to start over, with its test for a limit.
 So the test always took about 57 s of its 90. On the slowest seed the new trial took the loss for a limit, which cost 21 s more. The failed run itself was not replayed.
 
-**Fix.** A place in the network that is out of sight calls for witnesses every 5 s once steady probes cross it.
+**Fix.** A place in the network that is out of sight calls for witnesses every 5 s once steady probes cross it, if its harm hurt all of its flows.
 
 **Figures.** The test's story in virtual time, from the return to the name:
 
@@ -19,4 +19,4 @@ So the test always took about 57 s of its 90. On the slowest seed the new trial 
 
 **Cost.** A few more draws while a place comes back into sight. Targets, vigils and findings that share flows with an earlier one keep the slow pace.
 
-**Failed.** Sixty real clusters on three cores showed only overload, and that run was stopped.
+**Failed.** At first the rule held for any harm. A new tester gave a link loss on a fifth of its flows: the first flows to come back were often spared, and it was `cleared` on 2 seeds of 21 and had no name on 5. Such harm now keeps the slow pace, and those seeds are named as before. Sixty real clusters on three cores showed only overload, and that run was stopped.

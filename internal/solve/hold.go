@@ -253,8 +253,9 @@ func (v *view) redraw() {
 }
 
 // backInUse reports whether steady probes cross a place in the network that was out of sight, on flows that no other finding takes.
+// Harm that spares some flows does not count: the first few to come back may all be spared.
 func (v *view) backInUse() bool {
-	if f := &v.Finding; !v.Live || f.Kind != inNetwork || !outOfSight(f.Doubt) || v.taken > 0 {
+	if f := &v.Finding; !v.Live || f.Kind != inNetwork || !f.Even || !outOfSight(f.Doubt) || v.taken > 0 {
 		return false
 	}
 	rate, _ := steady(v.gauges.across(v.selector(v.Suspect)))
