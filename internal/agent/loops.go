@@ -22,7 +22,15 @@ func (c *Core) beforeLoop(j *job, found graph.Path) graph.Path {
 	if joinedAfter(known, end) || slices.ContainsFunc(j.flow.target.flows, answered) {
 		return found
 	}
-	return found[:found.Before(end).TTL+1]
+	// Beside other targets that answer through that router, the cluster would name the healthy host.
+	last := found.Before(end)
+	passes := func(f *flow) bool {
+		return answered(f) && slices.ContainsFunc(f.path, func(n *graph.Node) bool { return n.Solid() && n.Host == last.Host })
+	}
+	if slices.ContainsFunc(c.targets.list, func(t *target) bool { return slices.ContainsFunc(t.flows, passes) }) {
+		return found
+	}
+	return found[:last.TTL+1]
 }
 
 // joinedAfter reports whether flows that avoid a path's first router from ttl on join it further along.

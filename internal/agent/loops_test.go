@@ -29,13 +29,16 @@ func (w *world) turnBack(a *testAgent, ttl int, back netip.Addr, match func(path
 func TestALoopIsAMoveOnlyBesideAWayThatWorks(t *testing.T) {
 	back := netip.MustParseAddr("100.127.0.1")
 	for name, c := range map[string]struct {
-		ttl    int
-		branch bool
-	}{"on every way": {ttl: 4}, "on one branch": {ttl: 3, branch: true}} {
+		ttl          int
+		branch, host bool
+	}{"on every way": {ttl: 4}, "on one branch": {ttl: 3, branch: true}, "for one host": {ttl: 4, host: true}} {
 		t.Run(name, func(t *testing.T) {
 			w, a := watch(t, small(3), 20)
 			router, before := w.truePath(a.flows.list[0].key, w.now)[c.ttl-1], len(a.traces)
-			w.turnBack(a, c.ttl, back, func(path []netip.Addr) bool { return !c.branch || path[c.ttl-1] == router })
+			host := a.flows.list[0].key.Dst
+			w.turnBack(a, c.ttl, back, func(path []netip.Addr) bool {
+				return (!c.branch || path[c.ttl-1] == router) && (!c.host || path[len(path)-1] == host)
+			})
 			w.runUntil(25)
 			var orders []plan.Order
 			for _, f := range a.flows.list {
@@ -48,7 +51,7 @@ func TestALoopIsAMoveOnlyBesideAWayThatWorks(t *testing.T) {
 			moved := slices.ContainsFunc(traces, func(tr evidence.Trace) bool {
 				return slices.ContainsFunc(tr.Hops, func(h evidence.Hop) bool { return h.Addr == back })
 			})
-			if !stopped || moved != c.branch {
+			if !stopped || moved != (c.branch || c.host) {
 				t.Errorf("of %d traces, some stop short: %v, and some show the loop: %v", len(traces), stopped, moved)
 			}
 		})
