@@ -15,5 +15,5 @@ By hand on Linux routers, 3 of 3 runs of the first case kept one `undetermined` 
 A loop that cuts off a target gets a black hole's verdict, which may name the link on from the router, or a lone destination.
 
 **What a new tester found.** A loop for one or two hosts, three routers before them, got those hosts named, in 4 runs of 5. It was `undetermined`. A silent drop of the same hosts had that wrong name already.
-So the trace is now cut only if no other target answers through that router. Three such runs then stayed `undetermined`, and three loops of all traffic each kept one verdict.
+So the trace is now cut only if no other target answers through that router. Three such runs then stayed `undetermined`, and three loops of all traffic each kept their verdict until the repair. Two of those opened a second one beside it.
 A loop beside targets that answer is a move, as before, and has the old bug.
