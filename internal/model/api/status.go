@@ -18,7 +18,9 @@ type Status struct {
 	Stale       string   `json:"stale,omitempty"`
 	Sites       int      `json:"sites"`
 	SitesBehind []string `json:"sites_behind"`
-	Agents      int      `json:"agents"`
+	// SitesBlind says why some of SitesBehind are listed though their agents report.
+	SitesBlind []BlindSite `json:"sites_blind,omitempty"`
+	Agents     int         `json:"agents"`
 	// Node is the address of the node that answered.
 	Node   string  `json:"node"`
 	Leader string  `json:"leader"`
@@ -28,6 +30,12 @@ type Status struct {
 	Commands uint64 `json:"commands"`
 	// RawSince is how far back this node's raw evidence goes.
 	RawSince clock.Time `json:"raw_since,omitzero"`
+}
+
+// BlindSite is a site none of whose agents can measure.
+type BlindSite struct {
+	Site string `json:"site"`
+	Why  string `json:"why"`
 }
 
 // Node is one member of the cluster.
@@ -54,6 +62,8 @@ type Agent struct {
 	Results uint64 `json:"results"`
 	// ClockOffsetMs is the agent's clock less the cluster's.
 	ClockOffsetMs float64 `json:"clock_offset_ms"`
+	// Blind says why it cannot measure, and is empty if it can.
+	Blind string `json:"blind,omitempty"`
 }
 
 // History lists changes to verdicts, oldest first.
