@@ -25,9 +25,10 @@ import (
 	"hopscope/internal/tier"
 )
 
-var from = flag.String("from", "", "a stopped node's directory, with a fault open: write the fixture from it")
+var from = flag.String("from", "", "a stopped node's directory, with a fault open: write the last fixture from it")
 
-const fixturePath = "testdata/checkpoint3-entry2.zst"
+// fixtures were written by 14f837d and a0bae613. Only a version that is being released gets a new one.
+var fixtures = []string{"testdata/checkpoint3-entry2.zst", "testdata/checkpoint4-entry3.zst"}
 
 // fixture is a checkpoint, the entries after it, and what they led to when they were written.
 type fixture struct {
@@ -97,11 +98,11 @@ func writeFixture(t *testing.T) {
 	var plain bytes.Buffer
 	check(t, gob.NewEncoder(&plain).Encode(f))
 	packer := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression)))
-	check(t, os.WriteFile(fixturePath, packer.EncodeAll(plain.Bytes(), nil), 0o600))
+	check(t, os.WriteFile(fixtures[len(fixtures)-1], packer.EncodeAll(plain.Bytes(), nil), 0o600))
 }
 
-func readFixture(t *testing.T) (f fixture) {
-	plain := must(must(zstd.NewReader(nil)).DecodeAll(must(os.ReadFile(fixturePath)), nil))
+func readFixture(t *testing.T, path string) (f fixture) {
+	plain := must(must(zstd.NewReader(nil)).DecodeAll(must(os.ReadFile(path)), nil))
 	check(t, gob.NewDecoder(bytes.NewReader(plain)).Decode(&f))
 	return f
 }
@@ -110,15 +111,17 @@ func TestTheNewestFormatsOpen(t *testing.T) {
 	if *from != "" {
 		writeFixture(t)
 	}
-	f := readFixture(t)
-	if got := f.open(t); !reflect.DeepEqual(got, f.Then) || len(got.Claims) == 0 || got.Lists == 0 {
-		t.Errorf("%+v became %+v", f.Then, got)
+	for _, path := range fixtures {
+		f := readFixture(t, path)
+		if got := f.open(t); !reflect.DeepEqual(got, f.Then) || len(got.Claims) == 0 || got.Lists == 0 {
+			t.Errorf("%s: %+v became %+v", path, f.Then, got)
+		}
 	}
 }
 
 // A later release may take a stored list to forbid more, or to hold fewer targets.
 func TestAReleasedSolverOpensWithListsThatAreReadOtherwise(t *testing.T) {
-	saved := must(tier.ReadCheckpoint(bytes.NewReader(readFixture(t).Checkpoint), tier.ReadAll))
+	saved := must(tier.ReadCheckpoint(bytes.NewReader(readFixture(t, fixtures[0]).Checkpoint), tier.ReadAll))
 	r := bufio.NewReader(s2.NewReader(bytes.NewReader(saved.Snapshots[tier.Solver])))
 	for range 2 { // The copy's position and the solver's queues come first.
 		check(t, gob.NewDecoder(r).DecodeValue(reflect.Value{}))
