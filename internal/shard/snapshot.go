@@ -17,7 +17,7 @@ import (
 )
 
 // snapshotVersion changes whenever a saved field does. Earlier ones only lack fields.
-const snapshotVersion = 2
+const snapshotVersion = 3
 
 // Snapshot is a copy of a shard's state. It can be written once, while the shard goes on.
 type Snapshot struct {

@@ -112,7 +112,7 @@ func (s *State) awaitSite(site string, newest clock.Time, r *Receipt) {
 	if r.Salvaged && s.Overwrites[SiteSubject(site)].Number != 0 {
 		return
 	}
-	if known := s.Sites[site]; site != "" && (known == nil || !known.Live && !s.earlier()) {
+	if known := s.Sites[site]; site != "" && (known == nil || !known.Live && !s.beforeVersion3()) {
 		s.noteSite(site, min(newest, r.Received.Add(-StaleAfter)), true)
 	}
 }

@@ -70,12 +70,12 @@ func (s *State) noteTargets(probed clock.Time) {
 
 func (s *State) noteSite(name string, newest clock.Time, live bool) {
 	site := s.Sites[name]
-	if site == nil || live && !site.Live && !s.earlier() {
+	if site == nil || live && !site.Live && !s.beforeVersion3() {
 		site = &siteRecord{Live: live}
 		s.Sites[name] = site
 	}
 	// A file does not show that a site's agents are alive.
-	if site.Live == live || s.earlier() {
+	if site.Live == live || s.beforeVersion3() {
 		site.Newest, site.Live = max(site.Newest, newest), site.Live || live
 	}
 }

@@ -16,7 +16,7 @@ func earlierHistory(lists string) *State {
 			continue
 		}
 		entry := NewUpload(uint64(c), api.Forbidden, fmt.Append(nil, "192.0.2.", c)).Entry(Ticket(c), 0)
-		entry[0] = entryVersion - 1
+		entry[0] = version3 - 1
 		s.Apply(entry)
 	}
 	return s

@@ -37,7 +37,7 @@ type Heritage struct {
 // Bequeath returns what an engine that starts now takes over. The last engine's answers are refused from then on,
 // since a verdict that began in one would have no heir. It is part of applying an entry, and changes only what Apply and a checkpoint read.
 func (s *State) Bequeath(generation int) *Heritage {
-	if !s.earlier() {
+	if !s.beforeVersion3() {
 		s.Bequeathed = s.LastCut
 	}
 	return &Heritage{s.Committed.Verdicts, maps.Clone(s.Settings), generation, s.Totals.Results}

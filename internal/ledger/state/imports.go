@@ -101,7 +101,7 @@ func (s *State) applyChunk(body []byte) Outcome {
 		s.Imports.add(id)
 	}
 	s.count(results, c.Batch)
-	fleet := s.hasFleet() && !s.earlier()
+	fleet := s.hasFleet() && !s.beforeVersion3()
 	for _, site := range sites {
 		if s.noteSite(site.Site, site.Newest, false); !fleet {
 			s.noteTargets(site.Newest)

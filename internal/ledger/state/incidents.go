@@ -25,7 +25,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 			v.Follow(old)
 		}
 	}
-	if !s.earlier() {
+	if !s.beforeVersion3() {
 		verdict.GradeOutages(verdicts)
 	}
 	for i := range verdicts {
@@ -37,7 +37,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 			// Alerts are derived from the changes, so these hold all that picks an alert's labels.
 			same = same && old.Graded() == v.Severity && slices.Equal(old.ASNs, v.ASNs)
 		}
-		if same && !s.earlier() && v.Severity != verdict.Info && v.Site != old.Site {
+		if same && !s.beforeVersion3() && v.Severity != verdict.Info && v.Site != old.Site {
 			// It does not come back until something else changes, so sites that come and go cannot fill the history.
 			v.Site, same = "", old.Site == ""
 		}

@@ -75,7 +75,7 @@ func (s *State) RoomForSitesOf(b *evidence.Batch, now clock.Time) error {
 // checkNames refuses a new agent or site past its limit, unless the batch has been acknowledged already.
 func (s *State) checkNames(r *Receipt, agent *agentRecord) error {
 	switch {
-	case r.Salvaged || s.earlier():
+	case r.Salvaged || s.beforeVersion3():
 	case s.Agents[r.ID.Agent] == nil && len(s.Agents) >= maxAgents:
 		return overLimit("the cluster has reached the limit of %d agents' names; give agent %q the name of one that is gone", maxAgents, r.ID.Agent)
 	case !s.roomForSites(true, cmp.Or(r.Site, agent.Site)):
@@ -147,7 +147,7 @@ func WrongSite(own, claimed string) error {
 // charge holds a new batch against its agent's allowances and its credential.
 func (s *State) charge(agent *agentRecord, r *Receipt) {
 	// A salvaged batch adds nothing, and is dated by a history whose time may have been ahead.
-	if r.Growth != (Growth{}) || s.earlier() {
+	if r.Growth != (Growth{}) || s.beforeVersion3() {
 		agent.FlowsWhole = flowAllowance.spend(agent.FlowsWhole, r.Received, r.Growth.Flows)
 		agent.LinksWhole = linkAllowance.spend(agent.LinksWhole, r.Received, r.Growth.Links)
 	}

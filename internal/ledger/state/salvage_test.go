@@ -144,7 +144,7 @@ func TestAStrayListWithNoAuthorMayOnlyForbidMoreIfAnyoneWasRevokedSince(t *testi
 		own, stray := New(), New()
 		set := func(s *State, ticket Ticket, text string) {
 			entry := NewUpload(uint64(ticket), c.name, []byte(text)).Entry(ticket, 0)
-			entry[0] = entryVersion - 1
+			entry[0] = version3 - 1
 			s.Apply(entry)
 		}
 		if c.own != "" {

@@ -73,7 +73,7 @@ type upload struct {
 
 // uploads keeps those of earlier releases apart, since nothing else tells how their lists descend.
 func (s *State) uploads() *[]*upload {
-	if s.earlier() {
+	if s.beforeVersion3() {
 		return &s.Uploads
 	}
 	for _, u := range s.Uploads {

@@ -18,6 +18,7 @@ import (
 
 const (
 	version1         = 1
+	version3         = 3
 	version1SiteLife = 24 * time.Hour
 	version1Ring     = 2048
 )
@@ -27,6 +28,9 @@ func (s *State) upgrading() bool { return s.Version == version1 }
 // earlier reports whether the entry being applied is an earlier release's. No rule that it lacked may apply to it:
 // it may have been acknowledged, and other nodes have it in their checkpoints.
 func (s *State) earlier() bool { return s.Version < entryVersion }
+
+// beforeVersion3 is earlier for the rules that came with version 3, whose own entries keep them.
+func (s *State) beforeVersion3() bool { return s.Version < version3 }
 
 // upgrade runs before the first entry of a later version.
 func (s *State) upgrade() *Heritage {
