@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail. The README's known issues list each such test.
+// Package knownbug marks a test as expected to fail. docs/known-issues.md lists each such test.
 //
 // The test fails as usual if its set-up does, and passes what went wrong, or nil, to one of these.
 package knownbug
@@ -9,7 +9,7 @@ import "testing"
 func Shows(t testing.TB, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Error("this known bug is gone: make this a plain test, and take it out of the README's known issues")
+		t.Error("this known bug is gone: make this a plain test, and take it out of docs/known-issues.md")
 		return
 	}
 	t.Log("expected failure:", wrong)
