@@ -29,6 +29,7 @@ type lossEvent struct {
 	loss chance
 	// flows is the share of flows that suffer.
 	flows chance
+	match scenario.Match
 	// tick is 0 for independent loss. Otherwise see inOutage.
 	tick time.Duration
 }
@@ -37,7 +38,7 @@ type lossEvent struct {
 const ticksPerDraw = 16
 
 func lossOf(e *scenario.Event, salt uint64) lossEvent {
-	l := lossEvent{span: spanOf(e), salt: salt, loss: chanceOf(e.Loss), flows: chanceOf(cmp.Or(e.FlowShare, 1))}
+	l := lossEvent{span: spanOf(e), salt: salt, loss: chanceOf(e.Loss), flows: chanceOf(cmp.Or(e.FlowShare, 1)), match: e.Match}
 	if e.BurstMs > 0 {
 		// An outage lasts until a draw says "up", which takes 1/(1-loss) draws.
 		l.tick = max(scenario.Millis(e.BurstMs*(1-e.Loss)/ticksPerDraw), 1)
@@ -60,10 +61,13 @@ func (l *lossEvent) inOutage(t time.Duration) bool {
 	}
 }
 
-func dropped(events []lossEvent, t time.Duration, flow flowHash, d *dice) bool {
+func (t *trip) dropped(events []lossEvent) bool {
 	for i := range events {
 		l := &events[i]
-		if l.afflicts(t, flow) && (l.tick == 0 && d.hits(l.loss) || l.tick != 0 && l.inOutage(t)) {
+		if !l.afflicts(t.at, t.hash) || !l.match.Matches(&t.Flow, len(t.Raw)) {
+			continue
+		}
+		if l.tick == 0 && t.dice.hits(l.loss) || l.tick != 0 && l.inOutage(t.at) {
 			return true
 		}
 	}

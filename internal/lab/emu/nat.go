@@ -92,20 +92,20 @@ func (n *nat) restoreError(t *trip) bool {
 		return false
 	}
 	private, ok := n.lookup(binding{quote.Flow.Dst, quote.Flow.SrcPort})
-	if !ok || quote.Kind == packet.Segment && quote.TCPFlags == 0 {
+	if !ok {
 		return false
 	}
 	outside := quote.Checksum
-	quote.SetSource(private.Addr(), private.Port())
+	quote.SetQuotedSource(private.Addr(), private.Port())
 	if quote.Kind == packet.Datagram {
 		binary.BigEndian.PutUint16(transport(&quote)[6:], outside)
 	}
 	if t.Kind == packet.Unreachable {
-		return t.load(packet.AppendProhibited(nil, t.Flow.Src, t.ttl, quote.Raw))
+		return t.load(quoteInFull(packet.AppendProhibited(nil, t.Flow.Src, t.ttl, quote.Raw), &quote))
 	}
 	ext := new(packet.Extensions)
 	if !t.Extensions(ext) {
-		ext = nil
+		return t.load(quoteInFull(packet.AppendError(nil, t.Kind, t.Flow.Src, t.ttl, quote.Raw, nil), &quote))
 	}
 	return t.load(packet.AppendError(nil, t.Kind, t.Flow.Src, t.ttl, quote.Raw, ext))
 }

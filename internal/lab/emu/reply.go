@@ -85,7 +85,7 @@ func (w *Walker) reachTarget(t *trip) {
 		q.host.reset(t)
 	}
 	if q.does == scenario.Nothing || !t.isProbe() || t.dice.hits(t.to.loss) ||
-		q.host != nil && dropped(q.host.losses, t.at, t.hash, &t.dice) {
+		q.host != nil && t.dropped(q.host.losses) {
 		return
 	}
 	if t.to.isRouter {
@@ -150,7 +150,7 @@ func (w *Walker) answer(q question) {
 		at, ttl, odd = at+addedDelay(q.voice.delays, at), routerTTL, cmp.Or(odd, q.voice.quirks)
 	}
 	if t.bytes(); q.does != scenario.Listen || t.probe != nil {
-		w.built = w.net.appendReply(w.built[:0], &q, ttl)
+		w.built = w.net.buildReply(w.built, &q, ttl)
 	} else if !w.listen(q) {
 		return
 	}
@@ -169,18 +169,33 @@ func (w *Walker) answer(q question) {
 	}
 }
 
-// appendReply appends the reply to any question but a real SYN for a listener.
-func (n *Network) appendReply(dst []byte, q *question, ttl uint8) []byte {
-	switch t := q.trip; {
+// buildReply builds, in buffer, the reply to any question but a real SYN for a listener.
+func (n *Network) buildReply(buffer []byte, q *question, ttl uint8) []byte {
+	t, b := q.trip, buffer[:0]
+	switch {
 	case q.expiredAt.IsValid() && n.routers[t.router].labelSwitched:
-		return packet.AppendError(dst, packet.TimeExceeded, q.expiredAt, ttl, t.Raw, labelStack(t))
+		return packet.AppendError(b, packet.TimeExceeded, q.expiredAt, ttl, t.Raw, labelStack(t))
 	case q.expiredAt.IsValid():
-		return packet.AppendError(dst, packet.TimeExceeded, q.expiredAt, ttl, t.Raw, nil)
+		b = packet.AppendError(b, packet.TimeExceeded, q.expiredAt, ttl, t.Raw, nil)
 	case q.does == scenario.Prohibited:
-		return packet.AppendProhibited(dst, t.Flow.Dst, ttl, t.Raw)
+		b = packet.AppendProhibited(b, t.Flow.Dst, ttl, t.Raw)
+	case t.Kind == packet.Datagram:
+		b = packet.AppendAnswer(b, &t.Packet, ttl)
 	default:
-		return packet.AppendAnswer(dst, &t.Packet, ttl)
+		return packet.AppendAnswer(b, &t.Packet, ttl)
 	}
+	if q.voice != nil && q.voice.shortQuotes && t.Flow.Src.Is4() {
+		return packet.Requote(b, t.ShortQuote())
+	}
+	return quoteInFull(b, &t.Packet)
+}
+
+// quoteInFull lengthens the quote in an error, which the packet package stops at 128 bytes.
+func quoteInFull(icmpError []byte, original *packet.Packet) []byte {
+	if len(original.Raw) <= 128 {
+		return icmpError
+	}
+	return packet.Requote(icmpError, original.LongQuote())
 }
 
 // startError sets a "time exceeded" on its way: into a tunnel, or by the link that it is from.

@@ -13,12 +13,12 @@ import (
 
 // voice decides whether, when and from where a router answers.
 type voice struct {
-	addr     addrPair
-	silent   bool
-	silences []span
-	delays   []delayEvent
-	quirks   quirks
-	burst    float64
+	addr                addrPair
+	silent, shortQuotes bool
+	silences            []span
+	delays              []delayEvent
+	quirks              quirks
+	burst               float64
 	// limited is set if the router ever has a bucket.
 	limited bool
 	askers  *askers
@@ -31,7 +31,7 @@ type voice struct {
 
 func newVoice(r *scenario.Router) *voice {
 	return &voice{
-		addr: pairOf(r.ReplyAddr, r.ReplyAddr6), silent: r.Silent, quirks: quirksOf(r.Quirks), burst: r.ICMPBurst,
+		addr: pairOf(r.ReplyAddr, r.ReplyAddr6), silent: r.Silent, shortQuotes: r.ShortQuotes, quirks: quirksOf(r.Quirks), burst: r.ICMPBurst,
 		limited: r.ICMPRate > 0 || r.AskerRate > 0,
 		askers:  newAskers(r.AskerRate, r.AskerBurst),
 		limits:  []limit{{span: span{math.MinInt64, math.MaxInt64}, bucket: newBucket(r.ICMPRate, r.ICMPBurst)}},

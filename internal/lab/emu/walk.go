@@ -199,7 +199,7 @@ func (w *Walker) leave(t *trip) bool {
 	if t.policed {
 		return true
 	}
-	if t.agent != none && dropped(n.agents[t.agent].losses, t.at, t.hash, &t.dice) {
+	if t.agent != none && t.dropped(n.agents[t.agent].losses) {
 		return false
 	}
 	r := &n.routers[t.router]
@@ -236,7 +236,7 @@ func (w *Walker) forwards(t *trip, r *router) bool {
 		w.expire(t, r)
 		return false
 	}
-	return r.events == nil || !dropped(r.events.losses, t.at, t.hash, &t.dice)
+	return r.events == nil || !t.dropped(r.events.losses)
 }
 
 // spendTTL reports whether the packet has the TTL to pass r.
@@ -295,7 +295,7 @@ func (w *Walker) cross(t *trip) bool {
 	}
 	a := &w.net.arcs[t.next]
 	if a.events != nil {
-		if !w.police(t, a.events.policer) || dropped(a.events.losses, t.at, t.hash, &t.dice) {
+		if !w.police(t, a.events.policer) || t.dropped(a.events.losses) {
 			return false
 		}
 		t.at += addedDelay(a.events.delays, t.at)
@@ -328,7 +328,7 @@ func (w *Walker) arrive(t *trip) {
 		w.reachTarget(t)
 		return
 	}
-	if dropped(n.agents[t.to.agent].losses, t.at, t.hash, &t.dice) {
+	if t.dropped(n.agents[t.to.agent].losses) {
 		return
 	}
 	if t.probe == nil && t.Kind == packet.Segment && t.TCPFlags&(packet.ACK|packet.RST) == packet.ACK {

@@ -185,6 +185,7 @@ func (c *checker) event(e *Event) {
 		c.fail("until_s", "is %v, before at_s", e.UntilS)
 	}
 	c.subject(e)
+	c.match(e)
 	c.within("loss", e.Loss, 1)
 	c.within("flow_share", e.FlowShare, 1)
 	c.within("burst_ms", e.BurstMs, maxMillis)

@@ -66,6 +66,8 @@ type Router struct {
 	ForwardZeroTTL bool `json:"forward_zero_ttl,omitempty"`
 	// Timestamps routers fill in IPv4's timestamp option for their own addresses, as Linux does.
 	Timestamps bool `json:"timestamps,omitempty"`
+	// ShortQuotes routers quote only eight bytes past the IPv4 header (RFC 792), except in a tunnel.
+	ShortQuotes bool `json:"short_quotes,omitempty"`
 	// LabelSwitched routers send their errors on to the end of their MPLS tunnel:
 	// the next router on the probe's path that is not one of them.
 	LabelSwitched bool `json:"label_switched,omitempty"`
@@ -174,6 +176,7 @@ type Event struct {
 	Agent  netip.Addr   `json:"agent,omitzero"`
 
 	Loss float64 `json:"loss,omitempty"`
+	Match
 	// FlowShare is 0 if all flows suffer.
 	FlowShare float64 `json:"flow_share,omitempty"`
 	BurstMs   float64 `json:"burst_ms,omitempty"`
