@@ -59,7 +59,7 @@ func (s *Solver) settleBequest(v *verdict.Verdict, vigils []*vigil) bool {
 		}
 		hurt, well = max(hurt, g.Hurt), max(well, g.Ended)
 	}
-	if v.State, v.Reason, v.EndUnseen = verdict.Cleared, "", well.Sub(hurt) > s.params.Patience; !v.EndUnseen {
+	if v.State, v.ReasonCode, v.EndUnseen = verdict.Cleared, "", well.Sub(hurt) > s.params.Patience; !v.EndUnseen {
 		v.Ended = well
 	}
 	return true
@@ -80,7 +80,7 @@ func (s *Solver) harmsOf(v *verdict.Verdict) (harms []harm) {
 		}
 	}
 	links := v.Links
-	if len(v.Candidates) == 1 && (v.Reason == verdict.Restarted || outOfSight(v.Reason)) {
+	if len(v.Candidates) == 1 && (v.ReasonCode == verdict.Restarted || outOfSight(v.ReasonCode)) {
 		links = v.Candidates[0].Links // It was named.
 	}
 	for i := 0; links == nil && v.Evidence != nil && i < len(v.Evidence.Flows); i++ {

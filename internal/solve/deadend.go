@@ -243,9 +243,9 @@ func (s *Solver) sayDeadEnds(verdicts []verdict.Verdict) []verdict.Verdict {
 		}
 		for i := range verdicts {
 			v := &verdicts[i]
-			if v.ID != in.Verdict.ID && v.Symptom == verdict.Loss && (v.Reason == drained || v.Reason == unprobed && !outOfSight(in.Verdict.Reason)) &&
+			if v.ID != in.Verdict.ID && v.Symptom == verdict.Loss && (v.ReasonCode == drained || v.ReasonCode == unprobed && !outOfSight(in.Verdict.ReasonCode)) &&
 				anyPair(linksOf(v.Candidates), linksOf(in.Verdict.Candidates), s.alike) {
-				v.Reason = deadEnd
+				v.ReasonCode = deadEnd
 			}
 		}
 	}

@@ -27,7 +27,7 @@ const (
 func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		v := &verdicts[i]
-		if v.Reason != verdict.MayBeEcho || v.Impact == nil {
+		if v.ReasonCode != verdict.MayBeEcho || v.Impact == nil {
 			continue
 		}
 		var causes []*incident
@@ -41,7 +41,7 @@ func (s *Solver) unmute(verdicts []verdict.Verdict) []verdict.Verdict {
 			}
 		}
 		if len(causes) > 0 && v.Impact.TrafficShare > s.mostEcho(causes, scattered) {
-			v.Reason = verdict.BesideFaults
+			v.ReasonCode = verdict.BesideFaults
 		}
 	}
 	return s.doubtLimits(verdicts)

@@ -99,7 +99,7 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 		return !in.Lost
 	}
 	var hurt, well clock.Time
-	doubt, proved := "", true
+	doubt, proved := verdict.ReasonCode(""), true
 	for _, g := range vigils {
 		in.Bursts = in.Bursts || g.Harm.Bursts
 		in.Rhythm.add(g.Trial.Rhythm)
@@ -122,13 +122,13 @@ func (s *Solver) keepVigil(in *incident, worries []*worry) bool {
 	case suffers && in.placed():
 		in.refute()
 	case suffers && v.State != verdict.Named:
-		v.Reason = cmp.Or(in.Why, onWayBack)
+		v.ReasonCode = cmp.Or(in.Why, onWayBack)
 	case doubt != "" && !suffers:
 		in.doubt(doubt, v.Place)
 	case v.State == verdict.Named && in.placed():
 		in.doubt(unproven, v.Place)
-	case doubt == "" && outOfSight(v.Reason) && in.Rhythm.Pause != 0 && s.Now.Sub(vigils[0].Trial.Opened) > blindAfter:
-		v.Reason = unproven // Its flows are back. The wait for another burst does not run while they count as out of sight.
+	case doubt == "" && outOfSight(v.ReasonCode) && in.Rhythm.Pause != 0 && s.Now.Sub(vigils[0].Trial.Opened) > blindAfter:
+		v.ReasonCode = unproven // Its flows are back. The wait for another burst does not run while they count as out of sight.
 	}
 	return true
 }
@@ -176,7 +176,7 @@ func (in *incident) refute() {
 }
 
 // outOfSight reports whether a reason says that nothing shows how the place is now.
-func outOfSight(reason string) bool {
+func outOfSight(reason verdict.ReasonCode) bool {
 	return reason == drained || reason == blind || reason == unprobed || reason == unproven
 }
 
@@ -187,8 +187,8 @@ func (s *Solver) age(in *incident, passed time.Duration) bool {
 		_, found := slices.BinarySearch(s.silent, site)
 		return !found
 	})
-	in.Deserted = silent || in.Deserted && outOfSight(v.Reason)
-	if silent || passed > longestCut || outOfSight(v.Reason) && v.Reason != unproven {
+	in.Deserted = silent || in.Deserted && outOfSight(v.ReasonCode)
+	if silent || passed > longestCut || outOfSight(v.ReasonCode) && v.ReasonCode != unproven {
 		in.Blinked = s.Now
 	}
 	// A worry outlives its probes.
@@ -196,13 +196,13 @@ func (s *Solver) age(in *incident, passed time.Duration) bool {
 		in.doubt(blind, v.Place)
 	}
 	switch {
-	case !outOfSight(v.Reason):
+	case !outOfSight(v.ReasonCode):
 		in.Idle = 0
-	case silent && v.Reason == unprobed:
-		v.Reason = blind
+	case silent && v.ReasonCode == unprobed:
+		v.ReasonCode = blind
 	case !silent && passed <= longestCut:
-		if in.Idle += passed; v.Reason == blind {
-			v.Reason = unprobed
+		if in.Idle += passed; v.ReasonCode == blind {
+			v.ReasonCode = unprobed
 		}
 	}
 	// Sites that are no longer awaited, and have not come back, have been retired.
@@ -233,6 +233,6 @@ func (s *Solver) release() {
 			return false
 		}
 		in := s.incident(t.Incident)
-		return in == nil || !outOfSight(in.Verdict.Reason)
+		return in == nil || !outOfSight(in.Verdict.ReasonCode)
 	})
 }

@@ -126,7 +126,7 @@ func (v *view) picksAgents(end *rival) bool {
 }
 
 // lastReason says more than mayBeEnds does of harm to all the targets of one router, if it can.
-func lastReason(end *rival, inside bool) string {
+func lastReason(end *rival, inside bool) verdict.ReasonCode {
 	switch {
 	case end.Kind != stub || end.sparesHosts():
 		return ""
@@ -139,7 +139,7 @@ func lastReason(end *rival, inside bool) string {
 }
 
 // shownAs returns an end's scope, and why it is not named, if it is not.
-func (v *view) shownAs(end *rival, alone, inside bool) (verdict.Scope, string) {
+func (v *view) shownAs(end *rival, alone, inside bool) (verdict.Scope, verdict.ReasonCode) {
 	switch {
 	case end.Kind == target && !v.Live && !v.silenced():
 		return verdict.ScopeDestination, mayBeLimit // Only a change of load would tell.

@@ -112,7 +112,7 @@ func (s *Solver) fileFinding(t *trial) {
 	}
 	if t.Incident, t.Filed = in.ID, t.Finding.At; in.unplaced() {
 		in.take(t)
-		in.Verdict.Reason = ""
+		in.Verdict.ReasonCode = ""
 	}
 }
 
@@ -329,9 +329,9 @@ func (s *Solver) incidentFor(w *worry) *incident {
 			return true
 		case !in.unplaced() || in.placed() && !in.open():
 			return !in.open() && w.about(in.Holds) && w.Seen > in.Verdict.Ended.Add(s.params.Window)
-		case in.Verdict.Reason == unprobed && w.Began.From == 0:
+		case in.Verdict.ReasonCode == unprobed && w.Began.From == 0:
 			// Harm with no date fits any earlier onset, so only its ends can tie it to a place that nothing probes.
-		case in.open() && ((in.Wide || w.Symptom == delay || w.wide() && in.mayBePartOf(w)) && in.beganWith(w) || w.Rerouted && in.Verdict.Reason == verdict.Rerouted):
+		case in.open() && ((in.Wide || w.Symptom == delay || w.wide() && in.mayBePartOf(w)) && in.beganWith(w) || w.Rerouted && in.Verdict.ReasonCode == verdict.Rerouted):
 			return true
 		}
 		e := in.Verdict.Evidence

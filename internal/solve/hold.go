@@ -38,7 +38,7 @@ func (v *view) hold() {
 }
 
 // outOfSight says why no probes show how the suspect is, or returns "". Its flows were there at the given time.
-func (v *view) outOfSight(last clock.Time) string {
+func (v *view) outOfSight(last clock.Time) verdict.ReasonCode {
 	switch {
 	case len(v.panel) == 0 && len(v.others) > 0 && v.now.Sub(last) > v.Patience:
 		return drained

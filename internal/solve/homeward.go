@@ -62,7 +62,7 @@ func (v *view) turnBack() bool {
 	if !best.IsValid() || slices.Contains(v.Tried, p) {
 		return false
 	}
-	v.why = "moves to " + p.String()
+	v.why = ""
 	v.aim(v.court, p)
 	return true
 }

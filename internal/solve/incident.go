@@ -54,7 +54,7 @@ type incident struct {
 	Guarded clock.Time
 	// Lost is set while they alone keep it open, and Why is the last reason that its worries gave.
 	Lost bool
-	Why  string
+	Why  verdict.ReasonCode
 	// Rhythm is that of all its trials and vigils.
 	Rhythm rhythm
 	// Rang is that of its worries. Blinked is when it was last out of sight, and Idle how long it has been while its sites reported.
@@ -80,9 +80,11 @@ const (
 	remembered, rememberEvery = 3, 20 * time.Second
 )
 
-func (in *incident) placed() bool   { return len(in.Holds) > 0 }
-func (in *incident) unplaced() bool { return !in.placed() || in.Verdict.Reason == refuted || in.Lost }
-func (in *incident) open() bool     { return in.Verdict.State != verdict.Cleared }
+func (in *incident) placed() bool { return len(in.Holds) > 0 }
+func (in *incident) unplaced() bool {
+	return !in.placed() || in.Verdict.ReasonCode == refuted || in.Lost
+}
+func (in *incident) open() bool { return in.Verdict.State != verdict.Cleared }
 
 func (s *Solver) incident(id int) *incident {
 	return first(s.Incidents, func(in *incident) bool { return in.ID == id })
@@ -181,7 +183,7 @@ func (in *incident) resize(worries []*worry) {
 // clear ends the incident. Its last figures were measured partly after the repair, so it takes earlier ones.
 func (in *incident) clear() {
 	v := &in.Verdict
-	v.State, v.Reason, in.Lost, in.Harms, in.Loan = verdict.Cleared, "", false, nil, nil
+	v.State, v.ReasonCode, in.Lost, in.Harms, in.Loan = verdict.Cleared, "", false, nil, nil
 	v.Measured = min(v.Measured, v.Ended)
 	for _, was := range in.Earlier {
 		if v.Evidence.To > v.Ended {
@@ -233,7 +235,7 @@ func (s *Solver) located(in *incident, placed []*trial) {
 	if in.Firm = in.Firm || s.Now.Sub(f.At) > s.params.Window; in.Firm {
 		in.Loan = nil
 	}
-	v.State, v.Place, v.Reason, v.Candidates = verdict.Named, f.Place, "", nil
+	v.State, v.Place, v.ReasonCode, v.Candidates = verdict.Named, f.Place, "", nil
 	if len(in.Links) > len(f.Links) {
 		if v.Links = in.Links; v.Scope == verdict.ScopeLink {
 			v.Scope = verdict.ScopeSegment
@@ -286,12 +288,12 @@ func (s *Solver) reach(t *trial) seam.Reach {
 	return reach
 }
 
-func (in *incident) doubt(reason string, was verdict.Place) {
+func (in *incident) doubt(reason verdict.ReasonCode, was verdict.Place) {
 	v := &in.Verdict
 	if len(was.Links)+len(was.Prefixes)+len(was.Sites) > 0 {
 		v.Candidates = []verdict.Place{was}
 	}
-	v.State, v.Place, v.Reason = verdict.Undetermined, verdict.Place{}, reason
+	v.State, v.Place, v.ReasonCode = verdict.Undetermined, verdict.Place{}, reason
 }
 
 // size gives the verdict its figures, and its evidence with the ends that suffer.
@@ -351,23 +353,23 @@ func (s *Solver) worried(in *incident, worries []*worry) {
 	case v.State == verdict.Named && !main.Sure && !rerouted && s.Now.Sub(seen) <= wayBackFor:
 	case (len(back.Prefixes) >= wayBackPrefixes || in.Symptom == delay && len(back.Prefixes) > 0) && ripe && !rerouted && in.Began.From != 0 &&
 		(in.Symptom == loss || in.Excess >= leastWayBack && !s.stirredBefore(in.Began.At)):
-		v.State, v.Place, v.Reason, v.Candidates = verdict.Named, back, "", nil
+		v.State, v.Place, v.ReasonCode, v.Candidates = verdict.Named, back, "", nil
 	default:
-		v.State, v.Place, v.Reason, v.Candidates = verdict.Undetermined, verdict.Place{}, main.Reason, candidatesOf(worries)
+		v.State, v.Place, v.ReasonCode, v.Candidates = verdict.Undetermined, verdict.Place{}, main.Reason, candidatesOf(worries)
 		if e := v.Evidence; len(v.Candidates) == 0 && e != nil {
 			v.Candidates = []verdict.Place{{Scope: verdict.ScopeReturnPath, Sites: e.Sites, Prefixes: e.Prefixes}}
 		}
 		if main.Reason == mayBeEnds {
-			v.Reason = cmp.Or(main.AtLast, mayBeEnds)
+			v.ReasonCode = cmp.Or(main.AtLast, mayBeEnds)
 		}
 		if rerouted && (!main.Outward || in.Excess < 2*slightDetour) {
-			v.Reason = verdict.Rerouted
+			v.ReasonCode = verdict.Rerouted
 		}
-		if in.BesideReroute && v.Reason == verdict.Rerouted {
-			v.Reason = onWayBack
+		if in.BesideReroute && v.ReasonCode == verdict.Rerouted {
+			v.ReasonCode = onWayBack
 		}
 	}
-	in.Why = v.Reason
+	in.Why = v.ReasonCode
 }
 
 // goesOn reports whether some harm is still there. Its trials end long before a way back may be named, and then its gauges tell.

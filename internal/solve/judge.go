@@ -36,8 +36,8 @@ type finding struct {
 	// Unseen picks the steps with holes that may hide it.
 	Unseen seam.Match
 	// Reason is why it was not named, and Doubt why it is not now.
-	Reason string
-	Doubt  string
+	Reason verdict.ReasonCode
+	Doubt  verdict.ReasonCode
 	TwoWay bool
 	// Even is set if it plainly hurt all of the suspect's flows.
 	Even bool
@@ -328,7 +328,7 @@ func (v *view) move(open []*rival) bool {
 	if better == nil {
 		return false
 	}
-	v.why = "moves to " + better.drawable().String()
+	v.why = verdict.ReasonCode("moves to " + better.drawable().String())
 	v.aim(v.court, better.drawable())
 	return true
 }

@@ -218,7 +218,7 @@ func (s *Solver) detour() time.Duration {
 		most = seam.AnyDetour
 	}
 	for _, in := range s.Incidents {
-		if in.Symptom == delay && in.open() && in.Verdict.Reason != verdict.Rerouted {
+		if in.Symptom == delay && in.open() && in.Verdict.ReasonCode != verdict.Rerouted {
 			faults = min(faults, max(in.Excess/2, 1))
 		}
 	}

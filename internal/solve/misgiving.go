@@ -15,8 +15,8 @@ const fairSwings = 6
 func (s *Solver) doubtLimits(verdicts []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		v := &verdicts[i]
-		if v.Reason == mayBeLimit && slices.ContainsFunc(s.Worries, func(w *worry) bool { return verdictID(w.Incident) == v.ID && s.unlikeALimit(w) }) {
-			v.Reason = verdict.UnlikeALimit
+		if v.ReasonCode == mayBeLimit && slices.ContainsFunc(s.Worries, func(w *worry) bool { return verdictID(w.Incident) == v.ID && s.unlikeALimit(w) }) {
+			v.ReasonCode = verdict.UnlikeALimit
 		}
 	}
 	return verdicts

@@ -11,7 +11,7 @@ import (
 // The rivals' chances rest on the map, and on there being one fault. An objection is a sign that either is wrong.
 
 // objection returns what still stands against a claim's place, if anything.
-func (v *view) objection(c *claim, all []*rival, best *rival) string {
+func (v *view) objection(c *claim, all []*rival, best *rival) verdict.ReasonCode {
 	if mostlyUnsure(v.hurt(v.panel)) {
 		return pathsUnsure
 	}

@@ -18,7 +18,7 @@ type shadow struct {
 
 func (s *Solver) shadows() (shadows []shadow) {
 	for _, in := range s.Incidents {
-		if in.placed() || !in.open() || !in.Wide || outOfSight(in.Verdict.Reason) {
+		if in.placed() || !in.open() || !in.Wide || outOfSight(in.Verdict.ReasonCode) {
 			continue
 		}
 		for _, h := range in.Harms {

@@ -81,6 +81,9 @@ func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	s.alarms = s.easing(s.ringing(append(s.alarms[:0], alarms...)))
 	s.open(s.alarms)
 	verdicts := append(s.sayDeadEnds(s.unmute(s.publish(s.Now.Sub(before)))), s.inherit(cut.Inherited)...)
+	for i := range verdicts {
+		verdicts[i].Explain(verdicts[i].ReasonCode)
+	}
 	return verdicts, s.orders()
 }
 

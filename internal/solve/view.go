@@ -81,11 +81,11 @@ type view struct {
 	bearing   bearing
 	claim     *claim
 	near, far float64
-	why       string
+	why       verdict.ReasonCode
 	// endsAt is the router past which the paths of the flows that suffer are not known, if there is one.
 	endsAt netip.Addr
 	// atLast is shown in place of why, where that is mayBeEnds.
-	atLast string
+	atLast verdict.ReasonCode
 	// easing is set while more probes would show sooner whether a finding is repaired.
 	easing bool
 	// doubted are the flows whose probes to the router past the suspect would tell an echo from what is left of a loss.

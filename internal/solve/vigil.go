@@ -54,7 +54,7 @@ type vigil struct {
 	// Until is how long it must watch for another burst.
 	Until clock.Time
 	// Doubt is why nothing shows now how they are, if it does not.
-	Doubt string
+	Doubt verdict.ReasonCode
 	// Taken is set if findings, or a limit, explain its flows.
 	Taken bool
 	// Hushed is set while only quiet findings explain them.
@@ -262,7 +262,7 @@ func (g *vigil) weigh(v *view) {
 		stage = eased
 	}
 	v.easing = stage == eased
-	v.why = fmt.Sprintf("vigil %d: %.3f over %.3f", stage, rate, h.Calm)
+	v.why = verdict.ReasonCode(fmt.Sprintf("vigil %d: %.3f over %.3f", stage, rate, h.Calm))
 	var sum gains
 	for _, w := range v.panel {
 		sum.add(v.gainSince(w, lately))

@@ -13,7 +13,7 @@ func TestADelayThatMayBeUsualIsNotHeldOpenByFlowsThatProveNothing(t *testing.T) 
 	quiet := clock.FromSeconds(1.8e9)
 	for name, c := range map[string]struct {
 		usual  bool
-		doubt  string
+		doubt  verdict.ReasonCode
 		heard  time.Duration
 		listed bool
 	}{

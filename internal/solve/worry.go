@@ -17,9 +17,9 @@ type worry struct {
 	Trial   seam.TrialID
 	// Tried ends with the suspect whose flows were seen to suffer.
 	Tried  []place
-	Reason string
+	Reason verdict.ReasonCode
 	// AtLast is shown in place of the reason mayBeEnds, if it is set.
-	AtLast string
+	AtLast verdict.ReasonCode
 	// WayBack is set if no place on the way out fits, and Outward if something speaks for the way out.
 	WayBack, Outward bool
 	// Even is set if all of the suspect's flows suffer. Replies that cross a fault elsewhere are mostly a part of them.

@@ -128,9 +128,9 @@ func (b blackHole) run(t *testing.T) error {
 			}
 			open++
 			fail(v.State == verdict.Named && !holds(v.Place), blamed)
-			fail(due && v.Reason == verdict.Drained, "traffic is said not to cross the link")
+			fail(due && v.ReasonCode == verdict.Drained, "traffic is said not to cross the link")
 			told = told || holds(v.Place) || !b.named && (b.unmapped || slices.ContainsFunc(v.Candidates, holds))
-			shown := v.Reason == verdict.DeadEnd || slices.ContainsFunc(v.Whereabouts(), holds)
+			shown := v.ReasonCode == verdict.DeadEnd || slices.ContainsFunc(v.Whereabouts(), holds)
 			seen = seen || shown && a.Watermark.Sub(v.Measured) < 10*time.Second
 		}
 		fail(at == b.repair && b.restart != nil && b.known != untold && !seen, "the new flows have shown nothing")
@@ -192,7 +192,7 @@ func TestADeadLinkSpeaksForNoSibling(t *testing.T) {
 	result, err := run.Run(t.Context())
 	check(t, err)
 	report := score.NewJudge(sc).Score(result.History.Lines)
-	if len(report.Problems()) > 0 || !strings.Contains(story.String(), verdict.DeadEnd) {
+	if len(report.Problems()) > 0 || !strings.Contains(story.String(), verdict.DeadEnd.Text()) {
 		t.Errorf("a healthy place is named, or no verdict tells of the dead end:%s", story)
 	}
 }

@@ -62,7 +62,7 @@ func someOpen(vs []verdict.Verdict) bool {
 
 // someSeen reports whether an open verdict says that flows suffer now.
 func someSeen(vs []verdict.Verdict) bool {
-	return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State != verdict.Cleared && v.Reason != verdict.Drained })
+	return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State != verdict.Cleared && v.ReasonCode != verdict.Drained })
 }
 
 func noneOpen(vs []verdict.Verdict) bool { return !someOpen(vs) }

@@ -14,7 +14,7 @@ func standing() func([]verdict.Verdict) bool {
 	id := ""
 	return func(vs []verdict.Verdict) bool {
 		return slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
-			if v.State == verdict.Cleared || len(v.Links) > 0 || v.Reason == verdict.MayBeEcho || v.Impact.TrafficShare < 0.05 {
+			if v.State == verdict.Cleared || len(v.Links) > 0 || v.ReasonCode == verdict.MayBeEcho || v.Impact.TrafficShare < 0.05 {
 				return false
 			}
 			if id == "" {

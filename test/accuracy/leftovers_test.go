@@ -64,7 +64,7 @@ func TestKnownADeadLinkThatIsDrainedAfterARestartIsSaidToBeUnprobed(t *testing.T
 	t.Parallel()
 	events := []object{lossy(30, 0, "a-m1", 1, 0), costed(80, 0, "a-m1", 9, 9)}
 	d := ending{links: threeBranches, small: true, events: events, to: 130}.keep(t, lab.Virtual{Restart: restartAt(55)})
-	unprobed := func(v verdict.Verdict) bool { return v.Reason == verdict.Unprobed }
+	unprobed := func(v verdict.Verdict) bool { return v.ReasonCode == verdict.Unprobed }
 	knownbug.Shows(t, d.wrongIf(d.find(130, unprobed) != "", "a drained link is said to be unprobed"))
 }
 

@@ -119,7 +119,7 @@ func TestKnownADeadBranchThatIsPutBackIsSaidToCarryNothing(t *testing.T) {
 	t.Parallel()
 	e := putBack(55, 85)
 	e.from, e.to, e.want = 115, 119, func(vs []verdict.Verdict) bool {
-		return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.Reason == verdict.Drained })
+		return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.ReasonCode == verdict.Drained })
 	}
 	knownbug.MayShow(t, e.run(t))
 }

@@ -28,7 +28,7 @@ func TestALossIsNamedAgainSoonAfterItsAgentsReturn(t *testing.T) {
 					if last = a.Verdicts; a.Watermark.Sub(lab.VirtualStart).Seconds() < away {
 						named = someNamed(last)
 					}
-					refuted = refuted || len(last) > 0 && last[0].Reason == verdict.Refuted
+					refuted = refuted || len(last) > 0 && last[0].ReasonCode == verdict.Refuted
 				},
 			}
 			told := narrate(&run)

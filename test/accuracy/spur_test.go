@@ -18,7 +18,7 @@ func TestOneFaultPagesOnceWhereAllOfSomeRepliesCrossIt(t *testing.T) {
 		links: plain + "e0-n1", unusual: map[string]object{"e0-n1": {"cost_ab": 1, "cost_ba": 100}}, events: []object{slow}, from: 90, to: 100,
 		want: func(vs []verdict.Verdict) bool {
 			return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
-				return v.State == verdict.Undetermined && v.Reason != verdict.MayBeEcho && v.Impact.TrafficShare >= 0.05
+				return v.State == verdict.Undetermined && v.ReasonCode != verdict.MayBeEcho && v.Impact.TrafficShare >= 0.05
 			})
 		},
 	}.run(t))

@@ -90,7 +90,7 @@ func (r Record) Verdict(id string) (verdict.Verdict, bool) {
 
 // Dropped reports whether a verdict has left the answer without clearing.
 func (r Record) Dropped(v *verdict.Verdict) bool {
-	return v.State != verdict.Cleared && !slices.ContainsFunc(r.Verdicts, func(other verdict.Verdict) bool { return other.ID == v.ID })
+	return v.Open() && !slices.ContainsFunc(r.Verdicts, func(other verdict.Verdict) bool { return other.ID == v.ID })
 }
 
 // AnswerEntry offers an answer to follow the committed one.

@@ -36,11 +36,13 @@ func (s *State) Snapshot() func(io.Writer) error {
 // Load reads what a Snapshot wrote, and nothing past it.
 func Load(r *bufio.Reader) (*State, error) {
 	s := New()
+	defer s.migrateVerdicts()
 	return s, gob.NewDecoder(r).Decode(&s.data)
 }
 
 // LoadVersion1 is Load for the state in a checkpoint of version 1.
 func LoadVersion1(r *bufio.Reader) (*State, error) {
 	s := New()
+	defer s.migrateVerdicts()
 	return s, s.restoreVersion1(r)
 }

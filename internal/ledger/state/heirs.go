@@ -212,7 +212,7 @@ func (e *Estate) Settle(cut *Cut, found []verdict.Verdict, lastProbed func(near,
 // hear takes the solver's word that the fault is over, or that it goes on.
 func (b *bequest) hear(said *verdict.Verdict, now clock.Time) {
 	if v := &b.Verdict; said.State == verdict.Cleared {
-		v.State, v.Reason, v.Ended, v.EndUnseen, b.Cleared = verdict.Cleared, "", said.Ended, said.EndUnseen, now
+		v.State, v.Reason, v.ReasonCode, v.Ended, v.EndUnseen, b.Cleared = verdict.Cleared, "", "", said.Ended, said.EndUnseen, now
 	} else {
 		v.Measured, b.Waited, b.Idle = said.Measured, 0, 0
 	}

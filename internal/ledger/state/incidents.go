@@ -17,6 +17,13 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		v := &verdicts[i]
 		old := gone[v.ID]
+		if old != nil && old.Closed != nil && v.Open() {
+			// The solver has yet to hear that an operator closed it.
+			closed := *old
+			closed.Watermark = v.Watermark
+			*v = closed
+		}
+		v.Migrate()
 		if v.Evidence == nil && old != nil && (old.Claim() == v.Claim() || v.State == verdict.Cleared) {
 			v.Evidence = old.Evidence
 		}
@@ -32,7 +39,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 		v := &verdicts[i]
 		old := gone[v.ID]
 		delete(gone, v.ID)
-		same := old != nil && old.Claim() == v.Claim()
+		same := old != nil && old.Standing() == v.Standing()
 		if !s.upgrading() {
 			// Alerts are derived from the changes, so these hold all that picks an alert's labels.
 			same = same && old.Graded() == v.Severity && slices.Equal(old.ASNs, v.ASNs)
@@ -77,4 +84,13 @@ func (s *State) remember(list []verdict.Verdict, v verdict.Verdict, limit int) [
 		}
 	}
 	return append(kept, v)
+}
+
+// migrateVerdicts gives those of a checkpoint what follow gives those of the log.
+func (s *State) migrateVerdicts() {
+	for _, list := range [][]verdict.Verdict{s.Committed.Verdicts, s.Changes, s.Past} {
+		for i := range list {
+			list[i].Migrate()
+		}
+	}
 }

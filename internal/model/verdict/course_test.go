@@ -44,11 +44,11 @@ func TestSeverityFollowsTheTrafficHurt(t *testing.T) {
 
 func TestHarmThatMayBeNoneOfItsOwnWaits(t *testing.T) {
 	for _, c := range []struct {
-		reason string
+		reason ReasonCode
 		after  int
 		want   Severity
 	}{{MayBeEcho, 600, Info}, {MayBeLimit, 30, Info}, {MayBeLimit, 60, Critical}} {
-		v := Verdict{State: Undetermined, Reason: c.reason, Loss: 0.3, Impact: &Impact{0.25, 5, 8}, Since: at(0), Watermark: at(c.after)}
+		v := Verdict{State: Undetermined, ReasonCode: c.reason, Loss: 0.3, Impact: &Impact{0.25, 5, 8}, Since: at(0), Watermark: at(c.after)}
 		if v.Follow(&Verdict{State: Undetermined, Severity: Info, Shown: at(10)}); v.Severity != c.want {
 			t.Errorf("%+v is %s", c, v.Severity)
 		}

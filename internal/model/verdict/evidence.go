@@ -39,7 +39,7 @@ type Evidence struct {
 // HurtsReplies reports whether the verdict is open, and may hurt flows of the sites that no trace leads across it.
 func (v *Verdict) HurtsReplies(sites []string) bool {
 	e := v.Evidence
-	return v.State != Cleared && e != nil && (e.BetweenSites || e.Echoed) && (e.Site == "" || slices.Contains(sites, e.Site))
+	return v.Open() && e != nil && (e.BetweenSites || e.Echoed) && (e.Site == "" || slices.Contains(sites, e.Site))
 }
 
 // Counts sums end-to-end probes. Bad ones were lost, or slow in a delay verdict.

@@ -22,6 +22,9 @@ func (v *Verdict) Claim() string {
 	return fmt.Sprint(v.State, v.Symptom, v.Place)
 }
 
+// Standing is equal for two versions that also agree on whether they are unconfirmed or closed.
+func (v *Verdict) Standing() string { return fmt.Sprint(v.Claim(), v.Unconfirmed, v.Closed != nil) }
+
 // Brief returns the answer without its verdicts' evidence, and with empty
 // lists in place of nil ones, as clients expect it.
 func (a Answer) Brief() Answer {
@@ -44,7 +47,7 @@ func (h *History) Observe(a Answer, atS float64) bool {
 	claims := make(map[string]string, len(a.Verdicts))
 	line := Line{Answer: a.Brief(), AtS: atS}
 	for _, v := range line.Verdicts {
-		if claims[v.ID] = v.Claim(); claims[v.ID] != h.claims[v.ID] {
+		if claims[v.ID] = v.Standing(); claims[v.ID] != h.claims[v.ID] {
 			line.News = append(line.News, v)
 		}
 	}

@@ -25,14 +25,14 @@ func (v *Verdict) beganWith(o *Verdict) bool {
 // hurtsHosts reports whether the harm is at a destination, or may be. The more hosts fail, the fewer are left to show that the way to them is well.
 func (v *Verdict) hurtsHosts() bool {
 	switch {
-	case v.Impact == nil:
+	case v.Impact == nil, v.Closed != nil, v.Unconfirmed:
 		return false
 	case v.State != Undetermined:
 		return v.State == Named && v.Scope == ScopeDestination
 	case v.Impact.Prefixes > 1, !v.suspectsHost():
 		return false // Wider harm is graded by itself, after its wait for a name.
 	}
-	return slices.Contains([]string{LoneTarget, MayBeEnds, SilentLast, LastRouter, UnlikeALimit}, v.Reason) || v.Reason == MayBeLimit && v.Loss >= deadHost
+	return slices.Contains([]ReasonCode{LoneTarget, MayBeEnds, SilentLast, LastRouter, UnlikeALimit}, v.ReasonCode) || v.ReasonCode == MayBeLimit && v.Loss >= deadHost
 }
 
 // FailedWith returns the verdicts on destinations that failed together with v, which is among them.

@@ -9,7 +9,7 @@ import (
 func TestSuspectedHostsCountTowardsAnOutage(t *testing.T) {
 	host := Place{Scope: ScopeDestination}
 	for _, c := range []struct {
-		reason   string
+		reason   ReasonCode
 		loss     float64
 		prefixes int
 		want     Severity
@@ -22,7 +22,7 @@ func TestSuspectedHostsCountTowardsAnOutage(t *testing.T) {
 		{MayBeEcho, 1, 1, Info},
 		{MayBeEnds, 1, 10, Info},
 	} {
-		suspected := Verdict{State: Undetermined, Reason: c.reason, Loss: c.loss, Candidates: []Place{host}, Severity: Info, Impact: &Impact{0.03, 5, c.prefixes}}
+		suspected := Verdict{State: Undetermined, ReasonCode: c.reason, Loss: c.loss, Candidates: []Place{host}, Severity: Info, Impact: &Impact{0.03, 5, c.prefixes}}
 		all := append(slices.Repeat([]Verdict{suspected}, 11), Verdict{State: Named, Place: host, Severity: Info, Impact: &Impact{0.02, 5, 1}})
 		if GradeOutages(all); all[11].Severity != c.want || all[0].Severity != Info {
 			t.Errorf("%v: the named host is %s, and a suspected one %s", c, all[11].Severity, all[0].Severity)

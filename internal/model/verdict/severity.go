@@ -49,7 +49,7 @@ func (v *Verdict) Graded() Severity {
 func (v *Verdict) deserves(shown clock.Time) Severity {
 	hurt := v.Impact
 	switch {
-	case v.State == Cleared, hurt == nil && (v.State != Named || v.Scope == ScopeDestination):
+	case !v.Open(), hurt == nil && (v.State != Named || v.Scope == ScopeDestination):
 		return Info
 	case hurt == nil:
 		return Critical
@@ -61,7 +61,7 @@ func (v *Verdict) deserves(shown clock.Time) Severity {
 		return Critical
 	case v.State == Named:
 		return Warning
-	case v.Reason == MayBeEcho, v.Reason == MayBeLimit && v.Watermark.Sub(v.Since) < limitAfterOnset:
+	case v.ReasonCode == MayBeEcho, v.ReasonCode == MayBeLimit && v.Watermark.Sub(v.Since) < limitAfterOnset:
 	case hurt.Prefixes > 1 && hurt.TrafficShare >= unnamedShare && (v.Loss >= unnamedLoss || v.AddedDelayMs >= unnamedDelayMs) &&
 		v.Watermark.Sub(v.Since) >= nameAfterOnset && v.Watermark.Sub(shown) >= nameAfterShown:
 		return Critical

@@ -18,8 +18,12 @@ const (
 	Cleared      State = "cleared"
 )
 
-// UnprobedFor is how long a verdict is kept while its sites report and nothing shows how its place is. It then goes, and is not cleared.
-const UnprobedFor = 10 * time.Minute
+const (
+	// UnprobedFor is how long a verdict pages while its sites report and nothing shows how its place is. It is then Unconfirmed.
+	UnprobedFor = 10 * time.Minute
+	// UnseenFor is how long it stays listed in all, unless its place is seen again or an operator closes it.
+	UnseenFor = 24 * time.Hour
+)
 
 // Symptom is what traffic suffers.
 type Symptom string
@@ -79,6 +83,20 @@ type Doubt struct {
 	Owner
 }
 
+// LastNamed is the place that a verdict last named, and the last time at which it did.
+type LastNamed struct {
+	Place
+	ASNs []uint32   `json:"asns,omitempty"`
+	At   clock.Time `json:"at"`
+}
+
+// Closing is the end of a verdict whose repair was not seen. By and Note are set if an operator closed it.
+type Closing struct {
+	At   clock.Time `json:"at"`
+	By   string     `json:"by,omitempty"`
+	Note string     `json:"note,omitempty"`
+}
+
 // Verdict is one fault, under one ID for its whole life.
 type Verdict struct {
 	ID      string  `json:"id"`
@@ -91,14 +109,26 @@ type Verdict struct {
 	// Bystanders are those of ASNs that some of its links do not touch. They may have no part in the fault.
 	Bystanders []uint32 `json:"possible_bystanders,omitempty"`
 	// Owners pairs ASNs with their names, as Networks leaves out those that have none. The agents' own network comes last.
-	Owners       []Owner    `json:"owners,omitempty"`
-	Doubts       []Doubt    `json:"other_possible_owners,omitempty"`
-	Loss         float64    `json:"loss,omitempty"`
-	AddedDelayMs float64    `json:"added_delay_ms,omitempty"`
-	Reason       string     `json:"reason,omitempty"`
-	Candidates   []Place    `json:"candidates,omitempty"`
-	Impact       *Impact    `json:"impact,omitempty"`
-	Since        clock.Time `json:"since"`
+	Owners       []Owner `json:"owners,omitempty"`
+	Doubts       []Doubt `json:"other_possible_owners,omitempty"`
+	Loss         float64 `json:"loss,omitempty"`
+	AddedDelayMs float64 `json:"added_delay_ms,omitempty"`
+	// Reason words ReasonCode, for people. Explain sets both.
+	Reason     string     `json:"reason,omitempty"`
+	ReasonCode ReasonCode `json:"reason_code,omitempty"`
+	// LastNamed is set while a verdict that has had a name is undetermined.
+	LastNamed *LastNamed `json:"last_named,omitempty"`
+	// Unconfirmed is set once nothing has shown the place for UnprobedFor. The verdict stays open, but should not page.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Closed is set in the last version of a verdict that ends with no proof of repair. It is undetermined, and ReasonCode says how it ended.
+	Closed *Closing `json:"closed,omitempty"`
+	// MergedInto is the id of the verdict that took it in, if that is how.
+	MergedInto string     `json:"merged_into,omitempty"`
+	Candidates []Place    `json:"candidates,omitempty"`
+	Impact     *Impact    `json:"impact,omitempty"`
+	Since      clock.Time `json:"since"`
+	// SinceUnknown is set if the fault's flows were not seen well just before Since. It began then or earlier.
+	SinceUnknown bool `json:"since_unknown,omitempty"`
 	// Measured is when the loss or delay was last measured.
 	Measured clock.Time `json:"measured,omitzero"`
 	// Ended is when a cleared verdict's fault stopped. If nobody watched then, it is 0 and EndUnseen is set.

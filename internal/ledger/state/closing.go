@@ -1,0 +1,30 @@
+package state
+
+import (
+	"slices"
+
+	"hopscope/internal/model/verdict"
+)
+
+// closeByHand ends an open verdict at an operator's word, and reports whether there was one with that id.
+// Reads show it at once. The solver learns of it with the next cut.
+func (s *State) closeByHand(id, by, note string) bool {
+	i := slices.IndexFunc(s.Committed.Verdicts, func(v verdict.Verdict) bool { return v.ID == id && v.Open() })
+	if i < 0 {
+		return false
+	}
+	verdicts := slices.Clone(s.Committed.Verdicts)
+	verdicts[i].Close(verdict.ClosedByHand, verdict.Closing{At: s.LastCut, By: by, Note: note})
+	s.Committed.Verdicts = s.follow(verdicts)
+	return true
+}
+
+// closedByHand returns the verdicts that an operator has closed, for as long as they are listed.
+func (s *State) closedByHand() (closed []verdict.Verdict) {
+	for _, v := range s.Committed.Verdicts {
+		if v.ReasonCode == verdict.ClosedByHand {
+			closed = append(closed, verdict.Verdict{ID: v.ID, Closed: v.Closed})
+		}
+	}
+	return closed
+}
