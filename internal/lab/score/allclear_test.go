@@ -9,8 +9,8 @@ import (
 
 func TestEnds(t *testing.T) {
 	named := line(0, links(link(a, b1, 0))).Verdicts[0]
-	unnamed := func(id, reason string) verdict.Verdict {
-		return verdict.Verdict{ID: id, State: verdict.Undetermined, Symptom: verdict.Loss, Reason: reason}
+	unnamed := func(id string, reason verdict.ReasonCode) verdict.Verdict {
+		return verdict.Verdict{ID: id, State: verdict.Undetermined, Symptom: verdict.Loss, ReasonCode: reason}
 	}
 	cleared := named
 	cleared.State = verdict.Cleared

@@ -149,7 +149,7 @@ func TestHarmThatIsLostFromSightIsNotMergedIntoAFaultThatBeganWithIt(t *testing.
 	since := func(v *verdict.Verdict) { v.Since = began }
 	s.become(verdict.Undetermined, hurting(0.25, 8), since).wait(time.Minute).become(verdict.Undetermined, hurting(0.25, 8), since)
 	s.expect("Fault/v-1 firing")
-	s.wait(time.Minute).become(verdict.Undetermined, hurting(0.25, 8), since, func(v *verdict.Verdict) { v.Reason = verdict.Unprobed })
+	s.wait(time.Minute).become(verdict.Undetermined, hurting(0.25, 8), since, func(v *verdict.Verdict) { v.Explain(verdict.Unprobed) })
 	s.wait(time.Second).drop()
 	s.Answer.Verdicts = []verdict.Verdict{{ID: "v-2", State: verdict.Named, Symptom: verdict.Loss, Since: began, Watermark: s.Now}}
 	s.expect("RepairUnconfirmed/v-1 firing; Fault/v-1 ended unconfirmed; Fault/v-2 firing")

@@ -6,7 +6,7 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-var advice = map[string]string{
+var advice = map[verdict.ReasonCode]string{
 	verdict.TooWeak:      "Leave it a minute, as more probes are on their way. If it comes and goes, look for congestion on the suspected link.",
 	verdict.OnWayBack:    "Trace toward the affected sites from a looking glass near the affected prefixes, or announce the sites through another upstream and see if it stops.",
 	verdict.NoDirection:  "Check the suspected link's counters in both directions, or ask its operator to. Steer round it if users suffer: if the harm stays, it is on the way back.",
@@ -31,6 +31,11 @@ var advice = map[string]string{
 	verdict.MayBeEcho:    "Deal with the named faults first. If this outlasts them it is a fault of its own, and pages if it is large.",
 	verdict.BesideFaults: "Deal with the named faults first, and steer replies off those links too. If this stays, trace toward the affected sites from a looking glass near the affected prefixes.",
 	verdict.Disputed:     "Leave it a minute, while a third copy decides. `hopscope cluster shards` shows which shard differed.",
+	verdict.Covered:      "Deal with the other fault first. Until then take this one to be still there.",
+	verdict.Merged:       "Follow the verdict that took it in.",
+	verdict.ClosedByHand: "Nothing is left to do. If the fault is still there and traffic meets it, it gets a new verdict.",
+	verdict.Expired:      "Have the place's operator confirm a repair before traffic goes back to it.",
+	verdict.NoFault:      "Close any ticket that you opened for it.",
 	verdict.Restarted:    "Check on Health that the agents that saw it are running. It is named again or cleared within a few minutes.",
 }
 
@@ -39,7 +44,7 @@ func Advice(v *verdict.Verdict) string {
 	if v.State != verdict.Undetermined {
 		return ""
 	}
-	return cmp.Or(advice[v.Reason], adviceBySuspect(v))
+	return cmp.Or(advice[v.ReasonCode], adviceBySuspect(v))
 }
 
 // NextSteps gives an undetermined verdict's suspects and advice as sentences, since the advice speaks of the suspects.

@@ -123,7 +123,7 @@ func TestOnlyProbesEndAVerdict(t *testing.T) {
 		day
 		// The verdict is open from the first second to the second, when it has the reason, if that is set.
 		open   [2]int
-		reason string
+		reason verdict.ReasonCode
 		// end is its last state, and ended its end, which is 0 if nobody saw it.
 		end   verdict.State
 		ended float64
@@ -169,7 +169,7 @@ func TestOnlyProbesEndAVerdict(t *testing.T) {
 				last = c.open[1]
 			}
 			answers.staysOpen(t, c.open[0], last, c.down)
-			if v := answers.only(t, c.open[1]); c.reason != "" && v.Reason != c.reason {
+			if v := answers.only(t, c.open[1]); c.reason != "" && v.ReasonCode != c.reason {
 				t.Errorf("the reason is %q", v.Reason)
 			}
 			v := answers.only(t, int(c.seconds))
@@ -193,7 +193,7 @@ func TestAVerdictThatNothingProbesGoesUncleared(t *testing.T) {
 		rate: 60, seconds: float64(end + 60), unlist: "d2", unlistAt: unlisted,
 	}.run(t)
 	answers.staysOpen(t, unlisted, end, [2]float64{})
-	if reason := answers.only(t, end).Reason; reason != verdict.Unprobed {
+	if reason := answers.only(t, end).ReasonCode; reason != verdict.Unprobed {
 		t.Errorf("the reason is %q", reason)
 	}
 	for s, verdicts := range answers {
