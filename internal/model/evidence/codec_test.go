@@ -23,7 +23,7 @@ var (
 
 func everyField() *Batch {
 	v4 := Flow{Src: addr("198.18.0.1"), Dst: addr("10.1.2.1"), SrcPort: 40001, DstPort: 33434, Proto: UDP}
-	v6 := Flow{Src: addr("2001:db8::1"), Dst: addr("2001:db8::2"), Proto: ICMP, Class: 46, Label: 77}
+	v6 := Flow{Src: addr("2001:db8::1"), Dst: addr("2001:db8::2"), Proto: ICMP, Class: 46, Size: 1500, Label: 77}
 	ms := time.Millisecond
 	return &Batch{
 		ID: BatchID{Agent: "ams-1", Incarnation: 1 << 63, Seq: 9},
@@ -107,6 +107,7 @@ func TestBadBatchesNameTheCause(t *testing.T) {
 		"counts from 1":           func(b *Batch) { b.ID.Seq = 0 },
 		"belongs to agent":        func(b *Batch) { b.Flows[0].Agent = "lon-1" },
 		"mix IPv4 and IPv6":       func(b *Batch) { b.Flows[0].Flow.Dst = addr("::1") },
+		"size is 20":              func(b *Batch) { b.Flows[0].Flow.Size = 20 },
 		"must rise by ttl":        func(b *Batch) { b.Traces[0].Hops[1].TTL = 1 },
 		"between 1970 and 2200":   func(b *Batch) { b.Probes[0].Time = -noon },
 		"2 replies, but sent is":  func(b *Batch) { b.Probes[4].Sent = 1 },
@@ -167,7 +168,7 @@ func BenchmarkDecode(b *testing.B) {
 
 func TestAHelloThatShunsNobodyStaysAtVersion1(t *testing.T) {
 	b, got := everyField(), everyField()
-	b.Hello.Shuns = nil
+	b.Hello.Shuns, b.Flows[1].Flow.Size = nil, 0
 	encoded := Append(nil, b)
 	if err := Decode(encoded, got); err != nil || encoded[0] != 1 {
 		t.Fatalf("version %d: %v", encoded[0], err)

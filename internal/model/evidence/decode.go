@@ -92,8 +92,8 @@ func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 // head reads up to the end of the flows, and returns the batch's flags.
 func (d *decoder) head(b *Batch) byte {
 	version := d.Byte()
-	if version != firstVersion && version != formatVersion {
-		d.Fail(fmt.Errorf("its format is version %d, but this program reads versions %d and %d", version, firstVersion, formatVersion))
+	if version < firstVersion || version > formatVersion {
+		d.Fail(fmt.Errorf("its format is version %d, but this program reads versions %d to %d", version, firstVersion, formatVersion))
 	}
 	flags := d.Byte()
 	if flags&^(batchRecorded|batchHello|batchWeights|batchAliasTests) != 0 || flags&(batchHello|batchWeights) == batchWeights {
@@ -106,11 +106,11 @@ func (d *decoder) head(b *Batch) byte {
 		if b.Hello = d.hello(); flags&batchWeights != 0 {
 			b.Hello.Weights = d.weights()
 		}
-		if version == formatVersion {
+		if version >= shunsVersion {
 			b.Hello.Shuns = d.addrs()
 		}
 	}
-	d.flows(b)
+	d.flows(b, version)
 	return flags
 }
 
@@ -152,7 +152,7 @@ func (d *decoder) weights() (weights []Weight) {
 	return weights
 }
 
-func (d *decoder) flows(b *Batch) {
+func (d *decoder) flows(b *Batch, version byte) {
 	n := d.count()
 	if err := overLimit("flows", n, MaxBatchFlows); err != nil && !b.Recorded {
 		d.Fail(err)
@@ -170,9 +170,12 @@ func (d *decoder) flows(b *Batch) {
 			def.Agent, def.Site, f.Src = d.name(b.Flows[i].Agent), d.name(b.Flows[i].Site), d.Addr()
 		}
 		f.Dst, f.SrcPort, f.DstPort = d.Addr(), d.Uint16(), d.Uint16()
-		f.Class, f.Label = 0, 0
+		f.Class, f.Label, f.Size = 0, 0, 0
 		if flags&flowClassAndLabel != 0 {
 			f.Class, f.Label = d.Byte(), d.uint32()
+		}
+		if flags&flowSized != 0 && version >= formatVersion {
+			f.Size = d.Uint16()
 		}
 		b.Flows[i] = def
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"net/netip"
+	"slices"
 	"time"
 
 	"hopscope/internal/base/fields"
@@ -16,8 +17,24 @@ import (
 // Records keep their order. Refs and times are differences from the record
 // before, so the usual record, one probe and its reply, takes five bytes.
 //
-// Version 2 is version 1 with a hello that ends in shunned addresses. Only such batches are written in it.
-const firstVersion, formatVersion = 1, 2
+// A batch is written in the first version that can hold it, so equal batches stay equal bytes in every release.
+const (
+	firstVersion = 1
+	// shunsVersion ends a hello in shunned addresses.
+	shunsVersion = 2
+	// formatVersion lets a flow state its size.
+	formatVersion = 3
+)
+
+func versionFor(b *Batch) byte {
+	switch {
+	case slices.ContainsFunc(b.Flows, func(def FlowDef) bool { return def.Flow.Size != 0 }):
+		return formatVersion
+	case b.Hello != nil && len(b.Hello.Shuns) > 0:
+		return shunsVersion
+	}
+	return firstVersion
+}
 
 // TimeStep is the resolution of encoded times.
 const TimeStep = time.Millisecond
@@ -38,6 +55,7 @@ const (
 	// flowSameOrigin repeats the agent, site and source of the flow before.
 	flowSameOrigin
 	flowClassAndLabel
+	flowSized
 )
 
 // The low bits of a probes record's ref give its shape.
@@ -61,11 +79,7 @@ const (
 // RTTs to a microsecond or 0.05%, whichever is more.
 func Append(dst []byte, b *Batch) []byte {
 	e := encoder{buf: dst}
-	weighted, shuns := b.Hello != nil && len(b.Hello.Weights) > 0, b.Hello != nil && len(b.Hello.Shuns) > 0
-	version := byte(firstVersion)
-	if shuns {
-		version = formatVersion
-	}
+	version, weighted := versionFor(b), b.Hello != nil && len(b.Hello.Weights) > 0
 	e.bytes(version, flag(b.Recorded, batchRecorded)|flag(b.Hello != nil, batchHello)|flag(weighted, batchWeights)|
 		flag(len(b.AliasTests) > 0, batchAliasTests))
 	e.string(b.ID.Agent)
@@ -77,7 +91,7 @@ func Append(dst []byte, b *Batch) []byte {
 	if weighted {
 		e.weights(b.Hello.Weights)
 	}
-	if shuns {
+	if b.Hello != nil && version >= shunsVersion {
 		e.addrs(b.Hello.Shuns)
 	}
 	e.flows(b.Flows)
@@ -177,7 +191,7 @@ func (e *encoder) flows(defs []FlowDef) {
 		same := def.Agent == last.Agent && def.Site == last.Site && f.Src == last.Flow.Src
 		marked := f.Class != 0 || f.Label != 0
 		e.uint(e.refStep(def.Ref))
-		e.bytes(flag(def.Loose, flowLoose)|flag(same, flowSameOrigin)|flag(marked, flowClassAndLabel), byte(f.Proto))
+		e.bytes(flag(def.Loose, flowLoose)|flag(same, flowSameOrigin)|flag(marked, flowClassAndLabel)|flag(f.Size != 0, flowSized), byte(f.Proto))
 		if !same {
 			e.string(def.Agent)
 			e.string(def.Site)
@@ -189,6 +203,9 @@ func (e *encoder) flows(defs []FlowDef) {
 		if marked {
 			e.bytes(f.Class)
 			e.uint(uint64(f.Label))
+		}
+		if f.Size != 0 {
+			e.uint16(f.Size)
 		}
 		last = def
 	}

@@ -23,14 +23,18 @@ func (p Proto) String() string { return protoNames[p] }
 
 var protoNames = map[Proto]string{UDP: "udp", TCP: "tcp", ICMP: "icmp"}
 
-// Flow is every field that a router may hash. Packets of one flow take one path.
+// Flow is every field that a router may hash, queue or drop by. Packets of one flow take one path, and meet one fate on it.
 type Flow struct {
 	Src, Dst netip.Addr
 	// For ICMP these are the identifier and the checksum.
 	SrcPort, DstPort uint16
 	Proto            Proto
-	Class            uint8
-	Label            uint32
+	// Class is the whole traffic class byte: the DSCP, shifted left by two.
+	Class uint8
+	// Size is the length of the IP packets that probes are padded to, or 0 if they are not padded.
+	// No router hashes it, so flows that differ only in Size share a path.
+	Size  uint16
+	Label uint32
 }
 
 // Mirror returns the flow that replies belong to.

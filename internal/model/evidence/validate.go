@@ -35,6 +35,9 @@ const (
 	MaxTime = clock.Time(7_258_118_400 * time.Second)
 )
 
+// minSize is the length of an empty UDP datagram over IPv4.
+const minSize = 28
+
 // ErrLimit is the cause of an error for a batch that is sound but holds too much.
 var ErrLimit = errors.New("over the limit")
 
@@ -194,6 +197,8 @@ func (f *Flow) Validate() error {
 		return fmt.Errorf("protocol %d is not udp, tcp or icmp", f.Proto)
 	case f.Label >= 1<<20:
 		return fmt.Errorf("flow label %d does not fit 20 bits", f.Label)
+	case f.Size != 0 && f.Size < minSize:
+		return fmt.Errorf("size is %d, but IP and transport headers take %d bytes or more", f.Size, minSize)
 	}
 	return nil
 }

@@ -27,6 +27,10 @@ func idOfCopy(digest api.RecordID, earlierCopies int) api.RecordID {
 // appendContent spells out every field, before a batch has rounded any.
 func (r *Record) appendContent(dst []byte) []byte {
 	def, flow := &r.Def, &r.Def.Flow
+	if flow.Size != 0 {
+		// No time is negative, so this cannot be the start of a record without a size.
+		dst = appendNumbers(dst, -int64(flow.Size))
+	}
 	dst = appendNumbers(dst, int64(r.Time()), bit(r.IsTrace), bit(def.Loose), int64(len(def.Agent)), int64(len(def.Site)),
 		int64(flow.Proto), int64(flow.SrcPort), int64(flow.DstPort), int64(flow.Class), int64(flow.Label))
 	dst = appendAddr(appendAddr(append(append(dst, def.Agent...), def.Site...), flow.Src), flow.Dst)

@@ -95,6 +95,7 @@ func (f *fields) flow() evidence.Flow {
 		Src: f.addr("src"), Dst: f.addr("dst"), Proto: protoOf(string(f.text("proto"))),
 		SrcPort: uint16(f.whole("sport", math.MaxUint16)), DstPort: uint16(f.whole("dport", math.MaxUint16)),
 		Class: uint8(f.optionalWhole("class", math.MaxUint8)), Label: f.optionalWhole("label", math.MaxUint32),
+		Size: uint16(f.optionalWhole("size", math.MaxUint16)),
 	}
 	if flow.Proto == 0 {
 		f.wrong("proto", f.get("proto"), "udp, tcp or icmp")

@@ -128,6 +128,7 @@ func flowText(def *evidence.FlowDef) string {
 	text := fmt.Appendf(nil, `,"agent":%s,"site":%s,"src":"%s","dst":"%s","proto":"%s","sport":%d,"dport":%d`,
 		agent, site, f.Src, f.Dst, f.Proto.String(), f.SrcPort, f.DstPort)
 	text = appendNonZero(appendNonZero(text, "class", uint32(f.Class)), "label", f.Label)
+	text = appendNonZero(text, "size", uint32(f.Size))
 	return string(appendIfTrue(text, "loose", def.Loose))
 }
 

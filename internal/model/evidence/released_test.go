@@ -1,0 +1,37 @@
+package evidence
+
+import (
+	"bytes"
+	"encoding/hex"
+	"os"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+)
+
+// The files were written by a0bae613. Logs and spools hold such bytes, and duplicates are known by them.
+func TestReleasedBatchesDecodeAndKeepTheirBytes(t *testing.T) {
+	for file, shuns := range map[string]bool{"testdata/version1.hex": false, "testdata/version2.hex": true} {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		data, err := hex.DecodeString(string(bytes.TrimSpace(text)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		want, got := everyField(), everyField()
+		if want.Flows[1].Flow.Size = 0; !shuns {
+			want.Hello.Shuns = nil
+		}
+		if err := Decode(data, got); err != nil {
+			t.Fatal(err)
+		}
+		if diff := cmp.Diff(want, got, sameBatch); diff != "" {
+			t.Errorf("%s: %s", file, diff)
+		}
+		if !bytes.Equal(Append(nil, got), data) {
+			t.Errorf("%s is written otherwise now", file)
+		}
+	}
+}
