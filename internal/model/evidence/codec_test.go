@@ -45,7 +45,7 @@ func everyField() *Batch {
 			{Flow: 7, Time: noon, Sent: 900, TTL: 4, RTTs: []time.Duration{2 * ms, 3 * ms}},
 		},
 		Asks:    []Ask{{Addr: addr("100.64.0.1"), Asked: 5, Answered: 4}},
-		Retired: []Ref{9, 2},
+		Retired: []Ref{9, 2}, Impaired: Overrun | 1<<7,
 	}
 }
 
@@ -168,7 +168,7 @@ func BenchmarkDecode(b *testing.B) {
 
 func TestAHelloThatShunsNobodyStaysAtVersion1(t *testing.T) {
 	b, got := everyField(), everyField()
-	b.Hello.Shuns, b.Flows[1].Flow.Size = nil, 0
+	b.Hello.Shuns, b.Flows[1].Flow.Size, b.Impaired = nil, 0, 0
 	encoded := Append(nil, b)
 	if err := Decode(encoded, got); err != nil || encoded[0] != 1 {
 		t.Fatalf("version %d: %v", encoded[0], err)

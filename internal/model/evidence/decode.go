@@ -96,7 +96,7 @@ func (d *decoder) head(b *Batch) byte {
 		d.Fail(fmt.Errorf("its format is version %d, but this program reads versions %d to %d", version, firstVersion, formatVersion))
 	}
 	flags := d.Byte()
-	if flags&^(batchRecorded|batchHello|batchWeights|batchAliasTests) != 0 || flags&(batchHello|batchWeights) == batchWeights {
+	if flags&^(batchRecorded|batchHello|batchWeights|batchAliasTests|batchImpaired) != 0 || flags&(batchHello|batchWeights) == batchWeights {
 		d.Fail(fmt.Errorf("unknown flags %#x", flags))
 	}
 	b.Recorded = flags&batchRecorded != 0
@@ -128,6 +128,9 @@ func (d *decoder) batch(b *Batch) {
 	}
 	if b.AliasTests = nil; flags&batchAliasTests != 0 {
 		b.AliasTests = d.aliasTests()
+	}
+	if b.Impaired = 0; flags&batchImpaired != 0 {
+		b.Impaired = Impairment(d.Byte())
 	}
 }
 

@@ -22,13 +22,13 @@ const (
 	firstVersion = 1
 	// shunsVersion ends a hello in shunned addresses.
 	shunsVersion = 2
-	// formatVersion lets a flow state its size.
+	// formatVersion lets a flow state its size, and a batch its agent's impairment.
 	formatVersion = 3
 )
 
 func versionFor(b *Batch) byte {
 	switch {
-	case slices.ContainsFunc(b.Flows, func(def FlowDef) bool { return def.Flow.Size != 0 }):
+	case b.Impaired != 0, slices.ContainsFunc(b.Flows, func(def FlowDef) bool { return def.Flow.Size != 0 }):
 		return formatVersion
 	case b.Hello != nil && len(b.Hello.Shuns) > 0:
 		return shunsVersion
@@ -47,6 +47,8 @@ const (
 	batchWeights
 	// batchAliasTests says that such tests follow the retired refs.
 	batchAliasTests
+	// batchImpaired says that the last byte is an Impairment.
+	batchImpaired
 )
 
 // Flow flags.
@@ -81,7 +83,7 @@ func Append(dst []byte, b *Batch) []byte {
 	e := encoder{buf: dst}
 	version, weighted := versionFor(b), b.Hello != nil && len(b.Hello.Weights) > 0
 	e.bytes(version, flag(b.Recorded, batchRecorded)|flag(b.Hello != nil, batchHello)|flag(weighted, batchWeights)|
-		flag(len(b.AliasTests) > 0, batchAliasTests))
+		flag(len(b.AliasTests) > 0, batchAliasTests)|flag(b.Impaired != 0, batchImpaired))
 	e.string(b.ID.Agent)
 	e.buf = binary.LittleEndian.AppendUint64(e.buf, b.ID.Incarnation)
 	e.uint(b.ID.Seq)
@@ -109,6 +111,9 @@ func Append(dst []byte, b *Batch) []byte {
 	}
 	if len(b.AliasTests) > 0 {
 		e.aliasTests(b.AliasTests)
+	}
+	if b.Impaired != 0 {
+		e.bytes(byte(b.Impaired))
 	}
 	return e.buf
 }

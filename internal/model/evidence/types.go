@@ -164,6 +164,8 @@ type Batch struct {
 	Retired []Ref
 	// AliasTests answer the cluster's notes. They are no results.
 	AliasTests []AliasTest
+	// Impaired says why the agent cannot measure, if it cannot.
+	Impaired Impairment
 }
 
 // Site returns the site that an agent's batch states, if it states one.

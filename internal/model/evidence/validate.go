@@ -82,7 +82,7 @@ func (b *Batch) Validate() error {
 
 func (b *Batch) validateSender() error {
 	if b.Recorded {
-		if b.ID != (BatchID{}) || b.Hello != nil {
+		if b.ID != (BatchID{}) || b.Hello != nil || b.Impaired != 0 {
 			return errors.New("a recorded batch may not speak as an agent")
 		}
 		return nil
