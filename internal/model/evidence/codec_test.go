@@ -30,7 +30,7 @@ func everyField() *Batch {
 		Hello: &Hello{
 			Site: "ams", Addrs: []netip.Addr{v4.Src, v6.Src}, Rate: 667, ReflectPort: 862,
 			Weights: []Weight{{netip.PrefixFrom(v4.Dst, 32), 0.75}, {netip.PrefixFrom(v6.Dst, 48), 0.25}},
-			Shuns:   []netip.Addr{v4.Dst, v6.Dst},
+			Shuns:   []netip.Addr{v4.Dst, v6.Dst}, Pins: true,
 		},
 		Flows: []FlowDef{{Ref: 7, Agent: "ams-1", Site: "ams", Flow: v4}, {Ref: 1<<32 - 1, Flow: v6, Loose: true}},
 		Traces: []Trace{{Flow: 7, Time: noon, Reached: true, Hops: []Hop{
@@ -72,6 +72,15 @@ func TestEveryFieldSurvivesInAReusedBatch(t *testing.T) {
 		}
 		if diff := cmp.Diff(everyField(), &got, sameBatch); diff != "" {
 			t.Error(diff)
+		}
+	}
+}
+
+func TestALoneFlowSurvives(t *testing.T) {
+	for _, def := range everyField().Flows {
+		r := fields.NewReader(AppendFlow(nil, def.Flow))
+		if got := ReadFlow(&r); got != def.Flow || r.End() != nil {
+			t.Errorf("%v became %v: %v", def.Flow, got, r.End())
 		}
 	}
 }
@@ -168,7 +177,7 @@ func BenchmarkDecode(b *testing.B) {
 
 func TestAHelloThatShunsNobodyStaysAtVersion1(t *testing.T) {
 	b, got := everyField(), everyField()
-	b.Hello.Shuns, b.Flows[1].Flow.Size, b.Impaired = nil, 0, 0
+	b.Hello.Shuns, b.Flows[1].Flow.Size, b.Impaired, b.Hello.Pins = nil, 0, 0, false
 	encoded := Append(nil, b)
 	if err := Decode(encoded, got); err != nil || encoded[0] != 1 {
 		t.Fatalf("version %d: %v", encoded[0], err)

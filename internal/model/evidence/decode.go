@@ -96,7 +96,7 @@ func (d *decoder) head(b *Batch) byte {
 		d.Fail(fmt.Errorf("its format is version %d, but this program reads versions %d to %d", version, firstVersion, formatVersion))
 	}
 	flags := d.Byte()
-	if flags&^(batchRecorded|batchHello|batchWeights|batchAliasTests|batchImpaired) != 0 || flags&(batchHello|batchWeights) == batchWeights {
+	if flags&^(batchRecorded|batchHello|batchWeights|batchAliasTests|batchImpaired|batchPins) != 0 || flags&batchHello == 0 && flags&(batchWeights|batchPins) != 0 {
 		d.Fail(fmt.Errorf("unknown flags %#x", flags))
 	}
 	b.Recorded = flags&batchRecorded != 0
@@ -106,6 +106,7 @@ func (d *decoder) head(b *Batch) byte {
 		if b.Hello = d.hello(); flags&batchWeights != 0 {
 			b.Hello.Weights = d.weights()
 		}
+		b.Hello.Pins = flags&batchPins != 0
 		if version >= shunsVersion {
 			b.Hello.Shuns = d.addrs()
 		}

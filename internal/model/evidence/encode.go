@@ -22,19 +22,21 @@ const (
 	firstVersion = 1
 	// shunsVersion ends a hello in shunned addresses.
 	shunsVersion = 2
-	// formatVersion lets a flow state its size, and a batch its agent's impairment.
+	// formatVersion lets a flow state its size, and a batch have the flags from batchImpaired on.
 	formatVersion = 3
 )
 
 func versionFor(b *Batch) byte {
 	switch {
-	case b.Impaired != 0, slices.ContainsFunc(b.Flows, func(def FlowDef) bool { return def.Flow.Size != 0 }):
+	case b.Impaired != 0, b.takesPins(), slices.ContainsFunc(b.Flows, func(def FlowDef) bool { return def.Flow.Size != 0 }):
 		return formatVersion
 	case b.Hello != nil && len(b.Hello.Shuns) > 0:
 		return shunsVersion
 	}
 	return firstVersion
 }
+
+func (b *Batch) takesPins() bool { return b.Hello != nil && b.Hello.Pins }
 
 // TimeStep is the resolution of encoded times.
 const TimeStep = time.Millisecond
@@ -49,6 +51,7 @@ const (
 	batchAliasTests
 	// batchImpaired says that the last byte is an Impairment.
 	batchImpaired
+	batchPins
 )
 
 // Flow flags.
@@ -83,7 +86,7 @@ func Append(dst []byte, b *Batch) []byte {
 	e := encoder{buf: dst}
 	version, weighted := versionFor(b), b.Hello != nil && len(b.Hello.Weights) > 0
 	e.bytes(version, flag(b.Recorded, batchRecorded)|flag(b.Hello != nil, batchHello)|flag(weighted, batchWeights)|
-		flag(len(b.AliasTests) > 0, batchAliasTests)|flag(b.Impaired != 0, batchImpaired))
+		flag(len(b.AliasTests) > 0, batchAliasTests)|flag(b.Impaired != 0, batchImpaired)|flag(b.takesPins(), batchPins))
 	e.string(b.ID.Agent)
 	e.buf = binary.LittleEndian.AppendUint64(e.buf, b.ID.Incarnation)
 	e.uint(b.ID.Seq)

@@ -21,7 +21,7 @@ func TestReleasedBatchesDecodeAndKeepTheirBytes(t *testing.T) {
 			t.Fatal(err)
 		}
 		want, got := everyField(), everyField()
-		if want.Flows[1].Flow.Size, want.Impaired = 0, 0; !shuns {
+		if want.Flows[1].Flow.Size, want.Impaired, want.Hello.Pins = 0, 0, false; !shuns {
 			want.Hello.Shuns = nil
 		}
 		if err := Decode(data, got); err != nil {

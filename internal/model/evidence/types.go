@@ -131,6 +131,8 @@ type Hello struct {
 	Weights []Weight
 	// Shuns are the addresses of other agents that it has been told to answer, and that its own list forbids.
 	Shuns []netip.Addr
+	// Pins says that the agent takes pinned flows in its plan. An older one would refuse such a plan.
+	Pins bool
 }
 
 // Weight gives the addresses in a prefix a share, from 0 to 1, of an agent's traffic.

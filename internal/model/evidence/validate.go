@@ -35,8 +35,11 @@ const (
 	MaxTime = clock.Time(7_258_118_400 * time.Second)
 )
 
-// minSize is the length of an empty UDP datagram over IPv4.
-const minSize = 28
+const (
+	// minSize is the length of an empty UDP datagram over IPv4.
+	minSize  = 28
+	maxLabel = 1<<20 - 1
+)
 
 // ErrLimit is the cause of an error for a batch that is sound but holds too much.
 var ErrLimit = errors.New("over the limit")
@@ -195,7 +198,7 @@ func (f *Flow) Validate() error {
 		return fmt.Errorf("src %s and dst %s mix IPv4 and IPv6", f.Src, f.Dst)
 	case f.Proto != ICMP && f.Proto != TCP && f.Proto != UDP:
 		return fmt.Errorf("protocol %d is not udp, tcp or icmp", f.Proto)
-	case f.Label >= 1<<20:
+	case f.Label > maxLabel:
 		return fmt.Errorf("flow label %d does not fit 20 bits", f.Label)
 	case f.Size != 0 && f.Size < minSize:
 		return fmt.Errorf("size is %d, but IP and transport headers take %d bytes or more", f.Size, minSize)

@@ -100,18 +100,19 @@ type Tuple struct {
 	SrcPort, DstPort uint16
 	Proto            evidence.Proto
 	Class            uint8
+	Size             uint16
 }
 
 // TupleOf converts a flow.
 func TupleOf(f evidence.Flow) Tuple {
-	return Tuple{IPOf(f.Src), IPOf(f.Dst), f.Label, f.SrcPort, f.DstPort, f.Proto, f.Class}
+	return Tuple{IPOf(f.Src), IPOf(f.Dst), f.Label, f.SrcPort, f.DstPort, f.Proto, f.Class, f.Size}
 }
 
 // Flow converts back.
 func (t Tuple) Flow() evidence.Flow {
 	return evidence.Flow{
 		Src: t.Src.Addr(), Dst: t.Dst.Addr(), SrcPort: t.SrcPort, DstPort: t.DstPort,
-		Proto: t.Proto, Class: t.Class, Label: t.Label,
+		Proto: t.Proto, Class: t.Class, Size: t.Size, Label: t.Label,
 	}
 }
 

@@ -82,7 +82,7 @@ func (k addrKey) hash() uint32 {
 
 func (t Tuple) hash() uint32 {
 	rest := uint64(t.SrcPort)<<48 | uint64(t.DstPort)<<32 | uint64(t.Label)
-	return hashOf(uint64(addrKey{ip: t.Src}.hash())<<32|uint64(addrKey{ip: t.Dst}.hash()), rest, uint64(t.Proto)<<8|uint64(t.Class))
+	return hashOf(uint64(addrKey{ip: t.Src}.hash())<<32|uint64(addrKey{ip: t.Dst}.hash()), rest, uint64(t.Size)<<16|uint64(t.Proto)<<8|uint64(t.Class))
 }
 
 func (k linkKey) hash() uint32 { return hashOf(uint64(k), 0, 0) }
