@@ -16,6 +16,8 @@ type TrialID uint64
 type Orders struct {
 	// Trials lists every open trial, most urgent first. A shard drops all that it holds for any other.
 	Trials []Order
+	// Pins lists every pinned flow, most urgent first. A shard lets go of any other.
+	Pins []Pin
 	// Policed lists every place that was found to forward only so many probes. Steady plans keep under it.
 	Policed []Policed
 	// Detour bounds the lasting delay that a flow may take for its usual round trip, where no trace shows a new route. 0 stands for SlightDetour.

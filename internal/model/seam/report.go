@@ -25,6 +25,8 @@ type Report struct {
 	Moves int
 	// Panels rise by trial. Those with no news are left out.
 	Panels []Panel
+	// Pinned has an entry for each pinned flow with news, in the order of the pins.
+	Pinned []Pinned
 }
 
 // Harm is one flow's bad probes.
@@ -90,7 +92,7 @@ type Count struct {
 	Sent, Lost uint32
 	// OneWay is set if Lost holds only those lost on the flow's own path, and no lost reply.
 	OneWay bool
-	// Past is set if it answers Draw.Past, which only a flow that is new to the trial does.
+	// Past is set if it answers Pin.Past, or Draw.Past, which only a flow that is new to the trial does.
 	// It then sums 1 s or, further back, 8 s. At is the start of those, and RTT is 0.
 	Past bool
 	// Unsure is set if the flow may have left its path, since batches of its agent are missing.
