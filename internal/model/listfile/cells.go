@@ -54,7 +54,7 @@ func (l *list) splitAt(text string, separator rune, table layout) (r row, err er
 		r.cells, line = append(r.cells, cell), rest
 	}
 	if len(r.cells) > 0 && spreadsheetError.MatchString(line) {
-		err = fmt.Errorf("%s is a spreadsheet's error; put a value there", spreadsheetError.FindString(line))
+		err = notValue(spreadsheetError.FindString(line))
 	}
 	for len(r.cells) > 0 && r.cells[len(r.cells)-1] == "" {
 		r.cells = r.cells[:len(r.cells)-1]
@@ -81,8 +81,18 @@ func isRemark(line string) bool {
 	return strings.HasPrefix(line, ";") && remark.MatchString(line) && !addressLike.MatchString(line)
 }
 
-// These would otherwise pass for comments.
-var spreadsheetError = regexp.MustCompile(`^#(N/A\b|[A-Z/0]+[!?])`)
+// errorValue is what a spreadsheet leaves of a formula that failed, in several languages. It would otherwise pass for a comment.
+const errorValue = `#(?:N/[ABD]\b|NV\b|Н/Д|[\p{Lu}/0¡¿_]+[!?])`
+
+var (
+	spreadsheetError = regexp.MustCompile(`^` + errorValue)
+	// failedCell is such an error at the start of a row, where a comment such as "#TODO! ask" is none.
+	failedCell = regexp.MustCompile(`^[\s\x{feff}]*"?(` + errorValue + `)"?( *[,;|\t]| +[\d:])`)
+)
+
+func notValue(text string) error {
+	return fmt.Errorf("%s is a spreadsheet's error; put a value there", text)
+}
 
 func separatorOf(line string) rune {
 	const separators = ",;|"

@@ -30,6 +30,12 @@ func maskBits(text string) (int, bool) {
 	return ones, ones > 0
 }
 
+// isMask reports whether the text can only be a mask. The default route's address is none.
+func isMask(text string) bool {
+	_, masked := maskBits(text)
+	return masked && text != "0.0.0.0"
+}
+
 // extent returns what an address stands for if a later word is its mask, its length, its size or
 // the end of its range. The range is not valid if the word can be none of these.
 func extent(addr netip.Addr, word string) netipx.IPRange {

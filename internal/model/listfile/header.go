@@ -48,15 +48,20 @@ const (
 var columnNames = [columns][]*regexp.Regexp{
 	prefixColumn: patterns(`(ip|ipv|bgp|announced|destination|dst|target)?(prefix|subnet|cidr)(es|s)?`,
 		`(ip|ipv|destination|dst)?(network|net|netblock|block|route|range|inetnum)s?`),
-	addressColumn: patterns(`ip|(ip)?addr(ess)?(es)?|targets?|alias(es)?|(range|ip|addr)?(start|first|from|begin|low|min)(ip|addr|address)?`,
+	addressColumn: patterns(`ip|(ip)?addr(ess)?(es)?|targets?|alias(es)?|`+boundNamed(`start|first|from|begin|low|min`),
 		`hosts?|dst|dest|destination|(target|probe|host|network)(ip|addr|address)`),
-	endColumn: patterns(`(range|ip|addr)?(end|last|to|stop|high|max)(ip|addr|address)?`),
+	endColumn: patterns(boundNamed(`end|last|to|stop|high|max`)),
 	lengthColumn: patterns(`(prefix|mask)?len(gth)?|bits|(net|subnet)?mask`,
 		`(dst|dest|destination|target|ip|ipv|net|network|subnet|prefix|pfx|cidr|route|p)+(mask|len|length|bits)+`),
 	weightColumn: patterns(`weight|share|traffic`, `.*(weight|share|traffic).*`),
 	asnColumn:    patterns(`(origin|bgp)?(asn?|autonomoussystem)(number|num|no|nr|id)?|autnum`, `origins?`),
 	nameColumn: patterns(`(asn?|autonomoussystem)(name|org.*|desc.*)|name|org.*|owner|provider|holder|isp|carrier`,
 		`.*name|desc.*`),
+}
+
+// boundNamed matches the names that converters give to one end of a range, such as network_last_ip or startIpNum.
+func boundNamed(words string) string {
+	return `(range|ipv?|addr(ess)?|net(work)?|block)*(` + words + `)(range|ipv?|addr(ess)?|num(ber)?|int(eger)?)*`
 }
 
 func patterns(texts ...string) (list []*regexp.Regexp) {
@@ -135,6 +140,7 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 	if err != nil {
 		return layout{}, nil //nolint:nilerr // The entry's own error is given when it is read.
 	}
+	table.findMask(first)
 	misplaced := table.findAddress(first) && namesAnAddress(header)
 	comment := strings.HasPrefix(heading, "#")
 	table.remarked, doubt = comment && table.usual(), cmp.Or(doubt, table.missesExtent(first))
@@ -176,6 +182,21 @@ func (l *list) describes(t layout, first row) bool {
 	}
 	f, fits := t.fieldsOf(first)
 	return fits && (f[value] == "" || numberLike.MatchString(f[value]) || origins.MatchString(f[value]))
+}
+
+// findMask takes a column such as "Subnet" for the length, if it holds a mask or a length and another cell holds the address.
+func (t layout) findMask(first row) {
+	at := slices.Index(t.meaning, prefixColumn)
+	if at < 0 || at >= len(first.cells) || t.has(lengthColumn) {
+		return
+	}
+	bare := func(cell string) bool {
+		_, err := parseAddr(cell)
+		return err == nil && cell != first.cells[at]
+	}
+	if (isMask(first.cells[at]) || prefixLength.MatchString(first.cells[at])) && slices.ContainsFunc(first.cells, bare) {
+		t.meaning[at] = lengthColumn
+	}
 }
 
 // findAddress takes the one unnamed cell that holds an address, if the header names none that does, and reports whether it did.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,6 +42,9 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 			}
 			return doubtNoAS(f)
 		}
+		if text := cmp.Or(f[prefixColumn], f[addressColumn]); strings.HasPrefix(text, "255.") && isMask(text) && f[lengthColumn]+f[endColumn] == "" && !l.stored {
+			return fmt.Errorf(`%s is a mask, and no network; call its column "mask"`, text)
+		}
 		prefixes, asn, err := parseNetwork(f)
 		for _, prefix := range prefixes {
 			span := netipx.IPRangeFrom(prefixes[0].Addr(), netipx.PrefixLastIP(prefixes[len(prefixes)-1]))
@@ -65,7 +69,7 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, asnColumn, nameColumn}
 	l.value, l.valueName, l.valueHeader, l.named, l.byName = asnColumn, "the AS number", "asn", true, add
 	lines := headerless{list: l, add: add}
-	l.byPosition = lines.take
+	l.byPosition, l.doubt = lines.take, doubtMissedHeader
 	err := l.read(name, r)
 	if err == nil {
 		err = lines.finish(name)
@@ -125,6 +129,28 @@ func (h *headerless) finish(name string) error {
 		}
 	}
 	return nil
+}
+
+// doubtMissedHeader refuses a first entry with two numbers, if a line above it puts the AS number further right than its usual place.
+// No rule tells such a header from a title, so neither reading is safe.
+func doubtMissedHeader(table layout, above []row, first row) (int, error) {
+	first = first.compact()
+	f, _ := networkFields(first) // Its own doubts are raised when it is read.
+	usual := slices.Index(first.cells, f[asnColumn])
+	if table.meaning != nil || !whole.MatchString(f[asnColumn]) || !slices.ContainsFunc(first.cells[usual+1:], origins.MatchString) {
+		return 0, nil
+	}
+	for _, line := range slices.Backward(above) {
+		names, _ := new(list).splitAt(strings.TrimLeft(line.text, "# "), sharedSeparator(line.text, first.text), layout{}) // A title need not split.
+		if at := slices.IndexFunc(names.cells, func(cell string) bool { return namesAColumn(cell, asnColumn) }); at >= 0 && namesAnAddress(names) {
+			if at <= usual {
+				break
+			}
+			return line.line, fmt.Errorf("this may be a title or a header, so %s on line %d may not be the AS number; "+
+				"write AS%[1]s if it is, or else put a header with one word for each column right above that line", f[asnColumn], first.line)
+		}
+	}
+	return 0, nil
 }
 
 // doubtNoAS refuses a line that has no AS number only because its cells are out of place.

@@ -20,6 +20,8 @@ const (
 	maxRows      = 4_000_000
 	// Up to this many lines of titles and headers may come before the first entry.
 	maxHeaderLines = 5
+	// Of the lines before the first entry, so many are searched for a header that was passed over.
+	maxLinesAbove = 20
 )
 
 // Load opens path and reads it with one of this package's readers. An empty
@@ -72,6 +74,8 @@ type list struct {
 	byName     func(row, fields) error
 	// noteHeader, if set, is shown the first entry and the line before it, which may be a comment.
 	noteHeader func(header, first row, comment bool)
+	// doubt, if set, may refuse the way that the first entry is about to be read. It returns the line at fault.
+	doubt func(table layout, above []row, first row) (int, error)
 	// named lists have names, which may hold a # or a quote.
 	named bool
 	// stored lists were taken by a cluster already, perhaps under a release that refused less.
@@ -92,7 +96,9 @@ type reading struct {
 	*list
 	headings []row
 	// heading is the last line before the first entry, at headingLine.
-	heading           string
+	heading string
+	// above holds the last lines before the first entry, comments too.
+	above             []row
 	headingLine, rows int
 	table             layout
 }
@@ -128,13 +134,18 @@ func (l *list) read(name string, r io.Reader) error {
 func (f *reading) take(text string, line int) (int, error) {
 	entry, err := f.split(text, f.table.header.separator, f.table)
 	entry.line = line
+	if f.rows == 0 && !addressLike.MatchString(text) {
+		f.above = append(f.above[max(0, len(f.above)-maxLinesAbove):], entry)
+	}
 	switch {
 	case isRemark(text):
 		return 0, nil
 	case f.refuse(err) != nil:
 		return line, err
 	case f.mayBeNumbered(text) && !f.stored:
-		return line, errors.New("this line may be an entry or a comment; quote its first cell, or put a space after the #")
+		return line, errors.New("this line may be an entry or a comment; remove the # from its first cell, or put a space after it")
+	case failedCell.MatchString(text) && !f.stored:
+		return line, notValue(failedCell.FindStringSubmatch(text)[1])
 	case len(entry.cells) == 0:
 		if text = strings.TrimFunc(text, isBlank); f.rows == 0 && f.headings == nil && strings.HasPrefix(text, "#") && !addressLike.MatchString(text) {
 			f.heading, f.headingLine = text, line
@@ -148,13 +159,9 @@ func (f *reading) take(text string, line int) (int, error) {
 	case f.rows == maxRows && !f.stored:
 		return line, errTooLong
 	}
-	if f.rows == 0 && f.noteHeader != nil {
-		header, _ := f.split(strings.TrimLeft(f.heading, "# "), entry.separator, layout{}) // A title need not split.
-		f.noteHeader(header, entry, f.headings == nil)
-	}
-	if f.rows++; f.rows == 1 && f.heading != "" {
-		if f.table, err = f.layoutOf(f.heading, text, f.headingLine); f.refuse(err) != nil {
-			return f.headingLine, err
+	if f.rows++; f.rows == 1 {
+		if at, err := f.settleLayout(entry); f.refuse(err) != nil {
+			return at, err
 		}
 		if entry, err = f.split(text, f.table.header.separator, f.table); f.refuse(err) != nil || len(entry.cells) == 0 {
 			return line, err
@@ -172,6 +179,18 @@ func (f *reading) take(text string, line int) (int, error) {
 		}
 	}
 	return line, err
+}
+
+// settleLayout decides how the entries are read, given the first. With an error it returns the line at fault.
+func (f *reading) settleLayout(first row) (line int, err error) {
+	if f.noteHeader != nil {
+		header, _ := f.split(strings.TrimLeft(f.heading, "# "), first.separator, layout{}) // A title need not split.
+		f.noteHeader(header, first, f.headings == nil)
+	}
+	if f.table, err = f.layoutOf(f.heading, first.text, f.headingLine); err != nil || f.doubt == nil {
+		return f.headingLine, err
+	}
+	return f.doubt(f.table, f.above, first)
 }
 
 // mayBeNumbered reports whether a line starts with a cell such as #101, in a table whose first column is not the address.
@@ -236,7 +255,7 @@ var (
 	errTooLong = fmt.Errorf("a list holds at most %d entries", maxRows)
 	// ruled matches a line drawn under a header.
 	ruled    = regexp.MustCompile(`^[\s|+]*[-=]{2}[-=\s|+]*$`)
-	numbered = regexp.MustCompile(`^#\d`)
+	numbered = regexp.MustCompile(`^"?#\d`)
 )
 
 // scanLines is bufio.ScanLines, but a CR on its own also ends a line.

@@ -36,6 +36,7 @@ func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
 	style := numberStyle{stored: stored}
 	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn}
 	l.value, l.valueName, l.valueHeader = weightColumn, "the weight", "weight"
+	l.doubt = refuseSites
 	l.byName = func(r row, f fields) error {
 		target, err := parseTarget(f)
 		if err != nil && stored { // Earlier releases passed over these columns.
@@ -94,6 +95,16 @@ func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
 		}
 	}
 	return targets, nil
+}
+
+// refuseSites keeps weights that are meant for one site from being taken for the whole fleet's.
+func refuseSites(table layout, _ []row, _ row) (int, error) {
+	for _, cell := range table.header.cells {
+		if letters(cell) == "site" && table.has(weightColumn) {
+			return table.header.line, fmt.Errorf("the column %.40q cannot be obeyed, since a weight holds at every site; remove it, and list each prefix once", cell)
+		}
+	}
+	return 0, nil
 }
 
 func targetFields(cells []string) (f fields, err error) {
