@@ -24,7 +24,6 @@ type labBenchCommand struct {
 	Runs     int         `default:"5" help:"Runs of each class."`
 	Seed     *uint64     `help:"Seed of the first run. Default: a fresh one."`
 	Loop     bool        `xor:"mode" help:"Run agents under the planner, in virtual time. Default: even recordings."`
-	Flows    bool        `xor:"mode" help:"Run the solver alone, on the model of flows."`
 	Analyze  bool        `xor:"mode" help:"Pass the recordings through a file and analyze."`
 	Peers    bool        `xor:"mode" help:"Also give the recordings to Tomo, 007, NetBouncer and Flock."`
 	Tune     bool        `xor:"mode" help:"Try many settings of those four, and print the best."`
@@ -36,7 +35,6 @@ type labBenchCommand struct {
 	Faults   int         `placeholder:"N" help:"In place of the classes, give each run N staggered plain faults."`
 	Gap      float64     `default:"0.5" help:"Least seconds between the starts of staggered faults."`
 	Hold     float64     `default:"90" help:"Seconds that each staggered fault lasts."`
-	modelFlags
 	quirksFlag
 	updateFlag
 }
@@ -120,8 +118,6 @@ func (c *labBenchCommand) config() (bench.Config, error) {
 	from, to := cfg.Share.Of(cfg.Job().Runs)
 	cfg.Cores = runtime.GOMAXPROCS(0) / max(1, min(cfg.Jobs, to-from))
 	switch {
-	case c.Flows:
-		cfg.Solver, cfg.Model, cfg.Noiseless = newSolver, c.options(), c.Noiseless
 	case c.Peers:
 		cfg.Peers = peers.Tuned
 	case c.Tune:

@@ -19,8 +19,6 @@ type labRunCommand struct {
 	Server      []string `xor:"cluster" placeholder:"HOST:PORT" help:"Use this running cluster. Its targets are replaced, and its AS list if the scenario has AS numbers."`
 	SecretFile  string   `placeholder:"FILE" help:"That cluster's secret."`
 	VirtualTime bool     `xor:"cluster" help:"Run the same logic in one process, as fast as it goes, repeatably."`
-	Flows       bool     `xor:"cluster" help:"Run the solver alone, on a model of the flows with no packets or agents."`
-	modelFlags
 	historyFlag
 	Record  string `placeholder:"FILE" help:"Save the evidence for analyze or import, gzipped if FILE ends in .gz."`
 	Routers int    `default:"1" help:"Router processes to start."`
@@ -31,12 +29,10 @@ func (c *labRunCommand) Validate() error {
 	switch {
 	case c.Nodes < 1 || c.Routers < 1:
 		return errors.New("--nodes and --routers must be at least 1")
-	case c.Kill != 0 && (c.VirtualTime || c.Flows || len(c.Server) > 0):
+	case c.Kill != 0 && (c.VirtualTime || len(c.Server) > 0):
 		return errors.New("--kill needs nodes that this run starts")
-	case c.Workers < 0 || c.Workers > 0 && (c.VirtualTime || c.Flows || len(c.Server) > 0):
+	case c.Workers < 0 || c.Workers > 0 && (c.VirtualTime || len(c.Server) > 0):
 		return errors.New("--workers must be 0 or more, and needs nodes that this run starts")
-	case c.Flows && c.Record != "":
-		return errors.New("--flows makes no evidence to --record")
 	case c.Kill < 0 || 2*c.Kill >= c.Nodes:
 		return errors.New("--kill must leave a majority of --nodes")
 	}
@@ -48,9 +44,6 @@ func (c *labRunCommand) Run(ctx context.Context) error {
 }
 
 func (c *labRunCommand) run(ctx context.Context, sc *scenario.Scenario) (result *lab.Result, err error) {
-	if c.Flows {
-		return c.runFlows(ctx, sc)
-	}
 	if c.VirtualTime {
 		prepareHeap(len(sc.Agents()))
 		virtual := lab.Virtual{Scenario: sc, Changed: printNews, Log: slog.Default()}

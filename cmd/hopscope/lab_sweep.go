@@ -31,15 +31,13 @@ type labSweepCommand struct {
 	quirksFlag
 	Share fleet.Share `placeholder:"I/N" help:"Do only the I'th of N equal parts of the networks. Give every part the same --seed."`
 
-	Where   []string `default:"links,routers,ends" enum:"links,routers,ends" help:"Places to break."`
-	Kind    string   `default:"loss" enum:"loss,heavy,black-hole,some-flows,bursts,delay" help:"loss (3%), heavy, black-hole, some-flows, bursts or delay."`
-	Pairs   bool     `help:"Break two places at once."`
-	Sample  int      `placeholder:"N" help:"Draw at most N cases for each network."`
-	Only    string   `placeholder:"CASE" help:"Run this one case, and print its verdicts."`
-	Warm    float64  `placeholder:"SECONDS" help:"Calm before the fault. Default: 30, or 80 with packets."`
-	After   float64  `default:"20" placeholder:"SECONDS" help:"End a case this long after its named verdicts last changed."`
-	Packets bool     `help:"Run agents and the engine in virtual time, and not the model of flows."`
-	modelFlags
+	Where  []string `default:"links,routers,ends" enum:"links,routers,ends" help:"Places to break."`
+	Kind   string   `default:"loss" enum:"loss,heavy,black-hole,some-flows,bursts,delay" help:"loss (3%), heavy, black-hole, some-flows, bursts or delay."`
+	Pairs  bool     `help:"Break two places at once."`
+	Sample int      `placeholder:"N" help:"Draw at most N cases for each network."`
+	Only   string   `placeholder:"CASE" help:"Run this one case, and print its verdicts."`
+	Warm   float64  `default:"80" placeholder:"SECONDS" help:"Calm before the fault."`
+	After  float64  `default:"20" placeholder:"SECONDS" help:"End a case this long after its named verdicts last changed."`
 
 	Misses  bool   `negatable:"" default:"true" help:"Print the misses too."`
 	Save    string `type:"path" placeholder:"DIR" help:"Write the scenario of each case that is printed."`
@@ -111,7 +109,7 @@ func (c *labSweepCommand) config() sweep.Config {
 	from, to := c.Share.Of(c.Networks)
 	cfg := sweep.Config{
 		Networks: to - from, Where: c.Where, Kind: c.Kind, Pairs: c.Pairs || strings.Contains(c.Only, "+"), Sample: c.Sample, Only: c.Only,
-		WarmS: cmp.Or(c.Warm, 30), AfterS: c.After, Solver: newSolver, Model: c.options(), Noiseless: c.Noiseless, Jobs: cmp.Or(c.Jobs, runtime.GOMAXPROCS(0)),
+		WarmS: c.Warm, AfterS: c.After, Jobs: cmp.Or(c.Jobs, runtime.GOMAXPROCS(0)),
 		Network: func(n int) (*scenario.Scenario, error) {
 			if c.Scenario != "" {
 				return scenario.Load(c.Scenario)
@@ -123,9 +121,6 @@ func (c *labSweepCommand) config() sweep.Config {
 			}
 			return net.Scenario, nil
 		},
-	}
-	if c.Packets {
-		cfg.Solver, cfg.WarmS = nil, cmp.Or(c.Warm, 80)
 	}
 	if c.Only != "" {
 		cfg.Changed = printNews

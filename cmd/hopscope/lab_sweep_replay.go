@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"hopscope/internal/lab/bench"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/sweep"
 )
@@ -30,11 +29,7 @@ func (c *labSweepCommand) replay(r *sweep.Result) string {
 }
 
 func (c *labSweepCommand) command(cases string) string {
-	command := "hopscope lab sweep" + when(c.Scenario != "", "%s", c.Scenario) + cases + when(c.Size != "tiny", "--size %s", c.Size) +
+	return "hopscope lab sweep" + when(c.Scenario != "", "%s", c.Scenario) + cases + when(c.Size != "tiny", "--size %s", c.Size) +
 		when(c.Quirks != gen.Realistic, "--quirks %s", c.Quirks) + when(c.Kind != "loss", "--kind %s", c.Kind) +
-		when(c.Warm != 0, "--warm %g", c.Warm) + when(c.After != 20, "--after %g", c.After)
-	if c.Packets {
-		return command + " --packets"
-	}
-	return command + bench.ModelFlags(c.options(), c.Noiseless)
+		when(c.Warm != 80, "--warm %g", c.Warm) + when(c.After != 20, "--after %g", c.After)
 }

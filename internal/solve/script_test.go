@@ -17,20 +17,23 @@ import (
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/even"
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/recount"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/lab/survey"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/solve"
 )
 
 var (
 	seeds = flag.Uint64("seeds", 1, "run each script with so many seeds")
-	looks = flag.Bool("looks", false, "log each look at a trial, on the model of flows")
+	looks = flag.Bool("looks", false, "log each look at a trial")
 )
+
+// scriptsPerFile is how many of each file's scripts are run. The tag long lifts it.
+var scriptsPerFile = 2
 
 // TestScripts runs the scripts in testdata, whose README.md describes them.
 func TestScripts(t *testing.T) {
@@ -43,7 +46,8 @@ func TestScripts(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, part := range strings.Split("\n"+string(text), "\n== ")[1:] {
+		parts := strings.Split("\n"+string(text), "\n== ")[1:]
+		for _, part := range parts[:min(scriptsPerFile, len(parts))] {
 			title, body, _ := strings.Cut(part, "\n")
 			t.Run(strings.TrimSuffix(filepath.Base(file), ".txt")+"/"+title, func(t *testing.T) {
 				t.Parallel()
@@ -58,17 +62,18 @@ func TestScripts(t *testing.T) {
 
 type script struct {
 	network network
-	// probes is how evidence is made, and options are for the model of flows.
-	probes  string
-	options flows.Options
-	wants   []want
-	seconds float64
+	// recorded plays an even recording in place of agents. unjoined keeps from the solver which addresses are one router's.
+	recorded, unjoined bool
+	wants              []want
+	seconds            float64
 	// seed is the first to run.
 	seed uint64
 	// worries allows undetermined verdicts that no want is about, and names named ones. With allNamed no fault may be missed.
 	worries, names, allNamed bool
 	// unsolved is the kind of known bug that it shows, if any.
 	unsolved string
+	// contradicted marks a known claim that is right, but lists a link that the raw evidence clears.
+	contradicted bool
 }
 
 // A want is a state that a verdict must have reached by a time, or must be in at that time.
@@ -79,7 +84,7 @@ type want struct {
 }
 
 func parse(t *testing.T, body string) *script {
-	s := &script{probes: "model", seed: 1, options: flows.Options{Cores: 1}}
+	s := &script{seed: 1}
 	for line := range strings.Lines(body) {
 		words := strings.Fields(line)
 		if len(words) == 0 || words[0] == "#" {
@@ -87,13 +92,15 @@ func parse(t *testing.T, body string) *script {
 		}
 		switch words[0] {
 		case "probes":
-			s.probes = words[1]
+			s.recorded = words[1] == "recorded"
 		case "seed":
 			s.seed = uint64(number(t, words[1]))
 		case "aliases":
-			s.options.Aliases = flows.Aliases(words[1])
+			s.unjoined = words[1] == "none"
 		case "unsolved":
 			s.unsolved = cmp.Or(strings.Join(words[1:], " "), "miss")
+		case "contradicted":
+			s.contradicted = true
 		case "allow":
 			s.worries, s.names = true, words[1] == "right"
 		case "all":
@@ -119,8 +126,7 @@ func number(t *testing.T, word string) float64 {
 }
 
 func (s *script) play(t *testing.T, sc *scenario.Scenario) []verdict.Line {
-	switch s.probes {
-	case "recorded":
+	if s.recorded {
 		var history verdict.History
 		var answer verdict.Answer
 		e := engine.New(engine.Config{Shards: 1})
@@ -131,27 +137,42 @@ func (s *script) play(t *testing.T, sc *scenario.Scenario) []verdict.Line {
 		}
 		history.End(answer, sc.DurationS, nil)
 		return history.Lines
-	case "packets":
-		checker := recount.New(survey.NewGraph(sc).Alias)
-		tap := func(b *evidence.Batch) error { checker.Add(b); return nil }
-		result, err := lab.Virtual{Scenario: sc, Cores: 1, Tap: tap, Answered: checker.Watch}.Run(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, why := range checker.CheckHistory(result.History.Lines) {
-			t.Error("the raw evidence contradicts", why)
-		}
-		return result.History.Lines
 	}
-	solver := solve.New(solve.Defaults())
-	if *looks {
-		solver.Log = func(line string) { t.Log(line) }
+	newSolver := func() engine.Solver {
+		solver := solve.New(solve.Defaults())
+		if *looks {
+			solver.Log = func(line string) { t.Log(line) }
+		}
+		if s.unjoined {
+			return unjoined{solver}
+		}
+		return solver
 	}
-	result, err := flows.NewWorld(sc, s.options).Run(t.Context(), flows.Run{Solver: solver})
+	checker := recount.New(survey.NewGraph(sc).Alias)
+	tap := func(b *evidence.Batch) error { checker.Add(b); return nil }
+	result, err := lab.Virtual{Scenario: sc, Cores: 1, Solver: newSolver, Tap: tap, Answered: checker.Watch}.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
+	contradicted := joined(checker.CheckHistory(result.History.Lines))
+	switch {
+	case s.contradicted && sc.Seed == s.seed:
+		knownbug.Shows(t, contradicted)
+	case s.contradicted:
+		knownbug.MayShow(t, contradicted)
+	case contradicted != nil:
+		t.Error("the raw evidence contradicts", contradicted)
+	}
 	return result.History.Lines
+}
+
+// unjoined is a solver that is told nothing of routers.
+type unjoined struct{ *solve.Solver }
+
+func (u unjoined) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
+	bare, globals := *cut, *cut.Globals
+	globals.Routers, bare.Globals = nil, &globals
+	return u.Solver.Step(&bare)
 }
 
 // A change is one verdict's new state, in a script's words.

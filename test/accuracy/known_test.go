@@ -19,8 +19,6 @@ import (
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/lab/sweep"
-	"hopscope/internal/model/seam"
-	"hopscope/internal/solve"
 )
 
 // A replay runs one case in virtual time, and returns a line for each of its problems.
@@ -54,7 +52,7 @@ func TestMendedClaims(t *testing.T) {
 		"an address entered from both sides":   swept("internet", 42006, "router:r130"),
 		"a gateway joined to another router":   swept("internet", 9065, "link:l107:r48"),
 		"one hash picks a link and the next":   swept("clos", 9027, "link:l122:r31"),
-		"a way back named as a target":         sweptWithNoise("chain", 62003, "link:l20:r14"),
+		"a way back named as a target":         swept("chain", 62003, "link:l20:r14"),
 		"a named fault's echo":                 swept("clos", 9027, "link:l109:r29"),
 	} {
 		t.Run(cause, func(t *testing.T) {
@@ -85,7 +83,7 @@ func TestKnownClaims(t *testing.T) {
 // TestKnownAllClear replays a verdict on a way back that ends while its fault lasts.
 func TestKnownAllClear(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, matching(falseAllClear, sweptWithNoise("clos", 62002, "link:l154:r53")(t)))
+	knownbug.MayShow(t, matching(falseAllClear, swept("clos", 62002, "link:l154:r53")(t)))
 }
 
 var falseAllClear = regexp.MustCompile(`FALSE ALL-CLEAR`)
@@ -108,25 +106,19 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// swept is one case of lab sweep --noiseless.
+// swept is one case of lab sweep --warm 30.
 func swept(family string, seed uint64, only string) replay {
-	return sweptCase(family, seed, only, "loss", true)
+	return sweptCase(family, seed, only, "loss")
 }
 
-// sweptWithNoise is one case of lab sweep.
-func sweptWithNoise(family string, seed uint64, only string) replay {
-	return sweptCase(family, seed, only, "loss", false)
-}
-
-func sweptCase(family string, seed uint64, only, kind string, noiseless bool) replay {
+func sweptCase(family string, seed uint64, only, kind string) replay {
 	return func(t *testing.T) (problems []string) {
 		net, err := gen.Realistic.New(family, "tiny", seed)
 		check(t, err)
 		cases := 0
 		check(t, sweep.Run(t.Context(), sweep.Config{
 			Network: func(int) (*scenario.Scenario, error) { return net.Scenario, nil }, Networks: 1,
-			Where: []string{"links", "routers"}, Kind: kind, Only: only, WarmS: 30, AfterS: 20, Noiseless: noiseless, Jobs: 1,
-			Solver: func() seam.Solver { return solve.New(solve.Defaults()) },
+			Where: []string{"links", "routers"}, Kind: kind, Only: only, WarmS: 30, AfterS: 20, Jobs: 1,
 		}, func(r *sweep.Result) { problems, cases = r.Problems(), cases+1 }))
 		if cases != 1 {
 			t.Fatalf("%d cases are called %s", cases, only)

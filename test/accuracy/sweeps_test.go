@@ -8,12 +8,12 @@ import (
 	"hopscope/internal/base/knownbug"
 )
 
-// TestKnownDeadLinksGetOthersNamedInTheModel replays cases of lab sweep --kind black-hole. Any change to the solver may hide one by luck.
-func TestKnownDeadLinksGetOthersNamedInTheModel(t *testing.T) {
+// TestKnownDeadLinksGetOthersNamed replays cases of lab sweep --kind black-hole. Any change to the solver may hide one by luck.
+func TestKnownDeadLinksGetOthersNamed(t *testing.T) {
 	t.Parallel()
 	for name, run := range map[string]replay{
-		"the link before it, in a tunnel": sweptCase("internet", 24105, "link:l98:r58", "black-hole", false),
-		"a link in a mesh":                sweptCase("mesh", 24101, "link:l104:r35", "black-hole", false),
+		"the link before it, in a tunnel": sweptCase("internet", 24105, "link:l98:r58", "black-hole"),
+		"a link in a mesh":                sweptCase("mesh", 24101, "link:l104:r35", "black-hole"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

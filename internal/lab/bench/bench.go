@@ -12,11 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hopscope/internal/lab/fleet"
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/peers"
 	"hopscope/internal/lab/score"
-	"hopscope/internal/model/seam"
 )
 
 // Config says what to run.
@@ -35,10 +33,6 @@ type Config struct {
 	LinkRate float64
 	// Analyze passes the recording through a file and analyze, as a user would.
 	Analyze bool
-	// Solver, if set, runs alone on the model of flows, in place of either.
-	Solver    func() seam.Solver
-	Model     flows.Options
-	Noiseless bool
 	// Schedule, if it has faults, is each run of the class Staggered.
 	Schedule gen.Schedule
 	// Peers read the same recordings.

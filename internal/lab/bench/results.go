@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/peers"
 )
@@ -51,12 +50,9 @@ func (cfg *Config) Job() *Job {
 	if s := cfg.Schedule; s.Faults > 0 {
 		job.Command += fmt.Sprintf(" --faults %d --gap %g --hold %g", s.Faults, s.GapS, s.HoldS)
 	}
-	switch {
-	case cfg.Solver != nil:
-		job.Command += " --flows" + ModelFlags(cfg.Model, cfg.Noiseless)
-	case cfg.Loop:
+	if cfg.Loop {
 		job.Command += " --loop"
-	default:
+	} else {
 		job.Command += fmt.Sprintf(" --link-rate %g", cfg.LinkRate)
 	}
 	if cfg.Analyze {
@@ -71,20 +67,6 @@ func (cfg *Config) Job() *Job {
 		job.Command += " --peers"
 	}
 	return job
-}
-
-// ModelFlags is what a command must end with to get these settings of the model of flows.
-func ModelFlags(options flows.Options, noiseless bool) (flags string) {
-	if noiseless {
-		flags += " --noiseless"
-	}
-	if options.NoHoles {
-		flags += " --no-holes"
-	}
-	if options.Aliases != "" && options.Aliases != flows.ResolvedAliases {
-		flags += " --aliases " + string(options.Aliases)
-	}
-	return flags
 }
 
 func (j *Job) tunes() bool { return len(j.Peers) > len(peers.Tuned) }

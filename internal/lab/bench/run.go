@@ -15,7 +15,6 @@ import (
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/ceiling"
 	"hopscope/internal/lab/even"
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/peers"
 	"hopscope/internal/lab/proc"
@@ -36,7 +35,7 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 		return err
 	}
 	staging := gen.Options{WarmS: 80, Decoys: 3}
-	if !cfg.Loop && cfg.Solver == nil {
+	if !cfg.Loop {
 		staging.MinProbeShare = even.MinProbeShare
 	}
 	stage := result.Class.Stage
@@ -46,14 +45,10 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 	if err := stage(net, staging); err != nil {
 		return err
 	}
-	options := cfg.Model
-	options.Cores = max(1, cfg.Cores)
-	world := flows.NewWorld(net.Scenario, options)
-	judge, checker := score.NewJudge(net.Scenario), recount.New(world.Graph.Alias)
+	fleet := ceiling.NewFleet(net.Scenario, max(1, cfg.Cores))
+	judge, checker := score.NewJudge(net.Scenario), recount.New(fleet.Graph.Alias)
 	var history []verdict.Line
 	switch {
-	case cfg.Solver != nil:
-		history, err = cfg.modelled(ctx, world)
 	case cfg.Loop:
 		history, err = cfg.closedLoop(ctx, net.Scenario, checker)
 	case cfg.Analyze:
@@ -65,8 +60,8 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 		return err
 	}
 	result.Report = judge.Score(history)
-	ceiling.Annotate(world, judge, &result.Report)
-	if cfg.Solver == nil && cfg.recounts() {
+	ceiling.Annotate(fleet, judge, &result.Report)
+	if cfg.recounts() {
 		result.Contradictions = checker.CheckHistory(history)
 	}
 	if cfg.SaveDir == "" || len(result.Problems()) == 0 {
@@ -77,14 +72,6 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 
 // recounts reports whether a run's raw evidence fits in memory.
 func (cfg *Config) recounts() bool { return cfg.Size != "kestrel" }
-
-func (cfg *Config) modelled(ctx context.Context, world *flows.World) ([]verdict.Line, error) {
-	result, err := world.Run(ctx, flows.Run{Solver: cfg.Solver(), Noiseless: cfg.Noiseless})
-	if err != nil {
-		return nil, err
-	}
-	return result.History.Lines, nil
-}
 
 func (cfg *Config) closedLoop(ctx context.Context, sc *scenario.Scenario, checker *recount.Checker) ([]verdict.Line, error) {
 	virtual := lab.Virtual{Scenario: sc, Cores: max(1, cfg.Cores)}

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/lab/survey"
@@ -24,18 +23,18 @@ type Ceiling struct {
 	graph *survey.Graph
 }
 
-// New follows every probe that a world's fleet could send at a time.
-func New(w *flows.World, atS float64) *Ceiling { return &Ceiling{gather(w, atS), w.Graph} }
+// New follows every probe that a fleet could send at a time.
+func New(w *Fleet, atS float64) *Ceiling { return &Ceiling{gather(w, atS), w.Graph} }
 
 // Annotate gives each fault of a report its ceiling, under the routes that hold soon after it starts.
-func Annotate(w *flows.World, judge *score.Judge, report *score.Report) {
+func Annotate(w *Fleet, judge *score.Judge, report *score.Report) {
 	const soonS = 15
 	byEra := map[float64]*Ceiling{}
 	for i := range report.Faults {
 		f, era := &report.Faults[i], 0.0
 		for _, e := range w.Scenario.Events {
 			for _, change := range []float64{e.AtS, e.UntilS} {
-				if (e.Kind == scenario.LinkCost || e.Kind == scenario.Rehash) && change <= f.Event.AtS+soonS {
+				if reroutes(&e) && change <= f.Event.AtS+soonS {
 					era = max(era, change)
 				}
 			}

@@ -3,7 +3,6 @@ package ceiling
 import (
 	"testing"
 
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 )
@@ -13,7 +12,7 @@ func TestCeilings(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, judge := New(flows.NewWorld(sc, flows.Options{}), 0), score.NewJudge(sc)
+	c, judge := New(NewFleet(sc, 1), 0), score.NewJudge(sc)
 	for _, test := range []struct {
 		link, from string
 		want       score.Ceiling

@@ -6,9 +6,7 @@ import (
 	"net/netip"
 
 	"hopscope/internal/lab/emu"
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/survey"
-	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -42,10 +40,10 @@ type marks struct {
 	random *rand.Rand
 }
 
-func gather(w *flows.World, atS float64) *marks {
+func gather(w *Fleet, atS float64) *marks {
 	sc := w.Scenario
 	agents := len(sc.Agents())
-	var parts [flows.Shards]*marks
+	var parts [partCount]*marks
 	for i := range parts {
 		parts[i] = &marks{
 			links: make([]use, 2*len(sc.Links)), routers: make([]mark, len(sc.Routers)),
@@ -53,24 +51,25 @@ func gather(w *flows.World, atS float64) *marks {
 			pairs: map[[2]int32]int32{}, across: map[[3]int32]int32{}, random: rand.New(rand.NewPCG(1, uint64(i))),
 		}
 	}
-	w.EachFlow(atS, func(shard int, f *seam.Flow, ends flows.Ends, probes []emu.Itinerary) {
-		m, last := parts[shard], &probes[len(probes)-1]
+	w.follow(atS, func(part int, f *flow, probes []emu.Itinerary) {
+		m, last := parts[part], &probes[len(probes)-1]
+		site, far := w.agents[f.agent].site, w.targets[f.target].agent
 		for i := range probes {
 			p := &probes[i]
-			if !p.From.IsValid() || p.Varies || f.Echo && p != last {
+			if !p.From.IsValid() || p.Varies || f.mirrors != nil && p != last {
 				continue
 			}
-			x := m.addStream(w.Graph, p, f.Peer && p == last)
-			m.ends[ends.Agent] += x
-			m.ends[agents+ends.Site] += x
-			if p == last && ends.Prefix >= 0 {
-				m.ends[agents+len(sc.Sites)+ends.Prefix] += x
+			x := m.addStream(w.Graph, p, f.peer && p == last)
+			m.ends[f.agent] += x
+			m.ends[agents+int(site)] += x
+			if p == last && far == none {
+				m.ends[agents+len(sc.Sites)+int(f.target)] += x
 				m.ends[agents+len(sc.Sites)+len(sc.Prefixes)+int(p.Router)] += x
 			} else if p == last {
-				m.ends[ends.FarAgent] += x
+				m.ends[far] += x
 			}
 		}
-		m.addFlow(f, ends, last)
+		m.addFlow(f, site, last)
 		m.addSteps(f, probes)
 	})
 	for _, m := range parts {
@@ -113,16 +112,16 @@ func (m *marks) addStream(g *survey.Graph, p *emu.Itinerary, oneWay bool) mark {
 	return x * wholeShare
 }
 
-func (m *marks) addFlow(f *seam.Flow, ends flows.Ends, p *emu.Itinerary) {
-	pair := [2]int32{int32(ends.Site), p.Router}
+func (m *marks) addFlow(f *flow, site int32, p *emu.Itinerary) {
+	pair := [2]int32{site, p.Router}
 	m.pairs[pair]++
 	for back, leg := range p.Legs {
 		for i, arc := range leg.Arcs {
 			u := &m.links[arc]
-			u.traffic, u.perSecond = u.traffic+float64(f.Share), u.perSecond+float64(f.Rate)
+			u.traffic, u.perSecond = u.traffic+float64(f.share), u.perSecond+float64(f.steady)
 			u.whole = u.whole || len(leg.Shares) == 0 || leg.Shares[i] > 0.99
 			if back == 0 {
-				u.oneWay = u.oneWay || f.Peer
+				u.oneWay = u.oneWay || f.peer
 				m.across[[3]int32{pair[0], pair[1], arc}]++
 			}
 		}
@@ -135,8 +134,8 @@ func (m *marks) addFlow(f *seam.Flow, ends flows.Ends, p *emu.Itinerary) {
 }
 
 // addSteps notes, for each link of a flow's path, the two addresses around it.
-func (m *marks) addSteps(f *seam.Flow, probes []emu.Itinerary) {
-	near, before, hidden := f.Tuple.Src, []int32(nil), 0
+func (m *marks) addSteps(f *flow, probes []emu.Itinerary) {
+	near, before, hidden := f.tuple.Src, []int32(nil), 0
 	for i := range probes {
 		p := &probes[i]
 		if !p.From.IsValid() || p.Varies {

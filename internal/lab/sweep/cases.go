@@ -29,11 +29,11 @@ type place struct {
 
 // places lists every place of a sort that some probe or reply passes.
 func (n *network) places(sort string) (list []place) {
-	sc := n.world.Scenario
+	sc := n.fleet.Scenario
 	switch sort {
 	case "links":
 		for l := range survey.Link(2 * len(sc.Links)) {
-			if near, _ := n.world.Graph.Ends(l); n.ceiling.Touched(l) {
+			if near, _ := n.fleet.Graph.Ends(l); n.ceiling.Touched(l) {
 				e := scenario.Event{Kind: scenario.LinkLoss, Link: sc.Links[l.Index()].ID, From: sc.Routers[near].ID}
 				list = append(list, place{"link:" + e.Link + ":" + e.From, []scenario.Event{e}})
 			}
@@ -93,13 +93,13 @@ func (cfg *Config) cases(n *network) ([]place, error) {
 		for name := range strings.SplitSeq(cfg.Only, "+") {
 			i := slices.IndexFunc(all, func(p place) bool { return p.name == name })
 			if i < 0 {
-				return nil, fmt.Errorf("%s has no place %q that a probe passes", n.world.Scenario.Name, name)
+				return nil, fmt.Errorf("%s has no place %q that a probe passes", n.fleet.Scenario.Name, name)
 			}
 			parts = append(parts, all[i])
 		}
 		return []place{join(parts...)}, nil
 	}
-	random := rand.New(rand.NewPCG(n.world.Scenario.Seed, 4))
+	random := rand.New(rand.NewPCG(n.fleet.Scenario.Seed, 4))
 	if cfg.Pairs {
 		all = pairs(all, cfg.Sample, random)
 	}

@@ -47,7 +47,7 @@ func (s *shrinker) attempt(change func(*scenario.Scenario) bool) bool {
 	}
 	faults := sc.Events[own:]
 	sc.Events = sc.Events[:own]
-	result, err := s.cfg.try(s.ctx, s.cfg.prepare(&sc, 1), faults)
+	result, err := s.cfg.try(s.ctx, s.cfg.prepare(&sc), faults)
 	if err != nil || !slices.ContainsFunc(result.Report.Claims, func(c score.Claim) bool { return c.Outcome == score.FalseBlame }) {
 		return false
 	}

@@ -11,13 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/ceiling"
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/lab/survey"
-	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -36,10 +35,8 @@ type Config struct {
 	// WarmS is the calm before the fault. A case ends AfterS after the last change in its verdicts once one is named.
 	WarmS, AfterS float64
 
-	// Solver makes the solver for the model of flows. If it is nil, agents and the engine run with packets.
-	Solver    func() seam.Solver
-	Model     flows.Options
-	Noiseless bool
+	// Solver is as in engine.Config.
+	Solver func() engine.Solver
 	// Changed, if set, gets each line of each history.
 	Changed func(verdict.Line) bool
 	Jobs    int
@@ -69,18 +66,17 @@ func (r *Result) Problems() []string {
 
 // network is what the cases of one network share.
 type network struct {
-	world   *flows.World
+	fleet   *ceiling.Fleet
 	ceiling *ceiling.Ceiling
 	mu      sync.Mutex
 	judge   *score.Judge
 }
 
-func (cfg *Config) prepare(sc *scenario.Scenario, cores int) *network {
-	calm, options := *sc, cfg.Model
+func (cfg *Config) prepare(sc *scenario.Scenario) *network {
+	calm := *sc
 	calm.Events = slices.DeleteFunc(slices.Clone(sc.Events), func(e scenario.Event) bool { return survey.IsFault(&e) })
-	options.Cores = cores
-	w := flows.NewWorld(&calm, options)
-	return &network{world: w, ceiling: ceiling.New(w, cfg.WarmS), judge: score.NewJudge(&calm)}
+	fleet := ceiling.NewFleet(&calm, 1)
+	return &network{fleet: fleet, ceiling: ceiling.New(fleet, cfg.WarmS), judge: score.NewJudge(&calm)}
 }
 
 // Run runs every case, and calls done, one call at a time, as each ends.
@@ -97,7 +93,7 @@ func Run(ctx context.Context, cfg Config, done func(*Result)) error {
 			if err != nil {
 				return err
 			}
-			n := cfg.prepare(sc, 1)
+			n := cfg.prepare(sc)
 			list, err := cfg.cases(n)
 			for j := 0; j < len(list) && ctx.Err() == nil; j++ {
 				cases.Go(func() error {
@@ -120,7 +116,7 @@ func Run(ctx context.Context, cfg Config, done func(*Result)) error {
 }
 
 func (cfg *Config) try(ctx context.Context, n *network, faults []scenario.Event) (result *Result, err error) {
-	sc := *n.world.Scenario
+	sc := *n.fleet.Scenario
 	sc.Events, sc.DurationS = slices.Concat(sc.Events, faults), cfg.WarmS+score.DeadlineS
 	result = &Result{Scenario: &sc}
 	defer func() {
@@ -128,7 +124,7 @@ func (cfg *Config) try(ctx context.Context, n *network, faults []scenario.Event)
 			result.Crash, err = fmt.Sprintf("%v\n%s", cause, debug.Stack()), nil
 		}
 	}()
-	history, err := cfg.play(ctx, n, &sc, faults)
+	history, err := cfg.play(ctx, &sc)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +141,7 @@ func (cfg *Config) try(ctx context.Context, n *network, faults []scenario.Event)
 	return result, nil
 }
 
-func (cfg *Config) play(ctx context.Context, n *network, sc *scenario.Scenario, faults []scenario.Event) ([]verdict.Line, error) {
+func (cfg *Config) play(ctx context.Context, sc *scenario.Scenario) ([]verdict.Line, error) {
 	endS := sc.DurationS
 	changed := func(line verdict.Line) bool {
 		named := 0
@@ -159,19 +155,7 @@ func (cfg *Config) play(ctx context.Context, n *network, sc *scenario.Scenario, 
 		}
 		return cfg.Changed == nil || cfg.Changed(line)
 	}
-	if cfg.Solver == nil {
-		result, err := lab.Virtual{Scenario: sc, Cores: 1, Changed: changed, Until: &endS}.Run(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return result.History.Lines, nil
-	}
-	result, err := n.world.Run(ctx, flows.Run{
-		Solver: cfg.Solver(), Events: faults, Seconds: sc.DurationS, Noiseless: cfg.Noiseless, Changed: changed,
-		Watch: func(cut *seam.Cut, _ []verdict.Verdict, _ *seam.Orders) bool {
-			return cut.Now.Sub(flows.Start).Seconds() < endS
-		},
-	})
+	result, err := lab.Virtual{Scenario: sc, Cores: 1, Solver: cfg.Solver, Changed: changed, Until: &endS}.Run(ctx)
 	if err != nil {
 		return nil, err
 	}

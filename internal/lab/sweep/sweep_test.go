@@ -6,13 +6,18 @@ import (
 	"strings"
 	"testing"
 
+	"hopscope/internal/engine"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/solve"
 )
 
 // grudge blames the link ab1 for any loss at all.
-type grudge struct{ verdicts []verdict.Verdict }
+type grudge struct {
+	*solve.Solver
+	verdicts []verdict.Verdict
+}
 
 func (g *grudge) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	if slices.ContainsFunc(cut.Reports, func(r seam.Report) bool { return len(r.Harm) > 0 }) {
@@ -25,8 +30,8 @@ func (g *grudge) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 func config() Config {
 	return Config{
 		Network:  func(int) (*scenario.Scenario, error) { return scenario.Load("../ceiling/testdata/network.yaml") },
-		Networks: 1, Where: []string{"links", "routers", "ends"}, Kind: "loss", WarmS: 5, AfterS: 5, Jobs: 2, Noiseless: true,
-		Solver: func() seam.Solver { return &grudge{} },
+		Networks: 1, Where: []string{"links", "routers", "ends"}, Kind: "loss", WarmS: 5, AfterS: 5, Jobs: 2,
+		Solver: func() engine.Solver { return &grudge{Solver: solve.New(solve.Defaults())} },
 	}
 }
 

@@ -1,4 +1,4 @@
-package flows
+package ceiling
 
 import (
 	"cmp"
@@ -11,7 +11,6 @@ import (
 	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/evidence"
-	"hopscope/internal/model/seam"
 )
 
 // The planner's figures, from docs/planning.md and docs/agent.md.
@@ -29,14 +28,14 @@ const (
 	thickGoal, thinGoal = 300, 40
 	thickTraffic        = 0.00005
 
-	targetCap, targetCapWithFocus = 160, 180
-	limitUse, limitUseWithFocus   = 0.6, 0.85
+	targetCap = 160
+	limitUse  = 0.6
 
 	reflectPort = 8620
 )
 
 // assign returns each agent's targets and peers.
-func (w *World) assign() [][]int32 {
+func (w *Fleet) assign() [][]int32 {
 	prefixes, random := len(w.Scenario.Prefixes), w.dice(1)
 	room := max(1, int(targetsPerRate*w.rate))
 	sites := make([][]int32, len(w.Scenario.Sites))
@@ -88,63 +87,52 @@ func (w *World) assign() [][]int32 {
 }
 
 // plan gives every agent its flows, and every far agent the ways back.
-func (w *World) plan() {
+func (w *Fleet) plan() {
 	lists := w.assign()
-	own := make([][]flow, len(w.agents))
-	parallel.Each(w.options.Cores, len(w.agents), func(_, a int) { own[a] = w.cover(int32(a), lists[a]) })
-	// A way back lies in the far agent's shard, after that agent's own flows.
+	own := make([][]*flow, len(w.agents))
+	parallel.Each(w.cores, len(w.agents), func(_, a int) { own[a] = w.cover(int32(a), lists[a]) })
 	backs := make([][]*flow, len(w.agents))
-	for a := range own {
-		for i := range own[a] {
-			if far := w.targets[own[a][i].target].agent; far != none {
-				backs[far] = append(backs[far], &own[a][i])
-			}
+	for _, f := range slices.Concat(own...) {
+		if far := w.targets[f.target].agent; far != none {
+			backs[far] = append(backs[far], f)
 		}
 	}
-	add := func(f *flow) {
-		shard := w.shardOf(f.agent)
-		l := &w.shards[shard]
-		f.known.ID = flowID(shard, len(l.flows))
-		l.flows = append(l.flows, *f)
-	}
-	t := w.newTracer(0)
+	walker := w.calm.Walker()
 	for a := range own {
-		for i := range own[a] {
-			add(&own[a][i])
-		}
+		part := &w.parts[w.agents[a].site%partCount]
+		*part = append(*part, own[a]...)
 		for _, f := range backs[a] {
-			if back, ok := t.newFlow(int32(a), int32(len(w.Scenario.Prefixes))+f.agent, f.known.Tuple.Mirror(), Start); ok {
-				back.known.Echo, back.mirrors = true, f.known
-				add(&back)
+			if back := w.newFlow(walker, int32(a), int32(len(w.Scenario.Prefixes))+f.agent, f.tuple.Mirror()); back != nil {
+				back.mirrors, *part = f, append(*part, back)
 			}
 		}
 	}
-	w.crossing = make([]int32, len(w.Scenario.Routers))
-	w.eachFlow(func(f *flow) {
-		t := &w.targets[f.target]
-		t.flows, t.shards = t.flows+1, t.shards|1<<w.shardOf(f.agent)
-		w.crossing[w.agents[f.agent].router]++
-		for _, arc := range f.route.out() {
-			w.crossing[w.receiver(arc)]++
-		}
-	})
+	w.eachFlow(func(f *flow) { w.targets[f.target].flows++ })
 }
 
-func flowID(shard, index int) seam.FlowID { return seam.FlowID(shard)<<56 | seam.FlowID(index+1) }
-
-func indexOf(id seam.FlowID) int { return int(id&(1<<56-1)) - 1 }
+// newFlow returns nil unless the tuple's destination answers.
+func (w *Fleet) newFlow(walker *emu.Walker, a, target int32, tuple evidence.Flow) *flow {
+	if !tuple.Src.IsValid() {
+		return nil
+	}
+	var it emu.Itinerary
+	if walker.Itinerary(start, tuple, 0, &it); it.From != tuple.Dst {
+		return nil
+	}
+	return &flow{agent: a, target: target, tuple: tuple, peer: w.targets[target].agent != none, out: it.Legs[0].Arcs}
+}
 
 // cover gives an agent a flow to each target that answers, and then those that show it a new link.
-func (w *World) cover(a int32, targets []int32) []flow {
-	t := w.newTracer(1<<32 + uint64(a))
-	var flows []flow
+func (w *Fleet) cover(a int32, targets []int32) []*flow {
+	walker, random := w.calm.Walker(), w.dice(100+1<<32+uint64(a))
+	var flows []*flow
 	seen := map[[2]int32]bool{}
 	slices.Sort(targets)
 	for _, target := range slices.Compact(targets) {
 		for _, proto := range []evidence.Proto{evidence.TCP, evidence.ICMP, evidence.UDP} {
-			if f, ok := t.newFlow(a, target, w.tuple(a, target, proto, t.random), Start); ok {
+			if f := w.newFlow(walker, a, target, w.tuple(a, target, proto, random)); f != nil {
 				flows = append(flows, f)
-				w.showsNews(f.route.out(), seen)
+				w.showsNews(f.out, seen)
 				break
 			}
 		}
@@ -153,11 +141,11 @@ func (w *World) cover(a int32, targets []int32) []flow {
 	first, tries := len(flows), max(3, min(48, 1200/max(1, len(flows))))
 	var steps []emu.Step
 	var arcs []int32
-	for _, i := range t.random.Perm(first) {
+	for _, i := range random.Perm(first) {
 		target := flows[i].target
 		for misses := 0; misses < tries && len(flows) < max(first+first/6, int(flowsPerRate*w.rate)); misses++ {
-			tuple := w.tuple(a, target, flows[i].known.Tuple.Proto, t.random)
-			steps, _ = w.calm.Path(Start, tuple, steps[:0])
+			tuple := w.tuple(a, target, flows[i].tuple.Proto, random)
+			steps, _ = w.calm.Path(start, tuple, steps[:0])
 			arcs = arcs[:0]
 			for _, step := range steps {
 				if arcs = append(arcs, 2*step.Link); step.Back {
@@ -167,7 +155,7 @@ func (w *World) cover(a int32, targets []int32) []flow {
 			if !w.showsNews(arcs, seen) {
 				continue
 			}
-			if f, ok := t.newFlow(a, target, tuple, Start); ok {
+			if f := w.newFlow(walker, a, target, tuple); f != nil {
 				flows, misses = append(flows, f), -1
 			}
 		}
@@ -176,7 +164,7 @@ func (w *World) cover(a int32, targets []int32) []flow {
 }
 
 // showsNews notes the links of a path as traces tell them apart, and reports whether any is new.
-func (w *World) showsNews(arcs []int32, seen map[[2]int32]bool) (news bool) {
+func (w *Fleet) showsNews(arcs []int32, seen map[[2]int32]bool) (news bool) {
 	routers, near := w.Scenario.Routers, int32(none)
 	for _, arc := range arcs {
 		far := w.receiver(arc)
@@ -196,7 +184,7 @@ func (w *World) showsNews(arcs []int32, seen map[[2]int32]bool) (news bool) {
 }
 
 // tuple draws a flow from an agent to a target. Its source is missing if they share no IP version.
-func (w *World) tuple(a, target int32, proto evidence.Proto, random *rand.Rand) evidence.Flow {
+func (w *Fleet) tuple(a, target int32, proto evidence.Proto, random *rand.Rand) evidence.Flow {
 	t := &w.targets[target]
 	f := evidence.Flow{Dst: t.addr, Proto: proto, SrcPort: uint16(61000 + random.IntN(4160)), DstPort: 33434}
 	if i := slices.IndexFunc(w.agents[a].Addrs, func(addr netip.Addr) bool { return addr.Is4() == t.addr.Is4() }); i >= 0 {
@@ -209,22 +197,22 @@ func (w *World) tuple(a, target int32, proto evidence.Proto, random *rand.Rand) 
 }
 
 // setRates shares out each agent's steady budget.
-func (w *World) setRates() {
+func (w *Fleet) setRates() {
 	type sums struct{ targets, weight, peers, goals float32 }
 	perAgent := make([]sums, len(w.agents))
 	traffic := make([]float32, 2*len(w.Scenario.Links))
 	w.eachFlow(func(f *flow) {
 		t, s := &w.targets[f.target], &perAgent[f.agent]
-		f.known.Share = t.share / float32(t.flows)
-		for _, arc := range f.route.out() {
-			traffic[arc] += f.known.Share
+		f.share = t.share / float32(t.flows)
+		for _, arc := range f.out {
+			traffic[arc] += f.share
 		}
 		switch {
 		case f.mirrors != nil:
-		case f.known.Peer:
+		case f.peer:
 			s.peers++
 		default:
-			s.targets, s.weight, f.steady = s.targets+1, s.weight+f.known.Share, 1
+			s.targets, s.weight, f.steady = s.targets+1, s.weight+f.share, 1
 		}
 	})
 	// Each round moves the rest of the budget toward the flows whose links are furthest below their goals.
@@ -232,14 +220,14 @@ func (w *World) setRates() {
 	for range 3 {
 		rates := make([]float32, len(traffic))
 		w.eachFlow(func(f *flow) {
-			for _, arc := range f.route.out() {
+			for _, arc := range f.out {
 				rates[arc] += f.steady
 			}
 			perAgent[f.agent].goals = 0
 		})
 		w.eachFlow(func(f *flow) {
 			need := float32(1e-6)
-			for _, arc := range f.route.out() {
+			for _, arc := range f.out {
 				need = max(need, max(thinGoal, thickGoal*min(1, traffic[arc]/thickTraffic))/max(rates[arc], 1e-9))
 			}
 			f.steady *= need
@@ -252,10 +240,10 @@ func (w *World) setRates() {
 	w.eachFlow(func(f *flow) {
 		switch s := &perAgent[f.agent]; {
 		case f.mirrors != nil:
-		case f.known.Peer:
+		case f.peer:
 			f.steady = budget * peerShare / s.peers
 		default:
-			f.steady += budget * (evenShare/s.targets + weightShare*f.known.Share/cmp.Or(s.weight, 1))
+			f.steady += budget * (evenShare/s.targets + weightShare*f.share/cmp.Or(s.weight, 1))
 		}
 		w.targets[f.target].steady += f.steady
 	})
@@ -263,7 +251,7 @@ func (w *World) setRates() {
 }
 
 // capTargets holds the fleet to what each target may be sent.
-func (w *World) capTargets() {
+func (w *Fleet) capTargets() {
 	scale := make([]float32, len(w.targets))
 	for i := range w.targets {
 		t := &w.targets[i]
@@ -272,19 +260,15 @@ func (w *World) capTargets() {
 			limit = float32(w.Scenario.Routers[r].ICMPRate)
 		}
 		allowed := min(t.steady, targetCap)
-		if t.known = limit > 0 && allowed > limit; t.known {
+		if limit > 0 && allowed > limit {
 			allowed = limitUse * limit
 		}
 		scale[i], t.steady = allowed/cmp.Or(t.steady, 1), allowed
 	}
-	w.eachFlow(func(f *flow) {
-		f.steady *= scale[f.target]
-		f.known.Rate = f.steady
-		w.agents[f.agent].steady += f.steady
-	})
+	w.eachFlow(func(f *flow) { f.steady *= scale[f.target] })
 	w.eachFlow(func(f *flow) {
 		if f.mirrors != nil {
-			f.steady, f.known.Rate = f.mirrors.Rate, f.mirrors.Rate
+			f.steady = f.mirrors.steady
 		}
 	})
 }

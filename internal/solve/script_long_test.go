@@ -1,0 +1,7 @@
+//go:build long
+
+package solve_test
+
+import "math"
+
+func init() { scriptsPerFile = math.MaxInt }
