@@ -5,7 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"hopscope/internal/lab/flows"
+	"hopscope/internal/engine"
+	"hopscope/internal/lab"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/solve"
@@ -13,7 +14,7 @@ import (
 
 // lagging holds back the answers to each census for some cuts, as when a cluster's log has more cuts before the orders.
 type lagging struct {
-	seam.Solver
+	engine.Solver
 	held [][]seam.Panel
 }
 
@@ -35,14 +36,13 @@ func TestImpactIsTheSameHoweverLateACensusIsAnswered(t *testing.T) {
 	t.Parallel()
 	s := parse(t, "path s0,s1,s2 a m1,m2,m3,m4 z d1,d2,d3\nfrom 20 link_loss link=a-m1 from=a loss=0.2")
 	impact := func(cuts int) (last verdict.Impact) {
-		watch := func(_ *seam.Cut, verdicts []verdict.Verdict, _ *seam.Orders) bool {
-			if len(verdicts) == 1 && verdicts[0].State == verdict.Named {
-				last = *verdicts[0].Impact
+		watch := func(a verdict.Answer) {
+			if len(a.Verdicts) == 1 && a.Verdicts[0].State == verdict.Named {
+				last = *a.Verdicts[0].Impact
 			}
-			return true
 		}
-		solver := &lagging{solve.New(solve.Defaults()), make([][]seam.Panel, cuts)}
-		if _, err := flows.NewWorld(s.network.scenario(t, 1, 90), s.options).Run(t.Context(), flows.Run{Solver: solver, Watch: watch}); err != nil {
+		solver := func() engine.Solver { return &lagging{solve.New(solve.Defaults()), make([][]seam.Panel, cuts)} }
+		if _, err := (lab.Virtual{Scenario: s.network.scenario(t, 1, 90), Cores: 1, Solver: solver, Answered: watch}).Run(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		return last

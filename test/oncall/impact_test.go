@@ -13,13 +13,10 @@ import (
 	"time"
 
 	"hopscope/internal/lab"
-	"hopscope/internal/lab/flows"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/scenario"
-	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
-	"hopscope/internal/solve"
 )
 
 var (
@@ -178,29 +175,9 @@ func (d *desk) expectOnlyHosts(t *testing.T, sc *scenario.Scenario) {
 
 func TestHostsGoingOffAndOnPageNobody(t *testing.T) {
 	t.Parallel()
-	t.Run("packets", func(t *testing.T) {
-		sc, d := churn(gen.Realistic), newDesk(lab.VirtualStart)
-		must(lab.Virtual{Scenario: sc, Answered: d.follow(t)}.Run(t.Context()))
-		d.expectOnlyHosts(t, sc)
-	})
-	t.Run("flows", func(t *testing.T) {
-		if *churnSize == "small" {
-			t.Skip("pass a larger -churn-size to run it")
-		}
-		// The model walks every flow for each policer that is found, which at Kestrel size is too slow.
-		quirks := gen.Realistic
-		quirks.Policers = 0
-		sc, d := churn(quirks), newDesk(flows.Start)
-		hear := d.follow(t)
-		must(flows.NewWorld(sc, flows.Options{Aliases: flows.ResolvedAliases}).Run(t.Context(), flows.Run{
-			Solver: solve.New(solve.Defaults()),
-			Watch: func(cut *seam.Cut, verdicts []verdict.Verdict, _ *seam.Orders) bool {
-				hear(verdict.Answer{Watermark: cut.Now, Verdicts: verdicts})
-				return true
-			},
-		}))
-		d.expectOnlyHosts(t, sc)
-	})
+	sc, d := churn(gen.Realistic), newDesk(lab.VirtualStart)
+	must(lab.Virtual{Scenario: sc, Answered: d.follow(t)}.Run(t.Context()))
+	d.expectOnlyHosts(t, sc)
 }
 
 // follow is hear for a long run, of which it logs each minute.
