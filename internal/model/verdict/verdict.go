@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 )
 
 // State says whether to page anyone.
@@ -113,6 +114,8 @@ type Verdict struct {
 	Doubts       []Doubt `json:"other_possible_owners,omitempty"`
 	Loss         float64 `json:"loss,omitempty"`
 	AddedDelayMs float64 `json:"added_delay_ms,omitempty"`
+	// Only is set if flows of other kinds were shown to be spared, or to suffer far less.
+	Only evidence.Kind `json:"only,omitempty"`
 	// Reason words ReasonCode, for people. Explain sets both.
 	Reason     string     `json:"reason,omitempty"`
 	ReasonCode ReasonCode `json:"reason_code,omitempty"`
