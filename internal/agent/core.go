@@ -87,6 +87,8 @@ type Core struct {
 	keeper   keeper
 	inflight inflight
 	outcomes outcomes
+	account  Account
+	self     selfCheck
 	report   report
 	gathered gathered
 	sessions sessions
@@ -108,7 +110,7 @@ func newCore(cfg Config, now clock.Time) *Core {
 		cfg.Rate = DefaultRate
 	}
 	c := &Core{cfg: cfg, now: now, graph: graph.New(), buf: make([]byte, 0, 256)}
-	c.cfg.Targets = nil
+	c.cfg.Targets, c.self.began = nil, now
 	c.rng = rand.New(rand.NewPCG(cfg.Incarnation, hashName(cfg.Name)))
 	c.inflight.init(cfg.Rate, c.rng.Uint32())
 	c.flows.byRef = map[evidence.Ref]*flow{}
@@ -155,12 +157,14 @@ const stallAfter = 500 * time.Millisecond
 
 func (c *Core) advance(now clock.Time) time.Duration {
 	elapsed := max(0, now.Sub(c.now))
-	c.now = c.now.Add(elapsed)
-	if elapsed > stallAfter {
-		c.Discard()
-		return 0
+	last := c.now
+	if c.now = c.now.Add(elapsed); elapsed <= stallAfter {
+		return elapsed
 	}
-	return elapsed
+	// If the whole machine was paused, replies were dropped or stamped late with no sign of it.
+	c.leaveOut(last, stalled)
+	c.self.stalled += elapsed
+	return 0
 }
 
 // Shares of the rate that mapping may take.
@@ -202,7 +206,7 @@ func (c *Core) departure() clock.Time {
 
 func (c *Core) cold() bool { return c.now < c.coldUntil }
 
-func (c *Core) canSend() bool { return c.budget.Ready() && !c.inflight.full() }
+func (c *Core) canSend() bool { return c.budget.Ready() && !c.ringFull() }
 
 func (c *Core) canMap() bool { return c.mapBudget.Ready() && c.canSend() }
 
@@ -250,6 +254,7 @@ func (c *Core) upkeep() {
 		c.inflight.judged = c.inflight.next // it reports no probes
 		return
 	}
+	c.reviewSelf()
 	c.reviewContact()
 	if c.targets.unrouted && c.rng.IntN(4) == 0 {
 		c.chooseTargets() // the network may have come up since

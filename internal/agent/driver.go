@@ -57,6 +57,10 @@ func (d *Driver) Step(now clock.Time) error {
 	d.conn.Receive(d.receive)
 	d.core.matchGathered()
 	d.core.Tick(now, d.send)
+	if dropped := d.conn.Dropped(); dropped != d.dropped {
+		d.dropped = dropped
+		d.core.Discard()
+	}
 	d.conn.Flush()
 	if !d.due(now) {
 		return nil
@@ -80,10 +84,6 @@ func (d *Driver) due(now clock.Time) bool {
 }
 
 func (d *Driver) flush(now clock.Time) error {
-	if dropped := d.conn.Dropped(); dropped != d.dropped {
-		d.dropped = dropped
-		d.core.Discard()
-	}
 	stats := d.up.Stats()
 	if stats.Heard != d.heard {
 		d.heard = stats.Heard
@@ -110,9 +110,15 @@ func Run(ctx context.Context, core *Core, conn wire.Conn, up Uplink, tick time.D
 	look := time.NewTimer(firstLook)
 	defer look.Stop()
 	var said []string
+	var impaired evidence.Impairment
+	defer func() { slog.Info("probes accounted for", "probes", core.Account()) }()
 	for {
 		if err := d.Step(clock.Now()); err != nil {
 			return err
+		}
+		if now := core.Impaired(); now != impaired {
+			impaired = now
+			logImpairment(core, conn)
 		}
 		select {
 		case <-look.C:
@@ -131,6 +137,19 @@ func Run(ctx context.Context, core *Core, conn wire.Conn, up Uplink, tick time.D
 		case <-ticker.C:
 		}
 	}
+}
+
+func logImpairment(core *Core, conn wire.Conn) {
+	impaired := core.Impaired()
+	if impaired == 0 {
+		slog.Info("measuring again")
+		return
+	}
+	details := []any{"probes", core.Account()}
+	if err := wire.SendError(conn); err != nil && impaired&^(evidence.Stalled|evidence.Overrun) != 0 {
+		details = append(details, "error", err)
+	}
+	slog.Warn("cannot measure: "+impaired.String(), details...)
 }
 
 // TickFor is the interval at which to step an agent on a real network. Waking

@@ -47,6 +47,8 @@ type probe struct {
 	ttl     uint8
 	purpose purpose
 	fate    fate
+	// excuse is 0 unless it is left out.
+	excuse excuse
 }
 
 func (p *probe) isCheck() bool { return p.purpose == check || p.purpose == sounding && p.ttl != 0 }
@@ -65,6 +67,9 @@ const (
 	idCount = 0xfffe
 )
 
+// together probes may leave at once, with one look at the ring.
+const together = 16
+
 // inflight is a ring of recent probes, numbered in the order sent. A probe's id
 // follows from its number, so a reply finds it without a table.
 type inflight struct {
@@ -78,7 +83,7 @@ type inflight struct {
 
 func (in *inflight) init(rate float64, seed uint32) {
 	const maxBits = 21
-	need := uint(rate*(maxTimeout+time.Second).Seconds()) | 63
+	need := uint(rate*(maxTimeout+time.Second).Seconds()+together) | 63
 	in.ring = make([]probe, 1<<min(bits.Len(need), maxBits))
 	in.first = idCount + uint64(seed)
 	in.next, in.judged = in.first, in.first
@@ -88,7 +93,15 @@ func (in *inflight) at(n uint64) *probe { return &in.ring[n&uint64(len(in.ring)-
 
 func (in *inflight) holds(n uint64) bool { return n >= in.first && in.next-n <= uint64(len(in.ring)) }
 
-func (in *inflight) full() bool { return in.next-in.judged >= uint64(len(in.ring)) }
+// ringFull reports whether another probe would overwrite one that has yet to be reported. Only losses
+// wait that long, so to drop them would hide them.
+func (c *Core) ringFull() bool {
+	oldest := c.inflight.judged
+	if overdue := c.outcomes.overdue; len(overdue) > 0 {
+		oldest = overdue[0]
+	}
+	return c.inflight.next-oldest+together >= uint64(len(c.inflight.ring))
+}
 
 // newest returns the last number that had an id.
 func (in *inflight) newest(id uint16) uint64 { return in.next - 1 - (in.next-uint64(id))%idCount }
@@ -138,7 +151,9 @@ func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
 	if why == identifying {
 		c.addStampsOption()
 	}
-	if !c.send(p.sent, c.buf) {
+	left := c.send(p.sent, c.buf)
+	c.self.noteSend(f.key.Dst, left)
+	if f.target.unsendable = !left; !left {
 		return false
 	}
 	if stamped {

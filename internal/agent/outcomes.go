@@ -52,6 +52,9 @@ type outcomes struct {
 	expectAt     clock.Time
 	stretch      time.Duration
 	stretchUntil clock.Time
+	// least was the least timeout when probes were last collected, at collectedAt.
+	least       time.Duration
+	collectedAt clock.Time
 
 	// The rest is scratch for the batch being built.
 	replies []timedReply
@@ -63,19 +66,6 @@ type outcomes struct {
 type timedReply struct {
 	record int32
 	rtt    time.Duration
-}
-
-// Discard makes every probe that has not been reported not measured. Call it
-// when this host has dropped packets. Answered probes go too, or the rest would
-// be a biased sample.
-func (c *Core) Discard() {
-	in := &c.inflight
-	for n := in.judged; n < in.next; n++ {
-		if p := in.at(n); p.purpose != mapping {
-			p.fate = unmeasured
-		}
-	}
-	c.outcomes.overdue = c.outcomes.overdue[:0]
 }
 
 func (c *Core) noteLateReply(f *flow, rtt time.Duration) {
@@ -138,7 +128,8 @@ func (c *Core) collect(b *evidence.Batch) {
 	if c.now <= o.stretchUntil {
 		least = o.stretch
 	}
-	o.overdue = slices.DeleteFunc(o.overdue, func(n uint64) bool { return !in.holds(n) || c.judge(b, in.at(n), least) })
+	o.least, o.collectedAt = least, c.now
+	o.overdue = slices.DeleteFunc(o.overdue, func(n uint64) bool { return c.judge(b, in.at(n), least) })
 	end := in.judged
 	for ; end < in.next && c.now.Sub(in.at(end).sent) >= least; end++ {
 		c.warmth += in.at(end).flow.warmth()
@@ -153,13 +144,25 @@ func (c *Core) collect(b *evidence.Batch) {
 
 // judge reports p if its time is up, and says whether it is done with.
 func (c *Core) judge(b *evidence.Batch, p *probe, least time.Duration) bool {
-	f := p.flow
-	if p.purpose == mapping || p.purpose == challenging || p.purpose == witness || p.purpose == identifying || p.fate == unmeasured || f.retired {
+	measures := p.purpose == endToEnd || p.purpose == check || p.purpose == sounding
+	if !measures || p.excuse != 0 || p.fate == unmeasured || p.flow.retired {
+		c.account.book(p)
 		return true
 	}
 	if c.now.Sub(p.sent) < max(least, c.timeout(p)) {
 		return false
 	}
+	if c.record(b, p) {
+		c.account.Reported++
+	} else {
+		c.account.book(p)
+	}
+	return true
+}
+
+// record takes the outcome of a probe whose time is up, and reports whether it is a result.
+func (c *Core) record(b *evidence.Batch, p *probe) bool {
+	f := p.flow
 	if p.fate == awaited {
 		p.fate = lost
 	}
@@ -168,10 +171,10 @@ func (c *Core) judge(b *evidence.Batch, p *probe, least time.Duration) bool {
 	}
 	switch {
 	case p.ttl == 0 && (p.purpose == sounding || p.balked()):
-		return true
+		return false
 	case p.isCheck():
 		if !c.judgeCheck(p) {
-			return true
+			return false
 		}
 		b.Probes = append(b.Probes, evidence.Probes{Flow: f.ref, TTL: p.ttl})
 		c.outcomes.add(b, len(b.Probes)-1, p)
@@ -187,26 +190,36 @@ func (c *Core) judge(b *evidence.Batch, p *probe, least time.Duration) bool {
 
 // timeout is the same for answered and lost probes, unless a loss may yet be a delay.
 func (c *Core) timeout(p *probe) time.Duration {
-	f := p.flow
-	switch {
-	case p.isCheck():
-		rtt := f.slowest
-		if n := f.path.At(int(p.ttl)); n != nil {
-			rtt = max(rtt, n.Host.Slowest)
-		}
-		if c.now < c.tracer.slowHopUntil {
-			rtt = max(rtt, c.tracer.slowHop)
-		}
-		if p.fate == awaited && c.inflight.heard <= p.sent {
-			return patientTimeout(rtt)
-		}
-		return hopTimeoutFor(rtt)
-	case !p.mayBeLate(), p.purpose == sounding:
-		return timeoutFor(f.slowest)
+	switch f := p.flow; {
+	case p.isCheck() && p.fate == awaited && c.inflight.heard <= p.sent:
+		return patientTimeout(c.hopRTT(p))
+	case p.isCheck(), p.purpose == sounding, !p.mayBeLate():
+		return c.answeredTimeout(p)
 	case f.misses == 0:
 		return maxTimeout
+	default:
+		return patientTimeout(f.slowest)
 	}
-	return patientTimeout(f.slowest)
+}
+
+// answeredTimeout is the timeout that p has if it is answered.
+func (c *Core) answeredTimeout(p *probe) time.Duration {
+	if p.isCheck() {
+		return hopTimeoutFor(c.hopRTT(p))
+	}
+	return timeoutFor(p.flow.slowest)
+}
+
+// hopRTT is the longest that the reply to a check should take.
+func (c *Core) hopRTT(p *probe) time.Duration {
+	rtt := p.flow.slowest
+	if n := p.flow.path.At(int(p.ttl)); n != nil {
+		rtt = max(rtt, n.Host.Slowest)
+	}
+	if c.now < c.tracer.slowHopUntil {
+		rtt = max(rtt, c.tracer.slowHop)
+	}
+	return rtt
 }
 
 // recordOf returns the index of f's end-to-end record, adding one if need be.

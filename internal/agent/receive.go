@@ -49,7 +49,7 @@ type hostReply struct {
 // gather is Receive, but may leave the packet for matchGathered.
 func (c *Core) gather(at clock.Time, ipPacket []byte, send Send) {
 	var p packet.Packet
-	if p.Parse(ipPacket) != nil {
+	if p.Parse(ipPacket) != nil || !p.Verify() {
 		return
 	}
 	switch g := &c.gathered; p.Kind {
@@ -185,7 +185,9 @@ func (c *Core) settle(p *probe, r *reply) {
 	case p.fate != awaited:
 	case p.purpose == endToEnd:
 		p.fate, p.rtt, p.flow.heard = answered, r.rtt, max(p.flow.heard, p.sent)
-		c.watchReply(p.flow, r)
+		if p.excuse == 0 {
+			c.watchReply(p.flow, r)
+		}
 	case p.purpose == witness, p.purpose == sounding:
 		p.fate, p.flow.heard, p.flow.slowest = answered, max(p.flow.heard, p.sent), max(p.flow.slowest, r.rtt)
 	case p.purpose == identifying:

@@ -43,7 +43,7 @@ func (c *Core) followAddresses() {
 		}
 	}
 	if moved {
-		c.Discard()
+		c.leaveOut(0, renumbered)
 	}
 }
 

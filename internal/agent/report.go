@@ -64,7 +64,7 @@ func (c *Core) flushInterval() time.Duration {
 // last tick must have been received, or it may be counted as lost.
 func (c *Core) Flush(now clock.Time) *evidence.Batch {
 	if now.Sub(c.now) > stallAfter {
-		c.Discard()
+		c.leaveOut(c.now, stalled)
 	}
 	c.restateSome()
 	r := &c.report
@@ -73,6 +73,7 @@ func (c *Core) Flush(now clock.Time) *evidence.Batch {
 	r.out, r.next = r.next, evidence.Batch{}
 	b := &r.out
 	b.ID = evidence.BatchID{Agent: c.cfg.Name, Incarnation: c.cfg.Incarnation, Seq: r.seq}
+	b.Impaired = c.Impaired()
 	if now >= r.helloAt {
 		r.helloAt = now.Add(helloEvery)
 		b.Hello = &evidence.Hello{

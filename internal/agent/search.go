@@ -44,7 +44,9 @@ type search struct {
 	rationed bool
 	// listens says that it has answered from an open port.
 	listens bool
-	blind   blindness
+	// unsendable says that the host refused to send its last probe.
+	unsendable bool
+	blind      blindness
 }
 
 // nextAddress aims t at its next candidate, and reports whether there is one.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -19,6 +20,8 @@ const surveyAddrs = 4
 type Survey struct {
 	*Core
 	asked []netip.Addr
+	// sendError is why the host last refused a probe.
+	sendError error
 }
 
 // NewSurvey returns a survey of all of cfg.Targets.
@@ -79,8 +82,13 @@ func (s *Survey) Map() *branches.Map {
 			result.Status = branches.NoRoute
 		case t.length != 0:
 			result.Status = branches.Reached
+		case t.unsendable:
+			result.Status = branches.NotSent
 		}
 		m.Targets = append(m.Targets, result)
+	}
+	if s.sendError != nil {
+		m.Notes = append(m.Notes, fmt.Sprintf("Some probes could not be sent: %v.", s.sendError))
 	}
 	return m
 }
@@ -93,6 +101,7 @@ func (s *Survey) Run(ctx context.Context, conn wire.Conn, progress func()) {
 		now := clock.Now()
 		s.Tick(now, conn.Send)
 		conn.Flush()
+		s.sendError = wire.SendError(conn)
 		if now >= reportAt {
 			reportAt = now.Add(time.Second)
 			progress()

@@ -33,6 +33,7 @@ const (
 	Reached   Status = "reached"
 	Silent    Status = "no_answer"
 	NoRoute   Status = "no_route"
+	NotSent   Status = "not_sent"
 	Forbidden Status = "forbidden"
 )
 

@@ -119,6 +119,7 @@ func (p *picture) list(hops []*Hop) string {
 func (m *Map) summarise(out *strings.Builder) {
 	reasons := map[Status]string{
 		Silent:    "did not answer",
+		NotSent:   "was not probed: this host refused to send the probes",
 		NoRoute:   "was not probed: this host has no route to it",
 		Forbidden: "was not probed: it is forbidden, or is not one host's address",
 	}

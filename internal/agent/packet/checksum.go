@@ -80,3 +80,15 @@ func sealIPv4Header(b []byte) (headerLen int) {
 	be.PutUint16(b[10:], ^fold(sum(0, b[:headerLen])))
 	return headerLen
 }
+
+// FinishChecksum sets the transport checksum of the packet b, for when the kernel vouches
+// for it: a virtual link leaves the sum to a network card that the packet never meets.
+func FinishChecksum(b []byte) {
+	var p Packet
+	if p.Parse(b) != nil {
+		return
+	}
+	field := p.Raw[int(p.headerLen)+checksumOffset(p.Flow.Proto):]
+	be.PutUint16(field, 0)
+	be.PutUint16(field, transportChecksum(p.Raw, int(p.headerLen)))
+}

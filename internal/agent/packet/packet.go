@@ -78,8 +78,7 @@ type Packet struct {
 	headerLen uint8
 }
 
-// Parse reads a whole packet. It checks no checksum: virtual links deliver
-// them unfinished, so that is left to Verify.
+// Parse reads a whole packet. Checksums are left to Verify.
 func (p *Packet) Parse(b []byte) error { return p.parse(b, false) }
 
 // ParseQuote reads the Payload of an ICMP error, which may stop eight bytes

@@ -20,9 +20,26 @@ func TestFilterLeavesOtherTrafficAlone(t *testing.T) {
 		for _, proto := range []evidence.Proto{evidence.TCP, evidence.UDP, evidence.ICMP} {
 			for port, ours := range map[uint16]bool{22: false, 8620: true, 60999: false, 61000: true, 65535: true} {
 				f := evidence.Flow{Src: addr, Dst: addr.Next(), Proto: proto, SrcPort: 62000, DstPort: port}
-				if n, err := vm.Run(packet.AppendProbe(nil, &f, 9, 1)); err != nil || (n > 0) != (ours || proto == evidence.ICMP) {
+				if n, err := vm.Run(packet.AppendProbe(nil, &f, 9, 1)); err != nil || (n > 0) != (ours && proto != evidence.ICMP) {
 					t.Errorf("%+v: kept %d bytes, %v", f, n, err)
 				}
+			}
+		}
+		for _, c := range []struct {
+			sentWith, backWith uint16
+			ours               bool
+		}{{62000, 62000, true}, {62000, 7, true}, {7, 7, false}} {
+			var ping packet.Packet
+			probe := packet.AppendProbe(nil, &evidence.Flow{Src: addr, Dst: addr.Next(), Proto: evidence.ICMP, SrcPort: c.sentWith, DstPort: 1}, 9, 1)
+			if err := ping.Parse(probe); err != nil {
+				t.Fatal(err)
+			}
+			ping.SetSource(addr, c.backWith)
+			if n, err := vm.Run(packet.AppendAnswer(nil, &ping, 9)); err != nil || (n > 0) != c.ours {
+				t.Errorf("the reply to a ping %+v: kept %d bytes, %v", c, n, err)
+			}
+			if n, err := vm.Run(packet.AppendError(nil, packet.TimeExceeded, addr.Next(), 9, probe, nil)); err != nil || n == 0 {
+				t.Errorf("an ICMP error: kept %d bytes, %v", n, err)
 			}
 		}
 		// The host's NAT has yet to put the port back.

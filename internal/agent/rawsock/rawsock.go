@@ -12,7 +12,7 @@ import (
 // ErrPermission means that the process may not open raw sockets.
 var ErrPermission = errors.New("raw sockets need the CAP_NET_RAW capability: run as root, or grant it with `sudo setcap cap_net_raw+ep` on this program")
 
-// Options says which packets to receive. All ICMP is, every answer to a SYN, and every datagram of STAMP's size.
+// Options says which packets to receive. ICMP errors are, every answer to a SYN, and every datagram of STAMP's size.
 type Options struct {
 	// FirstPort and up are the ports that probes leave from.
 	FirstPort uint16

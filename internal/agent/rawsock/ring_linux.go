@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"hopscope/internal/agent/packet"
 	"hopscope/internal/model/clock"
 )
 
@@ -75,10 +76,16 @@ func (r *ring) receive(handle func(clock.Time, []byte)) {
 	for range len(r.frames) / frameSize {
 		frame := r.frames[r.next:][:frameSize]
 		h := (*unix.Tpacket2Hdr)(unsafe.Pointer(&frame[0]))
-		if atomic.LoadUint32(&h.Status)&unix.TP_STATUS_USER == 0 {
+		status := atomic.LoadUint32(&h.Status)
+		if status&unix.TP_STATUS_USER == 0 {
 			return
 		}
-		handle(clock.Time(h.Sec)*1e9+clock.Time(h.Nsec)+offset, frame[h.Net:][:h.Snaplen])
+		b := frame[h.Net:][:h.Snaplen]
+		// The kernel would not check these either.
+		if status&(unix.TP_STATUS_CSUMNOTREADY|unix.TP_STATUS_CSUM_VALID) != 0 {
+			packet.FinishChecksum(b)
+		}
+		handle(clock.Time(h.Sec)*1e9+clock.Time(h.Nsec)+offset, b)
 		atomic.StoreUint32(&h.Status, unix.TP_STATUS_KERNEL)
 		r.next = (r.next + frameSize) % len(r.frames)
 	}

@@ -18,3 +18,11 @@ type Conn interface {
 	Dropped() uint64
 	Close() error
 }
+
+// SendError returns why conn last failed to send, if it has and can tell.
+func SendError(conn Conn) error {
+	if c, ok := conn.(interface{ SendError() error }); ok {
+		return c.SendError()
+	}
+	return nil
+}
