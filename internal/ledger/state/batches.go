@@ -22,6 +22,9 @@ type agentRecord struct {
 	Digests      digests
 	// SaysCurrent means that it marks the batches of its running incarnation.
 	SaysCurrent bool
+	// Impaired is why its last batch, which came at ImpairedAt, said that it cannot measure.
+	Impaired   evidence.Impairment
+	ImpairedAt clock.Time
 	// These are when its allowances are whole again.
 	FlowsWhole, LinksWhole clock.Time
 }
@@ -43,6 +46,7 @@ func (s *State) applyBatch(body []byte) Outcome {
 	}
 	agent, inc := s.add(&r, digest, encoded)
 	s.charge(agent, &r)
+	agent.noteImpairment(&r)
 
 	// The spool of an earlier start was measured on a clock that may since have been set.
 	agent.SaysCurrent = agent.SaysCurrent || r.Current
@@ -176,7 +180,7 @@ func (s *State) AgentList() []api.Agent {
 	for name, a := range s.Agents {
 		list = append(list, api.Agent{
 			Name: name, Site: a.Site, Newest: a.Newest, Batches: a.Totals.Batches, Results: a.Totals.Results,
-			ClockOffsetMs: float64((-a.Offset).Milliseconds()),
+			ClockOffsetMs: float64((-a.Offset).Milliseconds()), Blind: a.impairment(s.LastCut).String(),
 		})
 	}
 	slices.SortFunc(list, func(a, b api.Agent) int { return cmp.Compare(a.Name, b.Name) })

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 )
 
@@ -41,6 +42,8 @@ type Cut struct {
 	TargetsProbed clock.Time `json:"targets_probed,omitzero"`
 	// Lagging lists the sites that are behind or may soon be, by name.
 	Lagging []SiteTime `json:"lagging,omitempty"`
+	// Blind lists the sites whose agents say that they cannot measure, by name.
+	Blind []api.BlindSite `json:"blind,omitempty"`
 	// Forked marks the first cut after an accepted loss.
 	Forked bool `json:"forked,omitzero"`
 }
@@ -108,7 +111,7 @@ func (s *State) applyCut(body []byte) Outcome {
 	}
 	s.LastCut = now
 	s.TargetsProbed = min(s.TargetsProbed, now)
-	cut := &Cut{Time: now, Results: s.Totals.Results, Fingerprint: s.Fingerprint, TargetsProbed: s.TargetsProbed}
+	cut := &Cut{Time: now, Results: s.Totals.Results, Fingerprint: s.Fingerprint, TargetsProbed: s.TargetsProbed, Blind: s.blindSites(now)}
 	if len(in.Rest()) > 0 {
 		history := in.Uvarint()
 		cut.Forked, s.History = s.History != 0 && s.History != history, history

@@ -25,6 +25,8 @@ type Receipt struct {
 	NotBefore, Received clock.Time
 	// Growth is what the node had not seen before.
 	Growth Growth
+	// Impaired is why the agent cannot measure.
+	Impaired evidence.Impairment
 
 	Backlog bool
 	// Current means that the sender claims to be the running incarnation.
@@ -43,7 +45,7 @@ type Receipt struct {
 func NewReceipt(b *evidence.Batch, from api.Sender, now clock.Time) Receipt {
 	r := Receipt{
 		ID: b.ID, Site: b.Site(), Results: b.Results(), Sent: from.Clock, NotBefore: from.NotBefore, Received: now,
-		Backlog: from.Backlog, Current: from.Have != nil && !from.Backlog, Targets: probesTargets(b),
+		Backlog: from.Backlog, Current: from.Have != nil && !from.Backlog, Targets: probesTargets(b), Impaired: b.Impaired,
 		Introduces: b.Hello != nil || len(b.Probes) > 0 &&
 			slices.ContainsFunc(b.Flows, func(def evidence.FlowDef) bool { return def.Ref == b.Probes[0].Flow }),
 	}
@@ -64,6 +66,9 @@ func eachResult(b *evidence.Batch, visit func(evidence.Ref, clock.Time)) {
 	}
 }
 
+// impairedShift puts Impaired above the flags, where earlier entries have 0.
+const impairedShift = 8
+
 // flags are in the order of their bits in an entry.
 func (r *Receipt) flags() [6]*bool {
 	return [...]*bool{&r.Backlog, &r.Current, &r.Held, &r.Targets, &r.Introduces, &r.Salvaged}
@@ -71,7 +76,7 @@ func (r *Receipt) flags() [6]*bool {
 
 // BatchEntry saves an agent's batch, which must have passed evidence.Decode.
 func BatchEntry(ticket Ticket, r Receipt, encoded []byte) []byte {
-	var flags int64
+	flags := int64(r.Impaired) << impairedShift
 	for bit, set := range r.flags() {
 		if *set {
 			flags |= 1 << bit
@@ -90,6 +95,7 @@ func BatchEntry(ticket Ticket, r Receipt, encoded []byte) []byte {
 func (in *entryReader) receiptHead() (r Receipt) {
 	r.ID.Agent, r.Site = in.text(), in.text()
 	flags := in.Varint()
+	r.Impaired = evidence.Impairment(flags >> impairedShift)
 	for bit, set := range r.flags() {
 		*set = flags&(1<<bit) != 0
 	}
