@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -40,6 +41,7 @@ func (w *world) rewriteErrors(change func(p, quote *packet.Packet) []byte) {
 		var p, quote packet.Packet
 		if p.Parse(b) == nil && p.Kind.IsError() && quote.ParseQuote(p.Payload) == nil {
 			b = change(&p, &quote)
+			packet.FinishChecksum(b)
 		}
 		deliver(at, b)
 	}
@@ -293,25 +295,26 @@ func TestField12RepliesMatchThroughANAT(t *testing.T) {
 }
 
 // The emulator refuses any probe whose own checksum is wrong, in every test.
-func TestField13UnfinishedChecksumsAreAccepted(t *testing.T) {
-	w := newWorld(t, small(13))
-	w.tamper = func(at clock.Time, b []byte, deliver emu.Deliver) {
-		const echoChecksumAt, tcpChecksumAt, quotedChecksumAt = 22, 36, 38
-		if len(b) <= quotedChecksumAt {
-			b[echoChecksumAt]++
+// The sockets finish the sums that a virtual link has left undone, so a wrong one is damage.
+func TestField13RepliesWithWrongChecksumsAreLost(t *testing.T) {
+	for _, proto := range protocols {
+		w := newWorld(t, small(13))
+		rng := rand.New(rand.NewPCG(13, 0))
+		w.tamper = func(at clock.Time, b []byte, deliver emu.Deliver) {
+			if at > second(15) && rng.IntN(10) < 3 {
+				b[20+rng.IntN(len(b)-20)] ^= 1 << rng.IntN(8)
+			}
 			deliver(at, b)
-			return
 		}
-		b[tcpChecksumAt]++
-		b[quotedChecksumAt]++
-		if b[9] == byte(evidence.ICMP) {
-			b[tcpChecksumAt]-- // the quote's TTL
+		w.only(proto)
+		a := w.start(0)
+		w.runUntil(15)
+		requireClean(t, w, a)
+		w.runUntil(60)
+		if sent, lost := a.tally(16, 54); sent < 100 || lost*100 < sent*20 || lost*100 > sent*40 || w.wrongPaths(a) > 0 {
+			t.Errorf("protocol %d: lost %d of %d, want 30%%; %d wrong paths", proto, lost, sent, w.wrongPaths(a))
 		}
-		deliver(at, b)
 	}
-	a := w.start(0)
-	w.runUntil(15)
-	requireClean(t, w, a)
 }
 
 func TestField14DuplicatesCancelNoLoss(t *testing.T) {

@@ -47,6 +47,8 @@ type FleetStats struct {
 	Undelivered int              `json:"batches_undelivered"`
 	Latency     uplink.Histogram `json:"ack_latency"`
 	Tunnel      tunnel.Stats     `json:"tunnel"`
+	// Probes says what became of those sent.
+	Probes agent.Account `json:"probes"`
 }
 
 // Add adds other's counts to s.
@@ -56,6 +58,7 @@ func (s *FleetStats) Add(other FleetStats) {
 	s.Undelivered += other.Undelivered
 	s.Latency.Merge(&other.Latency)
 	s.Tunnel.Add(other.Tunnel)
+	s.Probes.Add(other.Probes)
 }
 
 // Run probes until ctx or the scenario ends, and then delivers what is spooled.
@@ -91,6 +94,7 @@ func (a Agents) Run(ctx context.Context) (FleetStats, error) {
 	}
 	for _, core := range cores {
 		stats.Sent += core.Sent()
+		stats.Probes.Add(core.Account())
 	}
 	total := uplinks.Stats()
 	stats.Acknowledged, stats.Undelivered, stats.Latency = total.Results, total.Pending+total.SetAside, total.Latency

@@ -45,6 +45,9 @@ func (r *Result) WriteFigures(w io.Writer) {
 		fmt.Fprintf(w, "%d probes sent, %d results acknowledged, %d counted, %.0f results/s\n",
 			r.Fleet.Sent, r.Fleet.Acknowledged, r.Counted, float64(r.Counted)/max(r.Seconds, 1))
 	}
+	if r.Fleet.Probes.Sent > 0 {
+		fmt.Fprintf(w, "probes: %v\n", r.Fleet.Probes)
+	}
 	if t := r.Fleet.Tunnel; t.HeldBack > 0 {
 		fmt.Fprintf(w, "the emulator could not keep up, so agents were held back %d times and sent fewer probes than planned\n", t.HeldBack)
 	}

@@ -27,14 +27,8 @@ type Solved struct {
 // Answer returns the verdicts with their evidence, and the sites that are behind
 // at the given cluster time. It does not check that they may be served.
 func (a *Solved) Answer(now clock.Time) verdict.Answer {
-	behind := []string{}
-	for _, site := range a.Lagging {
-		if now.Sub(site.Newest) > StaleAfter {
-			behind = append(behind, site.Site)
-		}
-	}
 	return verdict.Answer{
-		Watermark: a.Time, EvidenceThrough: a.EvidenceThrough(), ResultsCounted: a.Results, SitesBehind: behind, Verdicts: a.Verdicts,
+		Watermark: a.Time, EvidenceThrough: a.EvidenceThrough(), ResultsCounted: a.Results, SitesBehind: a.sitesBehind(now), Verdicts: a.Verdicts,
 	}
 }
 
