@@ -48,8 +48,9 @@ func (s *Shard) Add(b *evidence.Batch, offset time.Duration, route Route) {
 		s.topo.Retrace(func() { s.addRecorded(b, offset) })
 		return
 	}
+	before := s.planner.Incarnation(b.ID.Agent)
 	s.tryPlanner(func() { s.planner.Observe(b, offset) })
-	s.topo.Retrace(func() { s.addLive(b, offset) })
+	s.topo.Retrace(func() { s.addLive(b, offset, before) })
 }
 
 // AddEncoded is Add for a batch as it is sent.
@@ -91,13 +92,17 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 	}
 }
 
-func (s *Shard) addLive(b *evidence.Batch, offset time.Duration) {
+// addLive is told which start of the agent took orders before the batch.
+func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, before uint64) {
 	agent := s.topo.AddAgent(b.ID.Agent, SiteOf(b))
 	s.noteLateness(agent, b, offset)
 	s.noteNumber(agent, b)
 	s.unshelve(agent, b)
 	for i := range b.Flows {
 		s.topo.Define(agent, b.ID.Incarnation, &b.Flows[i])
+	}
+	if current := s.planner.Incarnation(b.ID.Agent); current != before || current != b.ID.Incarnation && len(b.Flows) > 0 {
+		s.topo.Lead(agent, current)
 	}
 	refs := s.topo.Refs(agent, b.ID.Incarnation)
 	s.addTraces(b, refs, offset)
@@ -123,7 +128,7 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration) {
 	}
 	for _, ref := range b.Retired {
 		if id := refs.Get(ref); id != 0 {
-			s.topo.Retire(id)
+			s.topo.RetireName(id, b.ID.Incarnation, ref)
 		}
 	}
 }

@@ -108,11 +108,12 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) {
 	s.Shelf.Starts[who] = run
 }
 
-// lacksBatches reports whether batches about a flow may be missing, or were until lately. Only a live agent's numbers can rule that out.
+// lacksBatches reports whether batches about a flow may be missing, or were until lately. Only a live agent's numbers can rule that out,
+// and not for the end of an earlier start.
 func (s *Shard) lacksBatches(id topo.FlowID) bool {
 	f := &s.topo.Flows[id]
 	run, known := s.Shelf.Starts[start{s.topo.Agents[f.Agent].Name, f.Incarnation}]
-	return !known || run.lacks() || s.tally.Now.Sub(run.Changed) <= lateAfter
+	return !known || len(s.topo.Former[id]) > 0 || run.lacks() || s.tally.Now.Sub(run.Changed) <= lateAfter
 }
 
 // noteMissing takes the agents whose batches are missing to be behind.
@@ -128,6 +129,10 @@ func (s *Shard) noteMissing() {
 func (s *Shard) tidyStarts() {
 	now := s.tally.Now
 	s.noteMissing()
+	s.topo.ForgetNames(func(agent topo.AgentID, incarnation uint64) bool {
+		run := s.Shelf.Starts[start{s.topo.Agents[agent].Name, incarnation}]
+		return now.Sub(run.Heard) > caughtUpAfter && !s.behind(agent) && !s.silent(agent)
+	})
 	maps.DeleteFunc(s.Shelf.Starts, func(who start, run Run) bool {
 		shelved := s.Shelf.Behind[who.Agent] != 0 && now.Sub(run.Heard) <= keepShelved
 		awaited := run.lacks() && now.Sub(run.Heard) <= backlogWait

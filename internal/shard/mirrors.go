@@ -21,8 +21,12 @@ func (s *Shard) sendMirrors(b *evidence.Batch, refs *topo.Refs, offset time.Dura
 		id := refs.Get(trace.Flow)
 		if f := &s.topo.Flows[id]; id != 0 && port != 0 && f.Tuple.SrcPort == port && !f.Loose {
 			s.topo.Reflect(id, false)
-			trace.Time, trace.Hops = trace.Time.Add(offset), slices.Clone(trace.Hops)
-			s.queueMirror(&Mirror{b.ID.Agent, s.topo.Sites[f.Site].Name, b.ID.Incarnation, f.Tuple.Flow(), trace, retired})
+			if retired && !f.Leads(b.ID.Incarnation, trace.Flow) {
+				return
+			}
+			// The other shard cannot tell which start is the present one, so it hears only the leading name.
+			trace.Flow, trace.Time, trace.Hops = f.Ref, trace.Time.Add(offset), slices.Clone(trace.Hops)
+			s.queueMirror(&Mirror{b.ID.Agent, s.topo.Sites[f.Site].Name, f.Incarnation, f.Tuple.Flow(), trace, retired})
 		}
 	}
 	for _, trace := range b.Traces {
@@ -79,8 +83,9 @@ func (s *Shard) host(mirrors []Mirror) {
 		if id == 0 {
 			continue
 		}
+		s.topo.LeadFlow(id, m.Incarnation)
 		if s.topo.Reflect(id, true); m.Retired {
-			s.topo.Retire(id)
+			s.topo.RetireName(id, m.Incarnation, m.Trace.Flow)
 		} else {
 			s.tally.AddTrace(id, &m.Trace, m.Trace.Time)
 		}

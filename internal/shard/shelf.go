@@ -169,7 +169,7 @@ func (s *Shard) putBack(agent topo.AgentID, from evidence.BatchID, ref evidence.
 		return
 	}
 	delete(s.Shelf.Flows, name)
-	id := s.topo.Revive(agent, from.Incarnation, ref, kept.Tuple, kept.Retired)
+	id := s.topo.Recall(agent, topo.Name{Incarnation: from.Incarnation, Ref: ref, Retired: kept.Retired}, kept.Tuple)
 	if id == 0 {
 		return
 	}

@@ -57,6 +57,7 @@ type agent struct {
 	Restate clock.Time
 	Orders  []plan.Order
 	Extra   []plan.Lease
+	Pins    []evidence.Flow
 
 	// to gives each of Refs its bucket, counted from noBucket.
 	to topo.RefTable[uint32]
@@ -114,6 +115,14 @@ func (p *Planner) enrol(a *agent) {
 	p.News.Members = append(p.News.Members, m)
 }
 
+// Incarnation returns the start of the agent that takes orders, or 0.
+func (p *Planner) Incarnation(agent string) uint64 {
+	if a := p.byName[agent]; a != nil {
+		return a.Incarnation
+	}
+	return 0
+}
+
 // ReflectPort returns the port from which the agent answers its peers, or 0.
 func (p *Planner) ReflectPort(agent string) uint16 {
 	if a := p.byName[agent]; a != nil {
@@ -127,8 +136,11 @@ func measuredAt(b *evidence.Batch) (clock.Time, bool) {
 	if n := len(b.Probes); n > 0 {
 		return b.Probes[n-1].Time, true
 	}
-	if n := len(b.Traces); n > 0 {
-		return b.Traces[n-1].Time, true
+	// A restated path keeps the date of its trace, however long ago that was.
+	for _, t := range slices.Backward(b.Traces) {
+		if t.Results() > 0 {
+			return t.Time, true
+		}
 	}
 	return 0, false
 }
@@ -144,7 +156,7 @@ func cloneHello(h *evidence.Hello) evidence.Hello {
 func plausible(rate float64) float64 { return min(max(rate, 0.1), 1e7) }
 
 func sameHello(a, b *evidence.Hello) bool {
-	return a.Site == b.Site && a.Rate == b.Rate && a.ReflectPort == b.ReflectPort &&
+	return a.Site == b.Site && a.Rate == b.Rate && a.ReflectPort == b.ReflectPort && a.Pins == b.Pins &&
 		slices.Equal(a.Addrs, b.Addrs) && slices.Equal(a.Weights, b.Weights) && slices.Equal(a.Shuns, b.Shuns)
 }
 

@@ -117,6 +117,7 @@ func (t *Tally) expire(seconds Second) {
 		id, flow, f := topo.FlowID(t.Sweep), &t.m.Flows[t.Sweep], &t.Flows[t.Sweep]
 		t.tidySpill(f)
 		t.tidyPast(id, false)
+		f.Retired = f.Retired && flow.Retired // It may have been defined again.
 		switch idle := now - max(Second(f.Active), f.Newest); {
 		case flow.Agent == 0, flow.Recorded && t.KeepRecorded:
 		case f.Active == 0:

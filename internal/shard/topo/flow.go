@@ -23,7 +23,7 @@ func (m *Map) Refs(agent AgentID, incarnation uint64) *Refs {
 	return m.sessions[sessionKey{agent, incarnation}]
 }
 
-// Define returns the flow that a live agent's definition names, adding it if it is new.
+// Define returns the flow that a live agent's definition names, adding it if its tuple is new for the agent.
 // It returns 0 if the agent has too many.
 //
 // A clone numbers its own flows under the same incarnation, until one of the two meets a conflict. So a ref follows its last
@@ -35,11 +35,14 @@ func (m *Map) Define(agent AgentID, incarnation uint64, def *evidence.FlowDef) F
 	case id != 0 && m.Flows[id].Tuple == TupleOf(def.Flow):
 		return id
 	case id != 0:
-		m.Retire(id)
-		m.unname(m.edit(id))
+		m.disown(id, incarnation, def.Ref)
 	}
 	if m.full(agent, incarnation) {
 		return 0
+	}
+	if id := m.findLive(agent, TupleOf(def.Flow)); id != 0 && !def.Loose && m.Flows[id].Site == m.Agents[agent].Site {
+		m.adopt(id, Name{Incarnation: incarnation, Ref: def.Ref}, true)
+		return id
 	}
 	return m.addFlow(Flow{
 		Agent: agent, Incarnation: incarnation, Ref: def.Ref, Loose: def.Loose, Tuple: TupleOf(def.Flow),
@@ -53,12 +56,17 @@ func (m *Map) full(agent AgentID, incarnation uint64) bool {
 	return refs != nil && refs.n >= evidence.MaxAgentFlows || m.agentFlows[agent].GetCardinality() >= starts*evidence.MaxAgentFlows
 }
 
-// Revive adds a flow that was removed, unless its ref is in use, and returns it or 0. It leaves its tuple to any later flow.
-func (m *Map) Revive(agent AgentID, incarnation uint64, ref evidence.Ref, tuple Tuple, retired bool) FlowID {
-	if m.Refs(agent, incarnation).Get(ref) != 0 || m.full(agent, incarnation) {
+// Recall binds a name from before to the agent's flow with that tuple, unless its ref is in use.
+// If there is no such flow, it adds and returns one.
+func (m *Map) Recall(agent AgentID, name Name, tuple Tuple) FlowID {
+	if m.Refs(agent, name.Incarnation).Get(name.Ref) != 0 || m.full(agent, name.Incarnation) {
 		return 0
 	}
-	return m.addFlow(Flow{Agent: agent, Incarnation: incarnation, Ref: ref, Tuple: tuple, Retired: retired, Shadowed: m.FindTuple(tuple) != 0})
+	if id := m.findLive(agent, tuple); id != 0 {
+		m.adopt(id, name, false)
+		return 0
+	}
+	return m.addFlow(Flow{Agent: agent, Incarnation: name.Incarnation, Ref: name.Ref, Tuple: tuple, Retired: name.Retired, Shadowed: m.FindTuple(tuple) != 0})
 }
 
 // DefineRecorded is Define for a flow from a file, which is known by its fields.
@@ -121,12 +129,13 @@ func (m *Map) indexFlow(id FlowID) {
 	}
 	if f.Recorded {
 		m.recorded[recordedKey{f.Agent, f.Tuple, f.Loose}] = id
-	} else if f.Ref != noRef {
-		key := sessionKey{f.Agent, f.Incarnation}
-		if m.sessions[key] == nil {
-			m.sessions[key] = new(Refs)
+	} else {
+		for _, name := range m.Names(id) {
+			m.bind(f.Agent, name, id)
 		}
-		m.sessions[key].Set(f.Ref, id)
+	}
+	if !f.Recorded && !f.Loose {
+		m.owned.add(ownedHash(f.Agent, f.Tuple), id)
 	}
 	m.agentFlows[f.Agent].Add(uint32(id))
 	if m.sources[f.Tuple.Src] == nil {
@@ -145,14 +154,6 @@ func (m *Map) Retire(id FlowID) {
 // noRef is the ref of a flow whose own has been given to another.
 const noRef evidence.Ref = math.MaxUint32
 
-func (m *Map) unname(f *Flow) {
-	key := sessionKey{f.Agent, f.Incarnation}
-	if m.sessions[key].delete(f.Ref); m.sessions[key].n == 0 {
-		delete(m.sessions, key)
-	}
-	f.Ref = noRef
-}
-
 // Remove forgets the flow and frees its id.
 func (m *Map) Remove(id FlowID) {
 	f := m.edit(id)
@@ -163,8 +164,14 @@ func (m *Map) Remove(id FlowID) {
 	}
 	if f.Recorded {
 		delete(m.recorded, recordedKey{f.Agent, f.Tuple, f.Loose})
-	} else if f.Ref != noRef {
-		m.unname(f)
+	} else {
+		for _, name := range m.Names(id) {
+			m.unbind(f.Agent, name)
+		}
+		delete(m.Former, id)
+	}
+	if !f.Recorded && !f.Loose {
+		m.owned.remove(ownedHash(f.Agent, f.Tuple), id)
 	}
 	m.agentFlows[f.Agent].Remove(uint32(id))
 	from := m.sources[f.Tuple.Src]

@@ -1,6 +1,7 @@
 package topo
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -19,6 +20,8 @@ type State struct {
 	Links  []Link
 	Flows  []Flow
 	Free   []FlowID
+	// Former holds the names of a live flow that do not lead, oldest first. The lists are replaced, never changed.
+	Former map[FlowID][]Name
 	// Edits counts the changes to flows and paths, so readers can skip a rescan.
 	Edits uint64
 }
@@ -27,7 +30,7 @@ type State struct {
 func (s *State) Clone() State {
 	return State{
 		slices.Clone(s.Sites), slices.Clone(s.Agents), slices.Clone(s.Dests), slices.Clone(s.Addrs),
-		slices.Clone(s.Links), slices.Clone(s.Flows), slices.Clone(s.Free), s.Edits,
+		slices.Clone(s.Links), slices.Clone(s.Flows), slices.Clone(s.Free), maps.Clone(s.Former), s.Edits,
 	}
 }
 
@@ -38,12 +41,14 @@ type Map struct {
 	// Space holds the large tables, and those that others keep beside them.
 	Space *flat.Space
 
-	sites    map[string]SiteID
-	agents   map[string]AgentID
-	dests    index[DestID]
-	addrs    index[AddrID]
-	links    index[LinkID]
-	tuples   index[FlowID]
+	sites  map[string]SiteID
+	agents map[string]AgentID
+	dests  index[DestID]
+	addrs  index[AddrID]
+	links  index[LinkID]
+	tuples index[FlowID]
+	// owned finds a live flow by its agent and tuple.
+	owned    index[FlowID]
 	sessions map[sessionKey]*Refs
 	recorded map[recordedKey]FlowID
 	// sources counts each agent's flows from an address.
