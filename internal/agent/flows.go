@@ -218,14 +218,19 @@ func (c *Core) useful(path graph.Path) bool {
 // one that others make redundant.
 func (c *Core) reviewFlows() {
 	const deadFor, spareAfter = 10 * time.Minute, 2 * time.Minute
+	c.holdPins()
 	crowded := c.flows.probed >= c.maxFlows()
 	for i := len(c.flows.list) - 1; i >= 0; i-- {
 		f := c.flows.list[i]
 		switch t := f.target; {
-		case f.dead() && c.now.Sub(max(f.diedAt, f.wantedAt)) > deadFor && living(t) > 0:
-			c.retire(f)
 		case f.erratic > 0 && countErratic(f.path) < int(f.erratic):
 			c.amend(f, f.path, f.inferred)
+		case c.isPinned(f):
+			f.wantedAt = c.now
+		case t.unlisted && c.now.Sub(max(f.keptAt, f.wantedAt)) > 2*focusLasts:
+			c.retire(f)
+		case f.dead() && c.now.Sub(max(f.diedAt, f.wantedAt)) > deadFor && living(t) > 0:
+			c.retire(f)
 		case len(t.flows) <= c.targets.quota:
 		case f.sibling && c.flows.probed > c.maxFlows() && c.now.Sub(max(f.keptAt, f.wantedAt)) > 2*focusLasts && redundant(f):
 			c.retire(f) // the next orders need its place
@@ -260,6 +265,10 @@ func (c *Core) boundGraph() {
 	if c.graph.Size() < 64*c.maxFlows()+2*len(c.orders.leased) {
 		return
 	}
+	c.renewGraph()
+}
+
+func (c *Core) renewGraph() {
 	c.abandonJobs()
 	c.graph, c.finder.cursor, c.finder.again = graph.New(), 0, pace.Queue[*graph.Fan]{}
 	clear(c.targets.byDest)
@@ -269,8 +278,9 @@ func (c *Core) boundGraph() {
 		c.targets.byDest[t.dest] = t
 	}
 	for _, f := range c.flows.list {
-		if f.target.role == mirrored {
-			c.newDest(f.target)
+		if t := f.target; t.role == mirrored || t.unlisted {
+			t.host = c.graph.Host(t.host.Addr)
+			c.newDest(t)
 		}
 		old := f.path
 		f.path = nil

@@ -5,6 +5,7 @@ import (
 
 	"hopscope/internal/agent/graph"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
 )
 
@@ -38,7 +39,9 @@ type orders struct {
 	covered, focused                bool
 	alone                           bool
 	hopRate, targetRate, silentRate float64
-	leased, granted                 []*graph.Host
+	// pinned gives each of the focus's pins its flow, or nil if it has none yet.
+	pinned          map[evidence.Flow]*flow
+	leased, granted []*graph.Host
 }
 
 // An agent waits this long for a word from the cluster, and after one, this long for a plan.
@@ -75,6 +78,9 @@ func (c *Core) Apply(now clock.Time, u plan.Update) {
 		}
 		o.focus, o.focused = *u.Focus, false
 	}
+	if u.Assignment != nil || u.Focus != nil {
+		c.holdPins()
+	}
 	c.reviewContact()
 }
 
@@ -83,7 +89,9 @@ func (c *Core) reviewContact() {
 	o := &c.orders
 	silence := c.now.Sub(o.heard)
 	if alone := o.heard == 0 || silence > coverageLasts; alone != o.alone {
-		o.alone, c.prober.stale = alone, true
+		if o.alone, c.prober.stale = alone, true; alone {
+			c.setFocus()
+		}
 	}
 	if covered := o.coverage.Version != 0 && !o.alone; covered != o.covered {
 		if o.covered = covered; covered {
@@ -145,6 +153,12 @@ func (c *Core) setFocus() {
 	rates := map[stream]float64{}
 	defer c.setStreams(rates)
 	if !o.focused {
+		// A repair during an outage of the cluster is dated by these.
+		for _, order := range o.focus.Orders {
+			if f := c.flows.byRef[order.Flow]; f != nil && c.isPinned(f) && order.TTL == 0 && !o.alone {
+				rates[stream{f, 0}] += float64(order.Rate)
+			}
+		}
 		return
 	}
 	for _, lease := range o.focus.Extra {
@@ -187,7 +201,7 @@ func (c *Core) setStreams(rates map[stream]float64) {
 	c.prober.focus.Revise(func(s stream) (float64, bool) {
 		rate, keep := rates[s]
 		delete(rates, s)
-		return rate, keep
+		return rate, keep && rate > 0
 	})
 	for _, order := range o.focus.Orders {
 		if s := (stream{c.flows.byRef[order.Flow], order.TTL}); rates[s] > 0 {

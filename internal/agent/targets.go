@@ -61,6 +61,8 @@ type target struct {
 	retryAt           clock.Time
 	port              uint16
 	queued, dropped   bool
+	// An unlisted target is there only for pinned flows.
+	unlisted bool
 }
 
 // noteLength takes the length of a path that reached t. Silence at its end may
@@ -237,7 +239,7 @@ func (c *Core) aim(t *target, addr netip.Addr) bool {
 
 func (c *Core) newDest(t *target) {
 	c.targets.serial++
-	t.dest = graph.NewDest(c.targets.serial, t.role == watched)
+	t.dest = graph.NewDest(c.targets.serial, t.role == watched && !t.unlisted)
 }
 
 func (c *Core) source(dst netip.Addr) netip.Addr {

@@ -109,6 +109,9 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	if now-before >= pruneEvery {
 		s.noteMissing() // After an outage, this cut would drop what a backlog needs before the next tidying.
 	}
+	s.tally.Grow()
+	s.desk.CatchUp()
+	s.desk.FindPinned()
 	s.tally.Cut(now)
 	overdue = append(overdue, s.markUnsure()...)
 	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)

@@ -22,6 +22,8 @@ const (
 	hasAssignment = 1 << iota
 	hasCoverage
 	hasFocus
+	// Pins follow their focus.
+	hasPins
 )
 
 // Round returns the rate that survives encoding: r less at most 0.8%.
@@ -41,6 +43,10 @@ func Append(dst []byte, u Update) []byte {
 	if u.Focus != nil {
 		w[len(dst)+1] |= hasFocus
 		w.focus(u.Focus)
+	}
+	if u.Focus != nil && len(u.Focus.Pins) > 0 {
+		w[len(dst)+1] |= hasPins
+		writeList(&w, u.Focus.Pins, w.flow)
 	}
 	return w
 }
@@ -66,6 +72,8 @@ func (w *writer) rate(r float32) {
 }
 
 func (w *writer) addr(a netip.Addr) { *w = fields.AppendAddr(*w, a) }
+
+func (w *writer) flow(f evidence.Flow) { *w = evidence.AppendFlow(*w, f) }
 
 func (w *writer) prefix(p netip.Prefix) {
 	w.addr(p.Addr())
@@ -157,7 +165,9 @@ func Decode(data []byte) (Update, error) {
 		u.Coverage = r.coverage()
 	}
 	if parts&hasFocus != 0 {
-		u.Focus = r.focus()
+		if u.Focus = r.focus(); parts&hasPins != 0 {
+			u.Focus.Pins = readList(&r, func() evidence.Flow { return evidence.ReadFlow(&r.Reader) })
+		}
 	}
 	if err := r.End(); err != nil {
 		return Update{}, fmt.Errorf("bad plan: %w", err)

@@ -117,6 +117,9 @@ type Focus struct {
 	Orders  []Order `json:"orders,omitempty"`
 	// Extra is added to the agent's leases while the orders hold.
 	Extra []Lease `json:"extra,omitempty"`
+	// Pins are the flows that the agent must hold, answered or not, if its hello says that it can. It makes and traces any that it lacks.
+	// They hold until the next Focus, and the orders on them last as long as Coverage does.
+	Pins []evidence.Flow `json:"pins,omitempty"`
 	// Restate asks for every live flow's definition and path again, because the
 	// cluster has results for refs that it does not know. Each new value asks once.
 	Restate clock.Time `json:"restate,omitempty"`

@@ -21,7 +21,9 @@ type State struct {
 	// Flows runs beside the map's.
 	Flows []Flow
 	// Trials are the open ones, most urgent first.
-	Trials  []*Trial
+	Trials []*Trial
+	// Pins are in the solver's order.
+	Pins    []Pin
 	Policed []seam.Policed
 	// Crossing holds, for each of Policed, the flows across it in the whole fleet. Counted holds this shard's.
 	Crossing, Counted []int
@@ -79,6 +81,7 @@ type Trial struct {
 func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Trials = slices.Clone(s.Flows), nil
+	c.Pins = slices.Clone(s.Pins)
 	c.Errands, c.Favours = slices.Clone(s.Errands), slices.Clone(s.Favours)
 	c.Rates.Links, c.Rates.Ends = slices.Clone(s.Rates.Links), maps.Clone(s.Rates.Ends)
 	for _, t := range s.Trials {
@@ -105,6 +108,8 @@ type Desk struct {
 	Setting
 	// followers lists the trials that follow each flow.
 	followers map[topo.FlowID][]*Trial
+	// pinned holds the flows of Pins.
+	pinned map[topo.FlowID]bool
 	// views holds the flows that have been described since the map last changed.
 	views map[topo.FlowID]*seam.Flow
 	sums  []Load
@@ -116,6 +121,12 @@ func New(in Setting, s State) *Desk {
 	for _, t := range s.Trials {
 		for _, id := range t.Flows {
 			d.followers[id] = append(d.followers[id], t)
+		}
+	}
+	d.pinned = map[topo.FlowID]bool{}
+	for i := range s.Pins {
+		if id := s.Pins[i].Flow; id != 0 {
+			d.pinned[id] = true
 		}
 	}
 	d.CatchUp()
@@ -135,11 +146,13 @@ func (d *Desk) Report() seam.Report {
 	report := seam.Report{Shard: d.Shard, Moves: d.Tally.News.Moves}
 	d.noteTraces()
 	report.Backlog = d.backlog()
-	if d.lookIsDue() {
+	looks := d.lookIsDue()
+	if looks {
 		report.Rates = d.look()
 		d.noteLives()
 		d.police()
 	}
+	report.Pinned = d.pinNews(looks)
 	d.discount()
 	d.noteCounts()
 	report.Harm = d.harm()
@@ -153,8 +166,11 @@ func (d *Desk) Report() seam.Report {
 	return report
 }
 
-// Retell has the next look report every step, for a solver that starts afresh.
-func (d *Desk) Retell() { d.Rates.Links, d.Rates.Ends = nil, nil }
+// Retell has the next look report every step, and the next report every pinned flow, for a solver that starts afresh.
+func (d *Desk) Retell() {
+	d.Rates.Links, d.Rates.Ends = nil, nil
+	d.retellPins()
+}
 
 // forget drops flows that have left the map. Their trials were told long ago that they were not live.
 func (d *Desk) forget(gone []topo.FlowID) {
@@ -165,7 +181,10 @@ func (d *Desk) forget(gone []topo.FlowID) {
 			t.Traces = slices.DeleteFunc(t.Traces, func(p Trace) bool { return p.Flow == id })
 			t.Siblings = slices.DeleteFunc(t.Siblings, func(s Siblings) bool { return s.Flow == id })
 		}
-		delete(d.followers, id)
+		if delete(d.followers, id); d.pinned[id] {
+			delete(d.pinned, id)
+			d.Pins[slices.IndexFunc(d.Pins, func(p Pin) bool { return p.Flow == id })].Flow = 0
+		}
 		d.Favours = slices.DeleteFunc(d.Favours, func(p Trace) bool { return p.Flow == id })
 		d.Flows[id] = Flow{Uses: d.Flows[id].Uses + 1}
 	}
@@ -173,9 +192,10 @@ func (d *Desk) forget(gone []topo.FlowID) {
 
 // noteTraces tells trials of their flows' new traces, and of the siblings that they called for.
 func (d *Desk) noteTraces() {
-	traced := d.Tally.News.Traced
-	slices.Sort(traced)
-	for _, id := range slices.Compact(traced) {
+	news := &d.Tally.News
+	slices.Sort(news.Traced)
+	news.Traced = slices.Compact(news.Traced)
+	for _, id := range news.Traced {
 		d.tellChanged(id)
 	}
 	for _, t := range d.Trials {
@@ -201,16 +221,19 @@ func (d *Desk) noteLives() {
 }
 
 func (d *Desk) noteCounts() {
-	for _, item := range d.Tally.News.Items {
-		if item.Sent == 0 {
-			continue
+	for i := range d.Tally.News.Items {
+		if item := &d.Tally.News.Items[i]; item.Sent > 0 {
+			for _, t := range d.followers[item.Flow] {
+				t.News.Counts = append(t.News.Counts, d.count(item))
+			}
 		}
-		for _, t := range d.followers[item.Flow] {
-			t.News.Counts = append(t.News.Counts, seam.Count{
-				Flow: d.name(item.Flow), TTL: item.TTL, At: item.At, OneWay: item.OneWay && item.TTL == 0,
-				Sent: uint32(item.Sent), Lost: uint32(item.Lost - item.Back), RTT: duration(item.RTT), Unsure: item.Unsure,
-			})
-		}
+	}
+}
+
+func (d *Desk) count(item *tally.Item) seam.Count {
+	return seam.Count{
+		Flow: d.name(item.Flow), TTL: item.TTL, At: item.At, OneWay: item.OneWay && item.TTL == 0,
+		Sent: uint32(item.Sent), Lost: uint32(item.Lost - item.Back), RTT: duration(item.RTT), Unsure: item.Unsure,
 	}
 }
 

@@ -75,7 +75,7 @@ func (d *Desk) draw(t *Trial, order *seam.Draw) {
 		}
 		for _, id := range []topo.FlowID{p.id, p.kin} {
 			if id != 0 && d.take(t, id, order.Tag, group, order.Rate) && order.Past > 0 {
-				d.tellPast(t, id, tally.SecondOf(d.Tally.Now.Add(-order.Past)))
+				t.News.Counts = d.past(t.News.Counts, id, tally.SecondOf(d.Tally.Now.Add(-order.Past)))
 			}
 		}
 	}
@@ -266,17 +266,18 @@ func unlikeness(f, kin *topo.Flow, from, to int) (cost int) {
 	return cost
 }
 
-// tellPast adds the counts that are held from the given second on. Each is dated at the start of its slice.
-func (d *Desk) tellPast(t *Trial, id topo.FlowID, from tally.Second) {
+// past appends the counts that are held from the given second on. Each is dated at the start of its slice.
+func (d *Desk) past(counts []seam.Count, id topo.FlowID, from tally.Second) []seam.Count {
 	line, f := d.Tally.Timeline(), &d.Tally.Flows[id]
 	for i := line.Bin(from); i < line.Len(); i++ {
 		if c := line.Cell(f, i); c.Sent > 0 {
 			if most := d.allowed(id, false)*float32(line.Start(i+1)-line.Start(i)) + leastBurst; float32(c.Sent) > most {
 				c.Sent, c.Lost = uint16(most), min(thinner(most/float32(c.Sent), mix(uint64(line.Start(i)), uint64(id)))(c.Lost), uint16(most))
 			}
-			t.News.Counts = append(t.News.Counts, seam.Count{
+			counts = append(counts, seam.Count{
 				Flow: d.name(id), At: line.Start(i).Time(), Sent: uint32(c.Sent), Lost: uint32(c.Lost), OneWay: f.Echo, Past: true,
 			})
 		}
 	}
+	return counts
 }

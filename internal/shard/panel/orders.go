@@ -78,6 +78,7 @@ func (d *Desk) Obey(orders *seam.Orders) {
 		d.drop(t)
 	}
 	d.Trials, d.Policed, d.Obeyed = trials, orders.Policed, d.Tally.Now
+	d.setPins(orders.Pins)
 	d.Tally.Detour = orders.Detour
 }
 
@@ -118,9 +119,15 @@ func (d *Desk) obey(t *Trial, o *seam.Order) {
 }
 
 func (d *Desk) trace(t *Trial, id topo.FlowID, ttl uint8) {
-	if f := &d.Map.Flows[id]; !f.Guest {
+	if d.Map.Flows[id].Guest {
+		d.sendErrand(id, ttl)
+	} else {
 		t.Traces = append(t.Traces, Trace{id, ttl, d.Tally.Now})
-	} else if !f.Recorded {
+	}
+}
+
+func (d *Desk) sendErrand(id topo.FlowID, ttl uint8) {
+	if f := &d.Map.Flows[id]; !f.Recorded {
 		d.Errands = append(d.Errands, Errand{d.Map.Sites[f.Site].Name, d.Map.Agents[f.Agent].Name, f.Incarnation, f.Ref, ttl})
 	}
 }
@@ -149,7 +156,7 @@ func (d *Desk) drop(t *Trial) {
 	for _, id := range t.Flows {
 		if d.followers[id] = slices.DeleteFunc(d.followers[id], func(o *Trial) bool { return o == t }); len(d.followers[id]) == 0 {
 			delete(d.followers, id)
-			d.Tally.Flows[id].Followed, d.Flows[id].Aimed = false, 0
+			d.Tally.Flows[id].Followed, d.Flows[id].Aimed = d.pinned[id], 0
 		}
 	}
 }
@@ -207,12 +214,14 @@ func (d *Desk) gatherSiblings(t *Trial) {
 	})
 }
 
-// Requests returns the probing that the trials want now.
-func (d *Desk) Requests() []planner.Request {
-	if d.Tally.Now.Sub(d.Obeyed) > ordersStand {
-		return nil
+// Requests returns the probing that pins and trials want now. Pins outlast a silent solver, which will need their counts.
+func (d *Desk) Requests() (requests []planner.Request) {
+	if len(d.Pins) > 0 {
+		requests = append(requests, d.pinRequest())
 	}
-	var requests []planner.Request
+	if d.Tally.Now.Sub(d.Obeyed) > ordersStand {
+		return requests
+	}
 	if probes := d.traces(nil, &d.Favours); len(probes) > 0 {
 		requests = append(requests, planner.Request{Probes: probes})
 	}

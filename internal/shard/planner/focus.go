@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/shard/topo"
 )
@@ -50,6 +51,9 @@ type grants struct {
 type focus struct {
 	orders        []int32
 	budget, spent float32
+	// leases are for the first traces of pins.
+	pins   []evidence.Flow
+	leases []plan.Lease
 }
 
 type orderKey struct {
@@ -124,9 +128,18 @@ func (p *Planner) Grant(m Map, requests []Request, granted func(topo.FlowID, uin
 		g.raise(w, min(w.rate, trickleRate, trickleShare*f.budget/float32(len(f.orders))), trickleShare)
 	}
 	start := 0
-	for _, end := range ends {
-		g.serve(g.wishes[start:end])
+	for i, end := range ends {
+		share := float32(1)
+		if requests[i].Pinned {
+			share = pinShare
+		}
+		g.serve(g.wishes[start:end], share)
 		start = end
+	}
+	for _, r := range requests {
+		for _, pin := range r.Pins {
+			g.hold(pin)
+		}
 	}
 	for i := range g.orders {
 		if o := &g.orders[i]; o.Rate > 0 {
@@ -134,9 +147,9 @@ func (p *Planner) Grant(m Map, requests []Request, granted func(topo.FlowID, uin
 		}
 	}
 	for _, a := range p.Agents {
-		orders, extra := g.result(a)
-		if !slices.Equal(orders, a.Orders) || !slices.Equal(extra, a.Extra) {
-			a.Orders, a.Extra = append([]plan.Order(nil), orders...), append([]plan.Lease(nil), extra...)
+		orders, extra, pins := g.result(a)
+		if !slices.Equal(orders, a.Orders) || !slices.Equal(extra, a.Extra) || !slices.Equal(pins, a.Pins) {
+			a.Orders, a.Extra, a.Pins = append([]plan.Order(nil), orders...), append([]plan.Lease(nil), extra...), pins
 			p.publishFocus(a)
 		}
 	}
@@ -144,15 +157,15 @@ func (p *Planner) Grant(m Map, requests []Request, granted func(topo.FlowID, uin
 
 // serve grants one request by steps, so that what is short is spread over its flows.
 // Hop probes lead by a step: few others can take their place.
-func (g *grants) serve(wishes []wish) {
+func (g *grants) serve(wishes []wish, share float32) {
 	for _, part := range [...]float32{0.125, 0.25, 0.5, 1} {
 		for _, w := range wishes {
 			if g.orders[w.order].TTL > 0 {
-				g.raise(w, min(2*part, 1)*w.rate, 1)
+				g.raise(w, min(2*part, 1)*w.rate, share)
 			}
 		}
 		for _, w := range wishes {
-			g.raise(w, part*w.rate, 1)
+			g.raise(w, part*w.rate, share)
 		}
 	}
 }
@@ -195,6 +208,14 @@ func place[K comparable, T any](index map[K]int32, list *[]T, key K, entry func(
 	return i
 }
 
+func (g *grants) focusFor(a *agent) int32 {
+	return place(g.focusOf, &g.focuses, a, func() focus { return focus{budget: focusShare * float32(a.Hello.Rate)} })
+}
+
+func (g *grants) purseFor(id bucketID, target bool) int32 {
+	return place(g.purseOf, &g.purses, id, func() purse { return g.purse(id, target) })
+}
+
 func (g *grants) addOrder(m Map, key orderKey) bool {
 	at, ok := m.Locate(key.flow, key.ttl)
 	a := g.byName[at.Agent]
@@ -202,7 +223,7 @@ func (g *grants) addOrder(m Map, key orderKey) bool {
 		return false
 	}
 	o := order{Order: plan.Order{Flow: at.Ref, TTL: key.ttl}, flow: key.flow, end: at.Addr}
-	o.focus = place(g.focusOf, &g.focuses, a, func() focus { return focus{budget: focusShare * float32(a.Hello.Rate)} })
+	o.focus = g.focusFor(a)
 	f := &g.focuses[o.focus]
 	if len(f.orders) == maxOrders {
 		return false
@@ -218,7 +239,7 @@ func (g *grants) addOrder(m Map, key orderKey) bool {
 		o.spare = place(g.spareOf, &g.spares, [2]int32{o.focus, int32(id)}, func() spare { return spare{a.Flows[j].Spare, a.Flows[j].Lapsing} })
 	}
 	if id != noBucket {
-		o.purse = place(g.purseOf, &g.purses, id, func() purse { return g.purse(id, key.ttl == 0) })
+		o.purse = g.purseFor(id, key.ttl == 0)
 	}
 	f.orders, g.orders = append(f.orders, int32(len(g.orders))), append(g.orders, o)
 	return true
@@ -272,13 +293,13 @@ func (p *Planner) purse(id bucketID, target bool) purse {
 	return can
 }
 
-// result returns the agent's orders that ask for something, and the leases that they need. Both hold until the next call.
-func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease) {
+// result returns the agent's orders that ask for something, the leases that they need, and its pins. The first two hold until the next call.
+func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease, pins []evidence.Flow) {
 	f, ok := g.focusOf[a]
 	if !ok {
-		return nil, nil
+		return nil, nil, nil
 	}
-	orders, extra = g.given[:0], g.extra[:0]
+	orders, extra = g.given[:0], append(g.extra[:0], g.focuses[f].leases...)
 	for _, i := range g.focuses[f].orders {
 		o := &g.orders[i]
 		if o.Rate = plan.Round(o.Rate); o.Rate > 0 || o.Retrace != 0 || o.Siblings > 0 || o.Revive.SrcPort != 0 {
@@ -297,7 +318,7 @@ func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease) {
 		}
 		summed = append(summed, plan.Lease{Addr: l.Addr, Rate: plan.Round(l.Rate)})
 	}
-	return orders, summed
+	return orders, summed, g.focuses[f].pins
 }
 
 // Room returns the extra probes a second that a target can be given at once.

@@ -112,6 +112,9 @@ func (p *Planner) coverage(a *agent) *plan.Coverage {
 
 func (a *agent) focus() *plan.Focus {
 	part := &plan.Focus{Orders: a.Orders, Extra: a.Extra, Restate: a.Restate}
+	if a.Hello.Pins {
+		part.Pins = a.Pins
+	}
 	part.Version = plan.Digest(plan.Update{Focus: part})
 	return part
 }

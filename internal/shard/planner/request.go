@@ -15,6 +15,9 @@ type Request struct {
 	// first, so a storm of weak ones cannot starve a real fault.
 	Priority float64
 	Probes   []Probe
+	// Pinned is set on the request of the pins, which comes first and has a share of its own.
+	Pinned bool
+	Pins   []Pin
 }
 
 // Probe is extra work on one flow. Its fields mean what plan.Order's do.

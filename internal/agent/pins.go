@@ -1,0 +1,109 @@
+package agent
+
+import (
+	"net/netip"
+	"slices"
+
+	"hopscope/internal/agent/packet"
+	"hopscope/internal/model/evidence"
+)
+
+// The cluster pins the flows that its verdicts rest on. The agent holds each pinned tuple that it could have chosen itself,
+// answered or not, and whatever its targets are. Nothing keeps a pinned flow from being retired with its target:
+// it is then made again, and the cluster knows it by its tuple.
+
+// holdPins finds or makes the flow of each pin.
+func (c *Core) holdPins() {
+	o := &c.orders
+	if len(o.focus.Pins)+len(o.pinned) == 0 {
+		return
+	}
+	before := o.pinned
+	o.pinned = make(map[evidence.Flow]*flow, len(o.focus.Pins))
+	var missing []evidence.Flow
+	for _, key := range o.focus.Pins {
+		if f := before[key]; f != nil && (f.job != nil && !f.retired || c.flows.byRef[f.ref] == f) {
+			o.pinned[key] = f
+		} else {
+			o.pinned[key], missing = nil, append(missing, key)
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	for _, f := range c.flows.list {
+		if held, pinned := o.pinned[f.key]; pinned && held == nil {
+			o.pinned[f.key] = f
+		}
+	}
+	for _, key := range missing {
+		if o.pinned[key] == nil && c.tracer.urgent.Len() < maxUrgentJobs {
+			o.pinned[key] = c.makePinned(key)
+		}
+	}
+}
+
+func (c *Core) isPinned(f *flow) bool { return c.orders.pinned[f.key] == f }
+
+// makePinned starts the first trace of a pinned flow, which is kept even if that stops short. It returns nil if the flow may not be sent.
+func (c *Core) makePinned(key evidence.Flow) *flow {
+	t := c.targetFor(key)
+	if t == nil {
+		return nil
+	}
+	f := &flow{key: key, target: t, sibling: true, slowest: t.rtt}
+	t.rushing++
+	c.startJob(f, sibling, true).start = max(t.length, 1)
+	return f
+}
+
+// targetFor returns the target that a flow belongs to, or nil if the agent may not send it.
+// A host that is not being watched in that way gets an unlisted target.
+func (c *Core) targetFor(key evidence.Flow) *target {
+	if !c.mayProbe(key.Dst) || !c.sendsFrom(key.Src) || key.Src.Is4() != key.Dst.Is4() || key.Label > packet.MaxLabel {
+		return nil
+	}
+	if key.Proto == evidence.UDP && key.SrcPort-FirstPeerPort < PeerPorts {
+		// Any other reflector would ignore this agent, which would pass for loss.
+		if t := c.targets.byKey[targetKey{addr: netip.AddrPortFrom(key.Dst, key.DstPort)}]; t != nil && t.src == key.Src {
+			return t
+		}
+		return nil
+	}
+	by := slices.IndexFunc(methods[:], func(m method) bool {
+		return m.proto == key.Proto && (m.port == key.DstPort || m.proto == evidence.ICMP)
+	})
+	if by < 0 || key.SrcPort-FirstPort >= portCount {
+		return nil
+	}
+	suits := func(t *target) bool {
+		return t.role == watched && t.alive && t.host.Addr == key.Dst && t.src == key.Src && int(t.method) == by
+	}
+	if at := slices.IndexFunc(c.targets.list, suits); at >= 0 {
+		return c.targets.list[at]
+	}
+	for _, pin := range c.orders.focus.Pins {
+		if f := c.orders.pinned[pin]; f != nil && suits(f.target) {
+			return f.target
+		}
+	}
+	t := c.unlistedTarget(key)
+	t.method, t.rationed = uint8(by), uint8(by) == datagramMethod
+	return t
+}
+
+// unlistedTarget returns a target that gets no flows of its own. Those that it is given go when no order names them.
+func (c *Core) unlistedTarget(key evidence.Flow) *target {
+	t := &target{unlisted: true, src: key.Src, host: c.graph.Host(key.Dst), port: key.SrcPort, search: search{alive: true}}
+	t.queued = true // It never leaves this state, so it is never served.
+	c.newDest(t)
+	return t
+}
+
+// sendsFrom reports whether the host has an address.
+func (c *Core) sendsFrom(addr netip.Addr) bool {
+	if c.cfg.Holds != nil {
+		return c.cfg.Holds(addr)
+	}
+	return slices.Contains(c.cfg.Addrs, addr)
+}
