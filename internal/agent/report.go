@@ -78,7 +78,7 @@ func (c *Core) Flush(now clock.Time) *evidence.Batch {
 		r.helloAt = now.Add(helloEvery)
 		b.Hello = &evidence.Hello{
 			Site: c.cfg.Site, Addrs: c.cfg.Addrs, Rate: c.cfg.Rate, ReflectPort: c.cfg.ReflectPort, Weights: shares(c.targets.own),
-			Shuns: c.report.shuns,
+			Shuns: c.report.shuns, Pins: true,
 		}
 	}
 	c.collect(b)

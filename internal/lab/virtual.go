@@ -54,6 +54,8 @@ type Virtual struct {
 	Paused func(second float64) bool
 	// Restart, if set, is offered each agent's first settings at every whole second. The agent restarts with them if it returns true.
 	Restart func(second float64, agent int, config *agent.Config) bool
+	// KeepsFlows, if set, says whether an agent that restarts finds its file of flows, as a real one does. Otherwise that is lost.
+	KeepsFlows func(second float64, agent int) bool
 	// Log, if set, gets progress.
 	Log *slog.Logger
 }
@@ -189,14 +191,20 @@ func (r *virtualRun) drainSpool() error {
 	return nil
 }
 
-func (r *virtualRun) restart(now clock.Time) {
+func (r *virtualRun) restart(now clock.Time) error {
 	for i, h := range r.hosts {
 		if config := h.config; r.Restart(r.result.Seconds, i, &config) {
 			r.result.Fleet.Sent += h.core.Sent()
 			config.Incarnation += uint64(now)
-			h.start(config, now)
+			stopped := h.core
+			if h.start(config, now); r.KeepsFlows != nil && r.KeepsFlows(r.result.Seconds, i) {
+				if err := passFlows(stopped, h.core); err != nil {
+					return err
+				}
+			}
 		}
 	}
+	return nil
 }
 
 // step runs the agents side by side, and then all that they share in a fixed order.
@@ -205,7 +213,9 @@ func (r *virtualRun) step(now clock.Time) error {
 		return nil
 	}
 	if r.Restart != nil && now.Sub(VirtualStart)%time.Second == 0 {
-		r.restart(now)
+		if err := r.restart(now); err != nil {
+			return err
+		}
 	}
 	down := r.during(r.Down)
 	parallel.Each(r.Cores, len(r.lanes), func(_, i int) { r.lanes[i].step(now, r.lanes) })

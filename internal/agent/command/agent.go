@@ -54,7 +54,7 @@ type Agent struct {
 	cli.Cluster
 	Site string `required:"" placeholder:"NAME" help:"The site that this host is in."`
 	Name string `required:"" placeholder:"NAME" help:"A name that no other agent has."`
-	Data string `required:"" placeholder:"DIR" help:"Where results wait until the cluster has them."`
+	Data string `required:"" placeholder:"DIR" help:"Where results wait until the cluster has them, and flows are kept for the next start."`
 	ProbeFlags
 	ReflectPort uint16 `default:"8620" placeholder:"PORT" help:"The UDP port for other agents' STAMP probes, or 0 for none."`
 	SpoolMB     uint32 `name:"spool-mb" default:"256" placeholder:"N" help:"Probing pauses while this many megabytes wait."`
@@ -100,7 +100,9 @@ func (c *Agent) Run(ctx context.Context) error {
 		slog.Warn("some targets are left out: they repeat, are forbidden, have no route, or are more than --rate can watch", "count", left)
 	}
 	recall.Uplink = up
-	err = agent.Run(ctx, core, conn, &recall, agent.TickFor(c.Rate))
+	saver := agent.KeepFlows(core, &recall, c.Data, slog.Default())
+	err = agent.Run(ctx, core, conn, saver, agent.TickFor(c.Rate))
+	saver.Close()
 	return errors.Join(err, drain(up))
 }
 
