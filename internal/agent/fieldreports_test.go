@@ -156,6 +156,7 @@ func TestField06FlowsThatAFirewallBlocksAreReplaced(t *testing.T) {
 	w, a := watch(t, small(6), 15)
 	blocked := map[evidence.Flow]bool{}
 	for _, f := range a.defs {
+		f.Size = 0 // no header holds it
 		blocked[f.Mirror()] = true
 	}
 	w.dropFrom(func(_ clock.Time, p *packet.Packet) bool { return blocked[p.Flow] })
@@ -261,6 +262,7 @@ func TestField11FlowLabelIsPartOfTheFlow(t *testing.T) {
 		w.runUntil(25)
 		requireClean(t, w, a)
 		f := a.defs[0]
+		f.Size = 0 // no header holds it
 		others := count(log, 0, 25, func(p sentPacket) bool { return p.flow.SrcPort == f.SrcPort && p.flow.Dst == f.Dst && p.flow != f })
 		if f.Label == 0 || others > 0 {
 			t.Errorf("flow %+v went out %d times with other fields", f, others)

@@ -101,7 +101,7 @@ func (c *Core) gateFor(j *job, ttl int) gate {
 	}
 	if j.urgent && (ttl == j.end || j.kind != spot && ttl >= j.start) {
 		// These may reach the target, like an ordered probe.
-		return gate{own: c.targetToll(t, t.host, focusPriority), payer: t.payer(), maxWait: time.Second}
+		return gate{own: c.targetToll(t, t.host, focusPriority), payer: j.flow.payer(), maxWait: time.Second}
 	}
 	if ttl == 0 || j.end == 0 && (length != 0 && ttl >= length || length == 0 && t.alive && j.top == c.firstTTL(j)) {
 		return c.targetGate(j)
@@ -123,7 +123,7 @@ func (c *Core) gateFor(j *job, ttl int) gate {
 
 func (c *Core) targetGate(j *job) gate {
 	t := j.flow.target
-	g := gate{own: c.targetToll(t, t.host, tracePriority), maxWait: max(jobLasts, c.maxWait(j)), payer: t.payer()}
+	g := gate{own: c.targetToll(t, t.host, tracePriority), maxWait: max(jobLasts, c.maxWait(j)), payer: j.flow.payer()}
 	if g.own.interval > crowded || c.orders.covered {
 		g.spacing = c.staggered(&t.spacing, g.own.interval)
 		g.spacing.slack = longestTick

@@ -56,6 +56,7 @@ type Agent struct {
 	Name string `required:"" placeholder:"NAME" help:"A name that no other agent has."`
 	Data string `required:"" placeholder:"DIR" help:"Where results wait until the cluster has them, and flows are kept for the next start."`
 	ProbeFlags
+	KindFlags
 	ReflectPort uint16 `default:"8620" placeholder:"PORT" help:"The UDP port for other agents' STAMP probes, or 0 for none."`
 	SpoolMB     uint32 `name:"spool-mb" default:"256" placeholder:"N" help:"Probing pauses while this many megabytes wait."`
 }
@@ -77,6 +78,9 @@ func (c *Agent) Run(ctx context.Context) error {
 	if cfg.Addrs, err = rawsock.Addrs(firstAddrs(cfg.Targets)); err != nil {
 		return fmt.Errorf("list this host's addresses: %w", err)
 	}
+	if cfg.Kinds, err = c.kinds(hostMTU(cfg.Addrs)); err != nil {
+		return err
+	}
 	conn, err := rawsock.Open(rawsock.Options{FirstPort: agent.FirstPort, ReflectPort: c.ReflectPort, Rate: c.Rate})
 	if err != nil {
 		return err
@@ -95,7 +99,8 @@ func (c *Agent) Run(ctx context.Context) error {
 		return err
 	}
 	core := agent.NewCore(cfg, clock.Now())
-	slog.Info("agent started", "name", c.Name, "site", c.Site, "addrs", cfg.Addrs, "targets", core.Watched(), "rate", c.Rate)
+	slog.Info("agent started", "name", c.Name, "site", c.Site, "addrs", cfg.Addrs, "targets", core.Watched(), "rate", c.Rate,
+		"full_size", cfg.Kinds.FullSize, "full_share", c.FullShare, "also_probe", c.AlsoProbe)
 	if left := len(cfg.Targets) - core.Watched(); left > 0 {
 		slog.Warn("some targets are left out: they repeat, are forbidden, have no route, or are more than --rate can watch", "count", left)
 	}

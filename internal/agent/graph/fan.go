@@ -77,6 +77,8 @@ type Edge struct {
 	Dest *Dest
 	// Kept counts the flows across it that are probed end to end.
 	Kept int32
+	// Carried is set once a padded probe has crossed it.
+	Carried bool
 
 	flows           int32
 	nextIn, nextOut *Edge

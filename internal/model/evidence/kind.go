@@ -27,6 +27,9 @@ func OfDSCP(dscp uint8) Kind { return firstClass + Kind(dscp&MaxDSCP) }
 // DSCP returns the class that the flow's packets are marked with.
 func (f *Flow) DSCP() uint8 { return f.Class >> 2 }
 
+// Class returns the traffic class byte of a kind that OfDSCP gave, and 0 for any other.
+func (k Kind) Class() uint8 { return uint8(max(k, firstClass)-firstClass) << 2 }
+
 // Has reports whether the flow's packets are of the kind.
 func (k Kind) Has(f *Flow) bool {
 	switch k {

@@ -1,0 +1,126 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+
+	"hopscope/internal/agent/graph"
+	"hopscope/internal/model/evidence"
+)
+
+// Defaults and limits of Kinds.
+const (
+	// DefaultFullSize is Ethernet's MTU, which most transit traffic is cut to.
+	DefaultFullSize = 1500
+	// DefaultFullShare is weighed in journal/which-flows-are-large.md.
+	DefaultFullShare = 0.25
+	// MinFullSize is the least MTU of IPv6, which tunnels take care to carry.
+	MinFullSize, MaxFullSize = 1280, 9216
+	MaxExtraKinds            = 8
+	// NoPadding is the FullShare that pads no flow.
+	NoPadding = -1
+)
+
+// Kinds says what an agent sends beside the smallest probes of class 0. Its zero value holds the defaults.
+type Kinds struct {
+	// FullSize is the length of a padded probe's IP packet.
+	FullSize int
+	// FullShare of the TCP flows are padded.
+	FullShare float64
+	// Extra lists the classes, and UDP, that each get flows of their own.
+	Extra []evidence.Kind
+}
+
+func (k Kinds) withDefaults() Kinds {
+	return Kinds{cmp.Or(k.FullSize, DefaultFullSize), cmp.Or(k.FullShare, DefaultFullShare), k.Extra}
+}
+
+// extras is how the agent's flows of extra kinds are coming on.
+type extras struct {
+	// cursor goes round the targets. held is how many flows each kind had at the last review.
+	cursor int
+	held   [MaxExtraKinds]int
+}
+
+// isExtra reports whether f differs from the flows by which its target is watched.
+func (f *flow) isExtra() bool {
+	return f.key.Class != 0 || f.target.role == watched && f.key.Proto == evidence.UDP && f.target.method != datagramMethod
+}
+
+// rationed reports whether f is answered by ICMP errors, which hosts ration.
+func (f *flow) rationed() bool {
+	return f.target.rationed || f.key.Proto == evidence.UDP && f.target.role == watched
+}
+
+// payer is f's destination, if that rations its answers to each asker.
+func (f *flow) payer() *graph.Host {
+	if f.rationed() {
+		return f.target.host
+	}
+	return nil
+}
+
+// reviewExtras traces more flows of each extra kind that is short of its share: a fifth of all, and half for all kinds together.
+func (c *Core) reviewExtras() {
+	kinds := c.cfg.Kinds.Extra
+	for i, kind := range kinds {
+		held := 0
+		for _, f := range c.flows.list {
+			if f.target.role == watched && kind.Has(&f.key) {
+				held++
+			}
+		}
+		short := int(float64(c.flows.probed)*min(0.2, 0.5/float64(len(kinds)))) + 1 - held
+		// A kind that nothing answers must not use up the budget for mapping.
+		most := 2
+		if held > c.extras.held[i] {
+			most += int(c.cfg.Rate / 32)
+		}
+		c.extras.held[i] = held
+		c.startExtras(kind, min(short, most))
+	}
+}
+
+func (c *Core) startExtras(kind evidence.Kind, count int) {
+	targets := c.targets.list
+	for looked := 0; count > 0 && looked < 2*len(targets) && c.tracer.hasRoom(); looked++ {
+		c.extras.cursor = (c.extras.cursor + 1) % len(targets)
+		t := targets[c.extras.cursor]
+		if t.role != watched || !t.alive || living(t) == 0 || len(t.flows) >= maxFlowsTo(t)/2 {
+			continue
+		}
+		method := t.method
+		if kind == evidence.Datagrams {
+			method = datagramMethod
+		}
+		f := c.newFlowBy(t, method)
+		f.key.Class = kind.Class()
+		c.startJob(f, spare, false)
+		count--
+	}
+}
+
+// finishExtra keeps a flow of an extra kind if its target answered. One that ends nearer was refused by a firewall.
+func (c *Core) finishExtra(j *job, path graph.Path) {
+	f, t := j.flow, j.flow.target
+	if path.Reached() && len(path)-1 >= t.length && f.key.Dst == t.host.Addr {
+		f.usualRTT, f.slowest = j.hops[j.end].rtt, j.hops[j.end].rtt
+		c.keepTraced(j, path)
+	}
+}
+
+// newFlowLike returns a new flow of the same kind as another. Its padding waits for proof that its path carries that.
+func (c *Core) newFlowLike(of *flow) *flow {
+	t := of.target
+	method := t.method
+	if of.isExtra() && of.key.Proto == evidence.UDP {
+		method = datagramMethod
+	}
+	f := c.newFlowBy(t, method)
+	// Only a small flow can tell a sick target from one that drops padded probes.
+	hasSmall := slices.ContainsFunc(t.flows, func(g *flow) bool { return g.key.Size == 0 })
+	if f.key.Class, f.padding.chosen = of.key.Class, true; hasSmall {
+		f.padding.wanted = of.key.Size
+	}
+	return f
+}

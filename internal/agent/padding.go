@@ -1,0 +1,238 @@
+package agent
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"hopscope/internal/agent/graph"
+	"hopscope/internal/agent/packet"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
+
+// Bit errors and MTU holes spare small packets, so some flows are padded. These always hold:
+//
+//   - Only TCP is padded. Its replies stay small, so harm to padded flows alone lies on their way out.
+//   - Only probes that become results are padded. No router hashes a length, so a small trace shows the path, even across a hole.
+//   - A flow is padded only on a path that has carried padding. Whatever has always dropped it is no fault.
+//   - A router that says "too big" is obeyed, as a host's traffic would obey it.
+
+// padding is a flow's part in that.
+type padding struct {
+	// wanted is the size that a new flow is to prove, once chosen is set. It has sent tries probes, the first at began and the last at sent.
+	chosen      bool
+	tries       uint8
+	wanted      uint16
+	began, sent clock.Time
+	// mtu is what the path is said to take, until mtuUntil.
+	mtu      uint16
+	mtuUntil clock.Time
+	// carriedAt is when the flow was last seen to work.
+	carriedAt clock.Time
+}
+
+const (
+	// proofTries leaves 3 flows in 100 small on a path that loses 30% of large packets.
+	proofTries = 3
+	// mtuLasts is as in Linux and RFC 1191.
+	mtuLasts = 10 * time.Minute
+	// leastMTU is that of IPv4.
+	leastMTU = 68
+)
+
+// trace advances j, and reports whether it is ready to finish.
+func (c *Core) trace(j *job) bool {
+	f := j.flow
+	if f.padding.began == 0 || f.path != nil {
+		if done := j.urgent && c.rush(j) || !j.urgent && c.step(j); !done || !c.needsProof(j) {
+			return done
+		}
+		f.key.Size, f.padding.began = f.padding.wanted, c.now
+	}
+	return c.prove(j)
+}
+
+// needsProof decides whether the flow that j has traced is to be padded, and reports whether its path must first carry a padded probe.
+func (c *Core) needsProof(j *job) bool {
+	f, p := j.flow, &j.flow.padding
+	isNew := j.kind == first || j.kind == spare || j.kind == sibling
+	if !isNew || c.surveying || f.key.Size != 0 || f.key.Proto != evidence.TCP || f.target.role != watched {
+		return false
+	}
+	if !p.chosen && !f.isExtra() && c.choose(j) {
+		p.wanted = uint16(c.cfg.Kinds.FullSize)
+	}
+	if p.wanted != 0 && f.dead() && carried(c.path(j)) {
+		f.key.Size = p.wanted // It is the sibling of a dead flow, and may well die too.
+		return false
+	}
+	return p.wanted != 0 && j.end != 0
+}
+
+// design picks one of the ways to choose large flows that are being compared.
+var design = os.Getenv("KINDS_DESIGN")
+
+func (c *Core) choose(j *job) bool {
+	share := c.cfg.Kinds.FullShare
+	switch design {
+	case "0":
+		return false
+	case "50":
+		share = 0.5
+	case "100":
+		share = 1
+	case "cover":
+		for near, far := range c.path(j).Links {
+			if e := near.Edge(far); !far.End && (e == nil || !e.Carried) && !c.farCarried(far) {
+				return true
+			}
+		}
+		share = 0.15
+	}
+	return c.rng.Float64() < share
+}
+
+func (c *Core) farCarried(far *graph.Node) bool {
+	return slices.ContainsFunc(c.flows.list, func(f *flow) bool { return f.key.Size != 0 && f.path.At(int(far.TTL)) == far })
+}
+
+// prove sends j's flow padded probes until one is answered, and reports whether that is settled. If none is, the flow stays small.
+func (c *Core) prove(j *job) bool {
+	f, p := j.flow, &j.flow.padding
+	if f.heard >= p.began {
+		f.misses = 0
+		c.noteCarried(f, c.path(j))
+		return true
+	}
+	if c.now.Sub(p.sent) >= c.patience(j) {
+		if p.tries == proofTries {
+			f.key.Size = 0
+			return true
+		}
+		if g := (gate{own: c.targetToll(f.target, f.target.host, tracePriority)}); g.wait(c.now) == 0 && c.affords(j) {
+			if g.charge(c.now); !j.urgent {
+				c.spendOnMapping()
+			}
+			p.tries, p.sent = p.tries+1, c.now
+			c.launch(f, 0, sounding)
+		}
+	}
+	c.sleep(j, max(0, j.hops[j.end].rtt-c.now.Sub(p.sent)))
+	return false
+}
+
+func (c *Core) noteCarried(f *flow, path graph.Path) {
+	f.padding.carriedAt = c.now
+	for near, far := range path.Links {
+		if e := near.Edge(far); e != nil {
+			e.Carried = true
+		}
+	}
+}
+
+// carried reports whether path reaches its destination by links that have all carried padded probes.
+func carried(path graph.Path) bool {
+	for near, far := range path.Links {
+		if e := near.Edge(far); e == nil || !e.Carried {
+			return false
+		}
+	}
+	return path.Reached()
+}
+
+// reviewPadding notes the links that carry padded flows, and gives up a flow that died as it moved onto one that never has.
+func (c *Core) reviewPadding() {
+	for _, f := range slices.Backward(c.flows.list) {
+		switch {
+		case f.key.Size == 0:
+		case f.misses == 0 && f.heard > f.movedAt.Add(time.Second):
+			c.noteCarried(f, f.path)
+		case f.dead() && f.padding.carriedAt < f.movedAt && f.path.Reached() && !carried(f.path):
+			c.retire(f)
+		}
+	}
+}
+
+// padLength is the length of f's padded probes now.
+func (c *Core) padLength(f *flow) int {
+	if c.now < f.padding.mtuUntil {
+		return int(f.padding.mtu)
+	}
+	return int(f.key.Size)
+}
+
+// pad lengthens the probe in the buffer if it is one that must be like its flow's traffic, and returns the bytes added.
+func (c *Core) pad(f *flow, why purpose) uint16 {
+	if f.key.Size == 0 || f.key.Proto != evidence.TCP || why != endToEnd && why != check && why != sounding {
+		return 0
+	}
+	short := len(c.buf)
+	c.buf = packet.PadSegment(c.buf, c.padLength(f))
+	added := uint16(len(c.buf) - short)
+	if added != 0 && !slices.Contains(c.paddings, added) {
+		const most = 16
+		c.paddings = append(c.paddings[max(0, len(c.paddings)-most+1):], added)
+	}
+	return added
+}
+
+// unpad gives a TCP reply the acknowledgement that it would bear, had its probe not been padded.
+// A reset counts the padding in. Of listeners, only some do.
+func (c *Core) unpad(h *hostReply) {
+	acknowledges := func(added uint16) bool {
+		seq := h.ack - 1 - uint32(added)
+		p := c.inflight.find(uint16(seq), func(f *flow) bool { return c.isOwnSYN(h.flow.Mirror(), seq, &f.key) })
+		return p != nil && (p.padded == added || added == 0 && h.tcpFlags&packet.SYN != 0)
+	}
+	if h.flow.Proto != evidence.TCP || len(c.paddings) == 0 || acknowledges(0) {
+		return
+	}
+	if i := slices.IndexFunc(c.paddings, acknowledges); i >= 0 {
+		h.ack -= uint32(c.paddings[i])
+		h.id = uint16(h.ack - 1)
+	}
+}
+
+// heedTooBig reports whether p says that a packet was too big. If that was a probe, the flows across p's sender shrink.
+// They do not wait to be told themselves, since routers ration such errors.
+func (c *Core) heedTooBig(p *packet.Packet) bool {
+	mtu, tooBig := p.NextHopMTU()
+	if !tooBig {
+		return false
+	}
+	asked := c.matchError(p, &reply{from: p.Flow.Src})
+	if asked == nil || asked.padded == 0 {
+		return true
+	}
+	if length := packet.SYNLen(p.Flow.Src.Is6()) + int(asked.padded); mtu < leastMTU || mtu >= length {
+		mtu = min(MinFullSize, length*7/8) // It gives no figure that makes sense.
+	}
+	flows := []*flow{asked.flow}
+	for _, f := range c.flows.list {
+		if f.key.Size != 0 && slices.ContainsFunc(f.path[1:], func(n *graph.Node) bool { return n != nil && n.Host.Addr == p.Flow.Src }) {
+			flows = append(flows, f)
+		}
+	}
+	c.shrink(flows, mtu)
+	return true
+}
+
+// shrink has flows keep under an MTU. Their longer probes that are still unreported are not measured, whatever their fate.
+func (c *Core) shrink(flows []*flow, mtu int) {
+	shrunk := false
+	for _, f := range flows {
+		if mtu < c.padLength(f) {
+			f.padding.mtu, f.padding.mtuUntil, shrunk = uint16(mtu), c.now.Add(mtuLasts), true
+		}
+	}
+	if !shrunk {
+		return
+	}
+	in := &c.inflight
+	for n := in.next - 1; in.holds(n); n-- {
+		if p := in.at(n); p.padded != 0 && packet.SYNLen(p.flow.key.Src.Is6())+int(p.padded) > c.padLength(p.flow) {
+			p.fate = unmeasured
+		}
+	}
+}
