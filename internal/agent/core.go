@@ -51,6 +51,7 @@ type Config struct {
 	ReflectPort uint16
 	// NoOptions keeps IP options out of all probes, so that there are no alias tests.
 	NoOptions bool
+	Kinds     Kinds
 }
 
 // Send hands a packet to the network and reports whether it left. It must not
@@ -94,6 +95,9 @@ type Core struct {
 	sessions sessions
 
 	identifier identifier
+	extras     extras
+	// paddings lists the numbers of bytes that probes have lately been padded by.
+	paddings []uint16
 }
 
 // NewCore returns an agent that starts at the given time.
@@ -110,7 +114,7 @@ func newCore(cfg Config, now clock.Time) *Core {
 		cfg.Rate = DefaultRate
 	}
 	c := &Core{cfg: cfg, now: now, graph: graph.New(), buf: make([]byte, 0, 256)}
-	c.cfg.Targets, c.self.began = nil, now
+	c.cfg.Targets, c.cfg.Kinds, c.self.began = nil, cfg.Kinds.withDefaults(), now
 	c.rng = rand.New(rand.NewPCG(cfg.Incarnation, hashName(cfg.Name)))
 	c.inflight.init(cfg.Rate, c.rng.Uint32())
 	c.flows.byRef = map[evidence.Ref]*flow{}
@@ -263,6 +267,8 @@ func (c *Core) upkeep() {
 		c.reportSprays()
 	}
 	c.reviewFlows()
+	c.reviewPadding()
+	c.reviewExtras()
 	c.expireSessions()
 	c.explore(every)
 	c.forgiveScouts(every)

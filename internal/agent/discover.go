@@ -87,6 +87,10 @@ func (c *Core) mayStart(started int) bool {
 
 func (c *Core) finishNewFlow(j *job, path graph.Path) {
 	f, t := j.flow, j.flow.target
+	if j.kind == spare && f.isExtra() {
+		c.finishExtra(j, path)
+		return
+	}
 	if f.blind {
 		if j.kind == first {
 			t.noteBlind(path)

@@ -43,6 +43,8 @@ type flow struct {
 	usualReplyTTL, odd uint8
 	// misses counts the probes lost in a row.
 	misses uint8
+	// due is the least priority of its next probe, which rises when it has missed a turn.
+	due priority
 	// late says that its last SYN-ACK may have been a repeat.
 	late bool
 	// halfOpen is the sequence number that ends the connection which its last SYN may have opened, or 0.
@@ -79,6 +81,7 @@ type flow struct {
 	promptedAt clock.Time
 	// tracedAt is when the last retrace began, and wantedAt when an order last named the flow.
 	keptAt, tracedAt, wantedAt clock.Time
+	padding                    padding
 }
 
 // warmth reads each cache line of the fields that every probe touches.

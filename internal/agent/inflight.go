@@ -43,6 +43,8 @@ type probe struct {
 	rtt  time.Duration
 	// senderSeq and reflectorSeq are the low bits of STAMP's counters.
 	senderSeq, reflectorSeq uint16
+	// padded is how many bytes were added to it.
+	padded uint16
 	// ttl is 0 for a probe aimed at the destination.
 	ttl     uint8
 	purpose purpose
@@ -151,7 +153,12 @@ func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
 	if why == identifying {
 		c.addStampsOption()
 	}
+	p.padded = c.pad(f, why)
 	left := c.send(p.sent, c.buf)
+	if !left && len(c.buf) > MinFullSize {
+		c.shrink([]*flow{f}, MinFullSize) // the host's own route may take less
+		return false
+	}
 	c.self.noteSend(f.key.Dst, left)
 	if f.target.unsendable = !left; !left {
 		return false

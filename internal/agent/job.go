@@ -168,7 +168,7 @@ func (c *Core) runJobs(roster *pace.Roster[*job]) {
 		j.wake = c.now.Add(time.Second)
 		switch f := j.flow; {
 		case f.job != j || f.retired || f.target.dropped:
-		case j.urgent && c.rush(j), !j.urgent && c.step(j):
+		case c.trace(j):
 			c.finish(j)
 		case c.now.Sub(j.started) < jobLasts || c.surveying:
 			roster.Set(j.slot, j.wake)

@@ -112,7 +112,7 @@ func (c *Core) sendWitness(p *probe) {
 		return
 	}
 	own := c.targetToll(f.target, f.target.host, tracePriority)
-	if g := (gate{own: own, spacing: toll{&f.target.spacing, own.interval, longestTick}, payer: f.target.payer()}); g.wait(c.now) == 0 {
+	if g := (gate{own: own, spacing: toll{&f.target.spacing, own.interval, longestTick}, payer: f.payer()}); g.wait(c.now) == 0 {
 		if g.charge(c.now); g.payer != nil {
 			g.payer.Ration.Ask(c.now)
 		}
@@ -166,7 +166,7 @@ func (c *Core) record(b *evidence.Batch, p *probe) bool {
 	if p.fate == awaited {
 		p.fate = lost
 	}
-	if p.ttl == 0 && f.target.rationed && !f.dead() {
+	if p.ttl == 0 && f.rationed() && !f.dead() {
 		f.target.host.Ration.Weigh(c.now, p.sent, p.fate == answered)
 	}
 	switch {

@@ -24,7 +24,7 @@ type stream struct {
 }
 
 // priority decides who gets a target's allowance when it is short.
-type priority int
+type priority int8
 
 const (
 	steadyPriority priority = iota
@@ -110,16 +110,20 @@ func (c *Core) probeEnds(flows []*flow, p priority) {
 		c.warmth += int(h.Strain)
 	}
 	for i, h := range hosts[:n] {
-		tolls[i] = c.targetToll(targets[i], h, p)
+		// Flows of one rate keep their order, so a short allowance would always refuse the same ones.
+		tolls[i] = c.targetToll(targets[i], h, max(p, flows[i].due))
 	}
 	for i, t := range tolls[:n] {
 		free := t.allowance.Wait(c.now, t.interval, t.slack) == 0 && targets[i].spacing.Wait(c.now, t.interval, 0) == 0
+		if flows[i].due = steadyPriority; !free {
+			flows[i].due = focusPriority
+		}
 		// Traces, witnesses and then orders get the last of a ration.
-		if !free || !c.canSend() || targets[i].rationed && hosts[i].Ration.Wait(c.now, int(tracePriority-p)) > 0 {
+		if !free || !c.canSend() || flows[i].rationed() && hosts[i].Ration.Wait(c.now, int(tracePriority-p)) > 0 {
 			continue
 		}
 		why := endToEnd
-		if targets[i].rationed && !hosts[i].Ration.Ask(c.now) {
+		if flows[i].rationed() && !hosts[i].Ration.Ask(c.now) {
 			why = sounding
 		}
 		if c.launch(flows[i], 0, why) {

@@ -49,7 +49,7 @@ type hostReply struct {
 // gather is Receive, but may leave the packet for matchGathered.
 func (c *Core) gather(at clock.Time, ipPacket []byte, send Send) {
 	var p packet.Packet
-	if p.Parse(ipPacket) != nil || !p.Verify() {
+	if p.Parse(ipPacket) != nil || !p.Verify() || c.heedTooBig(&p) {
 		return
 	}
 	switch g := &c.gathered; p.Kind {
@@ -84,6 +84,7 @@ func (c *Core) matchGathered() {
 	}
 	for i := range replies {
 		h := &replies[i]
+		c.unpad(h)
 		asked := c.inflight.find(h.id, func(f *flow) bool {
 			return answers(&h.flow, &f.key) || h.flow.Proto == evidence.TCP && c.isOwnSYN(h.flow.Mirror(), h.ack-1, &f.key)
 		})

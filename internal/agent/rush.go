@@ -61,7 +61,7 @@ func (c *Core) roomForSibling(t *target, count int) bool {
 }
 
 func (c *Core) startSibling(of *flow) {
-	f := c.newFlow(of.target)
+	f := c.newFlowLike(of)
 	if f.sibling, f.slowest = true, of.slowest; of.pattern && of.key.Src == f.key.Src && of.key.Dst == f.key.Dst {
 		f.key = of.key
 	}

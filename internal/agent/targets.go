@@ -74,14 +74,6 @@ func (t *target) noteLength(path graph.Path) {
 	}
 }
 
-// payer is t's host, if that rations its answers to each asker.
-func (t *target) payer() *graph.Host {
-	if t.rationed {
-		return t.host
-	}
-	return nil
-}
-
 type targetSet struct {
 	own       []plan.Target
 	list      []*target
