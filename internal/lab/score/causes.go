@@ -36,27 +36,13 @@ func (j *Judge) Covers(p *verdict.Place, e *scenario.Event) Outcome {
 	return outcome
 }
 
-// noticed reports whether a verdict that appeared within noticeS of a fault's start may be about it.
-func (j *Judge) noticed(e *scenario.Event, history []verdict.Line) bool {
-	alone := !slices.ContainsFunc(j.view.Scenario.Events, func(other scenario.Event) bool {
-		return other != *e && symptom(&other) != "" && span{other.AtS, end(&other)}.meets(span{e.AtS, e.AtS + noticeS})
-	})
-	weighed := map[string]bool{}
-	for _, line := range history {
-		for i := 0; line.AtS >= e.AtS && line.AtS <= e.AtS+noticeS && i < len(line.Verdicts); i++ {
-			v := &line.Verdicts[i]
-			key := v.ID + v.Claim()
-			if v.State == verdict.Cleared || v.Symptom != symptom(e) || weighed[key] {
-				continue
-			}
-			weighed[key] = true
-			places := append([]verdict.Place{v.Place}, v.Candidates...)
-			if alone || slices.ContainsFunc(places, func(p verdict.Place) bool { return p.Scope != "" && j.Covers(&p, e) != FalseBlame }) {
-				return true
-			}
-		}
+// trafficAcross returns the largest share of traffic that any of a fault's links carries as it starts, out or back.
+func (j *Judge) trafficAcross(e *scenario.Event) (share float64) {
+	view := j.surveyAt(e.AtS)
+	for _, l := range j.view.Affected(e) {
+		share = max(share, view.Use(l).Traffic, view.Use(l).Replies)
 	}
-	return false
+	return share * cmp.Or(e.FlowShare, 1)
 }
 
 // Causes counts the faults by their ceiling's cause, one line each, most misses first.

@@ -57,12 +57,21 @@ type Fault struct {
 	IDs []string `json:"ids,omitempty"`
 	// Why explains a miss.
 	Why string `json:"why,omitempty"`
-	// Unnoticed is set if it had no verdict of any kind in its first 30 s.
+	// Unnoticed is set if it lay in the way of 0.01% of traffic, and had no verdict of any kind in its first 30 s.
 	Unnoticed bool `json:"unnoticed,omitempty"`
-	// FalseAllClear says which verdict was cleared, or went, while it lasted and no other was open for it.
+	// FalseAllClear says which verdict was cleared, or went, while it lasted.
 	FalseAllClear string `json:"false_all_clear,omitempty"`
 	// Stuck says which verdict was still open 60 s after its repair, though probes crossed it.
 	Stuck string `json:"stuck,omitempty"`
+	// ClearedInPause is set if it flaps, and had no open verdict left as this spell paused.
+	ClearedInPause bool `json:"cleared_in_pause,omitempty"`
+	// SecondID lists its verdicts if it had several, and Unmerged is set unless they were all merged into one.
+	// These and the times are set on the first event of a fault that changes or flaps.
+	SecondID string `json:"second_id,omitempty"`
+	Unmerged bool   `json:"unmerged,omitempty"`
+	// Since and Ended are set if a verdict named it alone, and Ended only if that cleared.
+	Since *Stamp `json:"since,omitempty"`
+	Ended *Stamp `json:"ended,omitempty"`
 	// Ceiling is set where it has been worked out.
 	Ceiling *Ceiling `json:"ceiling,omitempty"`
 }
@@ -71,6 +80,7 @@ type Fault struct {
 type Report struct {
 	Faults []Fault `json:"faults"`
 	Claims []Claim `json:"claims"`
+	Strays []Stray `json:"strays,omitempty"`
 	// Seconds is the time that the history covers.
 	Seconds float64 `json:"seconds"`
 }
@@ -83,6 +93,10 @@ type Judge struct {
 	// NoMirrors says that agents did not trace each other, so links that only
 	// such traces would cross count as unseen.
 	NoMirrors bool
+	// Watched says that agents probed and reported throughout, except in Outages. Otherwise a verdict
+	// which says that nobody watches its place is believed, and may stay open.
+	Watched bool
+	Outages []Outage
 
 	view    *survey.Map
 	surveys map[float64]*survey.Survey
@@ -109,13 +123,17 @@ func (j *Judge) Score(history []verdict.Line) Report {
 	for i := range report.Claims {
 		j.judge(&report.Claims[i], faults, report.Seconds)
 	}
+	t := j.track(history)
+	t.judgeLives(faults, report.Seconds)
+	t.judgeTimes(faults, startOf(history))
+	report.Claims, report.Strays = t.judgeNetworks(report.Claims), t.strays()
 	for i, fault := range faults {
 		if !survey.IsFault(&events[i]) || events[i].AtS >= j.view.Scenario.DurationS {
 			continue
 		}
 		fault.Event, fault.What = events[i], j.describe(&events[i])
-		fault.Unnoticed = (!fault.Found || fault.TimeS > noticeS) && !j.noticed(&events[i], history)
-		if fault.FalseAllClear, fault.Stuck = j.followEnd(&events[i], history); !fault.Found {
+		fault.Unnoticed = (!fault.Found || fault.TimeS > noticeS) && !t.noticed(i) && j.trafficAcross(&events[i]) >= plainTraffic
+		if !fault.Found {
 			fault.Why = j.whyMissed(&events[i], history)
 		}
 		report.Faults = append(report.Faults, fault)

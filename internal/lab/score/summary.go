@@ -25,8 +25,17 @@ type Summary struct {
 	Vague       int `json:"vague"`
 	FalseBlame  int `json:"false_blame"`
 	// FalseAllClear and Stuck count the faults that have one.
-	FalseAllClear int `json:"false_all_clear"`
-	Stuck         int `json:"stuck"`
+	FalseAllClear  int `json:"false_all_clear"`
+	Stuck          int `json:"stuck"`
+	ClearedInPause int `json:"cleared_in_pause"`
+	// SecondID faults had several verdicts, and for Unmerged of them those were not all merged into one.
+	SecondID int `json:"second_id"`
+	Unmerged int `json:"unmerged"`
+	// InCalm verdicts appeared while nothing was wrong. Astray ones appeared beside a fault, and never covered it.
+	InCalm int    `json:"in_calm"`
+	Astray int    `json:"astray"`
+	Since  Stamps `json:"since"`
+	Ended  Stamps `json:"ended"`
 	// Nameable faults have a name at their ceiling, and Reached of those were named in time.
 	Nameable int `json:"nameable,omitempty"`
 	Reached  int `json:"reached,omitempty"`
@@ -46,6 +55,7 @@ type Summary struct {
 func (r *Report) Add(other Report) {
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Claims = append(r.Claims, other.Claims...)
+	r.Strays = append(r.Strays, other.Strays...)
 	r.Seconds += other.Seconds
 }
 
@@ -65,10 +75,14 @@ func (r *Report) Summary() Summary {
 		s.SlowToClear += count(f.ClearS > 30)
 		s.FalseAllClear += count(f.FalseAllClear != "")
 		s.Stuck += count(f.Stuck != "")
+		s.Unnoticed += count(f.Unnoticed)
+		s.ClearedInPause += count(f.ClearedInPause)
+		s.SecondID, s.Unmerged = s.SecondID+count(f.SecondID != ""), s.Unmerged+count(f.Unmerged)
+		s.Since.add(f.Since)
+		s.Ended.add(f.Ended)
 		if c := f.Ceiling; c != nil {
 			s.Nameable, s.Reached = s.Nameable+count(c.Nameable), s.Reached+count(c.Nameable && f.InTime())
 			s.Narrowable, s.Narrowed = s.Narrowable+count(c.Single), s.Narrowed+count(c.Single && f.InTime() && f.Single)
-			s.Unnoticed += count(f.Unnoticed && c.Traffic >= plainTraffic)
 		}
 		if f.Found {
 			times = append(times, f.TimeS)
@@ -78,6 +92,9 @@ func (r *Report) Summary() Summary {
 		s.Right += count(c.Outcome == Right)
 		s.Vague += count(c.Outcome == Vague)
 		s.FalseBlame += count(c.Outcome == FalseBlame)
+	}
+	for _, stray := range r.Strays {
+		s.InCalm, s.Astray = s.InCalm+count(stray.Calm), s.Astray+count(!stray.Calm)
 	}
 	slices.Sort(times)
 	percentile := func(p int) *float64 {
@@ -141,6 +158,31 @@ func (r *Report) Problems() []string {
 	return lines
 }
 
+// Blemishes returns a line for each lesser flaw: one that misleads, but neither blames falsely nor hides a fault for good.
+func (r *Report) Blemishes() (lines []string) {
+	note := func(shows bool, format string, args ...any) {
+		if shows {
+			lines = append(lines, fmt.Sprintf(format, args...))
+		}
+	}
+	for _, f := range r.Faults {
+		note(f.SecondID != "", "SECOND ID %s: %s", f.What, f.SecondID)
+		note(f.ClearedInPause, "CLEARED IN A PAUSE after %s", f.What)
+		note(f.Unnoticed, "UNNOTICED %s: no verdict in %d s", f.What, noticeS)
+		if f.Since.wrong() {
+			note(true, "WRONG SINCE %s: off by %+.1f s", f.What, f.Since.ErrorS)
+		}
+		if f.Ended.wrong() {
+			note(true, "WRONG END %s: off by %+.1f s", f.What, f.Ended.ErrorS)
+		}
+	}
+	for _, s := range r.Strays {
+		note(s.Calm, "IN CALM %s", s.Said)
+		note(!s.Calm, "ASTRAY %s", s.Said)
+	}
+	return lines
+}
+
 // Figures gives the summary in a few lines.
 func (r *Report) Figures() []string {
 	s := r.Summary()
@@ -149,18 +191,20 @@ func (r *Report) Figures() []string {
 		fmt.Sprintf("claims: %d right, %d vague, %d false blame", s.Right, s.Vague, s.FalseBlame),
 		fmt.Sprintf("seconds to verdict: p50 %s, p90 %s, p99 %s, max %s", s.Time(s.P50), s.Time(s.P90), s.Time(s.P99), s.Time(s.Max)),
 	}
-	if s.FalseAllClear+s.Stuck > 0 {
-		lines = append(lines, fmt.Sprintf("ends: %d false all-clear, %d still open %d s after the repair", s.FalseAllClear, s.Stuck, graceS))
-	}
+	lines = append(lines,
+		fmt.Sprintf("ends: %d false all-clear, %d still open %d s after the repair, %d cleared in a pause", s.FalseAllClear, s.Stuck, graceS, s.ClearedInPause),
+		fmt.Sprintf("faults with a second id: %d, of them never merged: %d; with no verdict in %d s: %d", s.SecondID, s.Unmerged, noticeS, s.Unnoticed),
+		fmt.Sprintf("verdicts in calm: %d; beside a fault that they never covered: %d", s.InCalm, s.Astray),
+		fmt.Sprintf("since: %v; ended: %v", s.Since, s.Ended))
 	if causes := r.Causes(); len(causes) > 0 {
-		lines = append(lines, fmt.Sprintf("against the ceiling: named %d of %d, as one link %d of %d; with no verdict in %d s: %d",
-			s.Reached, s.Nameable, s.Narrowed, s.Narrowable, noticeS, s.Unnoticed), "  "+strings.Join(causes, "\n  "))
+		lines = append(lines, fmt.Sprintf("against the ceiling: named %d of %d, as one link %d of %d",
+			s.Reached, s.Nameable, s.Narrowed, s.Narrowable), "  "+strings.Join(causes, "\n  "))
 	}
 	return lines
 }
 
 // Write prints the problems, then the figures.
 func (r *Report) Write(w io.Writer) error {
-	_, err := fmt.Fprintln(w, strings.Join(append(r.Problems(), r.Figures()...), "\n"))
+	_, err := fmt.Fprintln(w, strings.Join(slices.Concat(r.Problems(), r.Blemishes(), r.Figures()), "\n"))
 	return err
 }
