@@ -82,7 +82,7 @@ func (j *Judge) weighPaths(pl *place, e *scenario.Event, atS float64) (Outcome, 
 	case len(hurtSites) == 0:
 		return FalseBlame, ""
 	case onWayOut || slices.ContainsFunc(faulty, j.traced(atS)):
-		return Vague, "traces cross the fault, " + j.describe(e)
+		return Vague, "traces cross the fault, " + j.Describe(e)
 	case pl.Scope != verdict.ScopeReturnPath:
 		return FalseBlame, ""
 	case 2*len(hurtSites) < len(pl.Sites) || 2*len(hurtTargets) < len(pl.Prefixes):

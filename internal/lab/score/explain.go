@@ -12,8 +12,8 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-// describe gives an event with the ids and addresses needed to find it in a verdict.
-func (j *Judge) describe(e *scenario.Event) string {
+// Describe gives an event with the ids and addresses needed to find it in a verdict.
+func (j *Judge) Describe(e *scenario.Event) string {
 	var where string
 	switch {
 	case e.Link != "":
@@ -55,9 +55,9 @@ func (j *Judge) whyFalse(c *Claim, atS float64) string {
 		switch {
 		case e.AtS > atS || end(e)+graceS < atS:
 		case survey.IsFault(e):
-			faults = append(faults, j.describe(e))
+			faults = append(faults, j.Describe(e))
 		default:
-			decoys = append(decoys, j.describe(e))
+			decoys = append(decoys, j.Describe(e))
 		}
 	}
 	truth := slices.Concat(faults, decoys)

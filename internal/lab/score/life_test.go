@@ -175,3 +175,12 @@ func TestTheWrongNetworkIsFalseBlame(t *testing.T) {
 		}
 	}
 }
+
+func TestASickTargetsVerdictIsNotAboutAFaultOnTheWayToIt(t *testing.T) {
+	host := beyond(verdict.ScopeDestination, 1)
+	sick := scenario.Event{AtS: 100, UntilS: 140, Kind: scenario.TargetLoss, Prefix: host.Prefixes[0], Loss: 0.2}
+	report := judgeOf(t, lossy("ab1", "a"), sick).Score([]verdict.Line{at(110, naming("v-1", host)), at(150)})
+	if report.Summary().FalseAllClear != 0 {
+		t.Error(report.Problems())
+	}
+}

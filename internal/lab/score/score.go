@@ -131,7 +131,7 @@ func (j *Judge) Score(history []verdict.Line) Report {
 		if !survey.IsFault(&events[i]) || events[i].AtS >= j.view.Scenario.DurationS {
 			continue
 		}
-		fault.Event, fault.What = events[i], j.describe(&events[i])
+		fault.Event, fault.What = events[i], j.Describe(&events[i])
 		fault.Unnoticed = (!fault.Found || fault.TimeS > noticeS) && !t.noticed(i) && j.trafficAcross(&events[i]) >= plainTraffic
 		if !fault.Found {
 			fault.Why = j.whyMissed(&events[i], history)

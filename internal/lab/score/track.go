@@ -59,8 +59,18 @@ type tracker struct {
 	tracks   []*track
 	byID     map[string]*track
 	// covering remembers what each place covers.
-	covering map[cover]bool
+	covering map[cover]fit
 }
+
+// A fit is how well a place covers an episode.
+type fit int
+
+const (
+	misfit fit = iota
+	// byEnds means only that the fault hurts some of the sites and prefixes that are listed.
+	byEnds
+	fits
+)
 
 type cover struct {
 	place   string
@@ -68,7 +78,7 @@ type cover struct {
 }
 
 func (j *Judge) track(history []verdict.Line) *tracker {
-	t := &tracker{Judge: j, episodes: episodesOf(j.view.Scenario.Events), byID: map[string]*track{}, covering: map[cover]bool{}}
+	t := &tracker{Judge: j, episodes: episodesOf(j.view.Scenario.Events), byID: map[string]*track{}, covering: map[cover]fit{}}
 	for n := range history {
 		line, read := &history[n], span{history[n].AtS, history[min(n+1, len(history)-1)].AtS}
 		listed := map[*track]*verdict.Verdict{}
@@ -108,13 +118,23 @@ func (t *tracker) tieUp(v *version) {
 		places, strength = []verdict.Place{v.LastNamed.Place}, byName
 	}
 	var around, covered, agents []*episode
+	best := byEnds
 	for _, ep := range t.episodes {
 		if !ep.mayCause(v.Symptom, v.read) {
 			continue
 		}
 		if around = append(around, ep); ep.Kind == scenario.AgentLoss {
 			agents = append(agents, ep)
-		} else if slices.ContainsFunc(places, func(p verdict.Place) bool { return t.covers(&p, ep) }) {
+			continue
+		}
+		fit := misfit
+		for i := range places {
+			fit = max(fit, t.fit(&places[i], ep))
+		}
+		if fit > best {
+			best, covered = fit, nil
+		}
+		if fit == best {
 			covered = append(covered, ep)
 		}
 	}
@@ -129,15 +149,19 @@ func (t *tracker) tieUp(v *version) {
 	}
 }
 
-func (t *tracker) covers(p *verdict.Place, ep *episode) bool {
+func (t *tracker) fit(p *verdict.Place, ep *episode) fit {
 	key := cover{fmt.Sprint(*p), ep}
-	covers, known := t.covering[key]
-	if !known {
-		outcome, _ := t.weigh(t.resolve(p, span{ep.AtS, ep.end()}), ep.Event, ep.AtS)
-		covers = p.Scope != "" && outcome != FalseBlame
-		t.covering[key] = covers
+	if _, known := t.covering[key]; !known {
+		switch outcome, _ := t.weigh(t.resolve(p, span{ep.AtS, ep.end()}), ep.Event, ep.AtS); {
+		case p.Scope == "" || outcome == FalseBlame:
+			t.covering[key] = misfit
+		case outcome == Vague && len(p.Links)+len(p.Routers) == 0 && ep.isFault():
+			t.covering[key] = byEnds
+		default:
+			t.covering[key] = fits
+		}
 	}
-	return covers
+	return t.covering[key]
 }
 
 // heir returns the open version that has taken in a merged one, if there is one.
