@@ -17,6 +17,7 @@ type labCommands struct {
 	Router labRouterCommand `cmd:"" help:"Host a share of a scenario's routers."`
 	Tun    labTunCommand    `cmd:"" help:"Run a program, such as traceroute, inside an emulated network."`
 	Bench  labBenchCommand  `cmd:"" help:"Measure accuracy on every class of fault."`
+	Days   labDaysCommand   `cmd:"" help:"Follow generated faults through flaps, drains, restarts, outages and crashes."`
 	Sweep  labSweepCommand  `cmd:"" help:"Try every fault of a network in turn, and list the wrong claims and misses."`
 	Table  labTableCommand  `cmd:"" help:"Merge the results files of lab bench into one table."`
 }

@@ -56,6 +56,8 @@ type Virtual struct {
 	Restart func(second float64, agent int, config *agent.Config) bool
 	// KeepsFlows, if set, says whether an agent that restarts finds its file of flows, as a real one does. Otherwise that is lost.
 	KeepsFlows func(second float64, agent int) bool
+	// Survives, if set, says whether the run goes on after a panic that the engine has got over, as a node would. Otherwise it panics.
+	Survives func(crash error) bool
 	// Log, if set, gets progress.
 	Log *slog.Logger
 }
@@ -92,7 +94,14 @@ func (v Virtual) Run(ctx context.Context) (*Result, error) {
 		if elapsed%state.CutInterval != 0 || r.during(v.Down) {
 			continue
 		}
-		answer = r.engine.Cut(now)
+		solved, crash := r.engine.TryCut(now)
+		if crash != nil && (v.Survives == nil || !v.Survives(crash)) {
+			panic(crash)
+		}
+		if solved == nil {
+			continue
+		}
+		answer = *solved
 		if v.Answered != nil {
 			v.Answered(answer)
 		}
