@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"hopscope/internal/model/api"
 )
@@ -57,7 +58,7 @@ func TestFailsOverAndStaysWithTheNodeThatAnswered(t *testing.T) {
 	if err := c.Do(t.Context(), http.MethodGet, api.PathStatus, nil, &status); err != nil || status.ResultsCounted != 7 {
 		t.Fatalf("%+v, %v", status, err)
 	}
-	if order, _ := c.nodes.next(); order[0] != good {
+	if order, _ := c.nodes.next(time.Now()); order[0] != good {
 		t.Errorf("the next call starts at %s", order[0])
 	}
 }

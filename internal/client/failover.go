@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"hopscope/internal/model/api"
@@ -21,44 +20,7 @@ const (
 	maxPatience = 4 * time.Second
 	// A running node answers or refuses within this time.
 	refusalTime = 2 * time.Second
-	// A client goes back to its first node now and then, so that a node that
-	// has returned gets its share again.
-	homeAfter = time.Minute
 )
-
-// rota orders the nodes. Each client has its own shuffle, so a fleet spreads
-// evenly, and so do the clients of a node that fails.
-type rota struct {
-	addrs []string
-
-	mu      sync.Mutex
-	current int
-	moved   time.Time
-	usual   time.Duration
-}
-
-func newRota(addrs []string) *rota {
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return &rota{addrs: addrs}
-}
-
-func (r *rota) next() (order []string, patience time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if time.Since(r.moved) > homeAfter {
-		r.current = 0
-	}
-	return slices.Concat(r.addrs[r.current:], r.addrs[:r.current]), min(max(3*r.usual, minPatience), maxPatience)
-}
-
-func (r *rota) answered(node string, took time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.usual += (took - r.usual) / 8
-	if node != r.addrs[r.current] {
-		r.current, r.moved = slices.Index(r.addrs, node), time.Now()
-	}
-}
 
 type outcome[T any] struct {
 	index int
@@ -71,7 +33,7 @@ type outcome[T any] struct {
 // is not abandoned: the first answer from any of them wins. On success the
 // caller must call release, which ends the winner's context.
 func race[T any](ctx context.Context, nodes *rota, timeout, firstPatience time.Duration, ask func(context.Context, string) (T, error)) (value T, release func(), err error) {
-	order, patience := nodes.next()
+	order, patience := nodes.next(time.Now())
 	outcomes := make(chan outcome[T], len(order))
 	var cancels []context.CancelCauseFunc
 	winner, ended := -1, make([]bool, len(order))
@@ -116,11 +78,11 @@ func race[T any](ctx context.Context, nodes *rota, timeout, firstPatience time.D
 		case o := <-outcomes:
 			if ended[o.index] = true; o.err == nil {
 				winner = o.index
-				nodes.answered(order[winner], o.took)
+				nodes.answered(order[0], order[winner], o.took, time.Now())
 				return o.value, func() { cancels[winner](nil) }, nil
 			}
 			if failures.add(order[o.index], o.err) {
-				nodes.answered(order[o.index], o.took)
+				nodes.answered(order[0], order[o.index], o.took, time.Now())
 				return value, nil, o.err
 			}
 		case <-timer.C:

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A client goes back to its first node now and then, so that a node that
+	// has returned gets its share again.
+	homeAfter = time.Minute
+	// A node is slow once the quickest of slowRun answers in a row took over slowAnswer, as when its disk or its cores are.
+	slowAnswer = 200 * time.Millisecond
+	slowRun    = 4
+	// A node is held to have that speed for this long. So if all are slow, each costs a client one handshake in this time.
+	speedKnownFor = 3 * time.Minute
+)
+
+// rota orders the nodes. Each client has its own shuffle, so a fleet spreads
+// evenly, and so do the clients of a node that fails.
+type rota struct {
+	addrs []string
+
+	mu      sync.Mutex
+	current int
+	moved   time.Time
+	usual   time.Duration
+	// run holds the times of the current node's answers since its speed was last noted.
+	run    []time.Duration
+	speeds []speed
+}
+
+// speed is the quickest answer of a node's last run.
+type speed struct {
+	took time.Duration
+	at   time.Time
+}
+
+// asOf hopes the best of a node that has not been heard lately.
+func (s speed) asOf(now time.Time) time.Duration {
+	if now.Sub(s.at) > speedKnownFor {
+		return 0
+	}
+	return s.took
+}
+
+func newRota(addrs []string) *rota {
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return &rota{addrs: addrs, speeds: make([]speed, len(addrs))}
+}
+
+func (r *rota) next(now time.Time) (order []string, patience time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.current != 0 && now.Sub(r.moved) > homeAfter && !r.outpaced(0, r.current, now) {
+		r.move(0, now)
+	}
+	return slices.Concat(r.addrs[r.current:], r.addrs[:r.current]), min(max(3*r.usual, minPatience), maxPatience)
+}
+
+// answered notes which node won a request that went first to asked.
+func (r *rota) answered(asked, node string, took time.Duration, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.usual += (took - r.usual) / 8
+	if node != asked {
+		r.move(slices.Index(r.addrs, node), now)
+	}
+	if node != r.addrs[r.current] {
+		return
+	}
+	if r.run = append(r.run, took); len(r.run) < slowRun {
+		return
+	}
+	own := speed{slices.Min(r.run), now}
+	r.speeds[r.current], r.run = own, r.run[:0]
+	for i := range r.addrs {
+		if other := (r.current + i) % len(r.addrs); r.outpaced(r.current, other, now) {
+			// If it gives no answers, this keeps it from being tried again at once.
+			r.speeds[other] = own
+			r.move(other, now)
+			return
+		}
+	}
+}
+
+// outpaced reports whether a node is slow, and another may be twice as quick.
+func (r *rota) outpaced(node, other int, now time.Time) bool {
+	return r.speeds[node].asOf(now) > max(slowAnswer, 2*r.speeds[other].asOf(now))
+}
+
+func (r *rota) move(to int, now time.Time) {
+	if to != r.current {
+		r.current, r.moved, r.run = to, now, r.run[:0]
+	}
+}
