@@ -3,6 +3,7 @@ package server
 import (
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,7 +32,7 @@ func newMetrics(n *Node) *metrics {
 	add := promauto.With(prometheus.WrapRegistererWithPrefix("hopscope_", registry))
 	n.addEvidenceMetrics(add)
 	n.addNodeMetrics(add)
-	registry.MustRegister(uplinkMetrics{n})
+	registry.MustRegister(uplinkMetrics{n, new(atomic.Pointer[seenUplinks])})
 	buckets := []float64{.005, .01, .025, .05, .1, .25, .5, 1, 2.5}
 	return &metrics{
 		registry: registry,

@@ -7,12 +7,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hopscope/internal/engine"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 )
 
 // These bound the series. A site's smaller providers are summed as "other", and so are the sites past the limit.
@@ -26,7 +29,37 @@ var (
 )
 
 // uplinkMetrics gives loss and delay by site and provider. What is not being measured has no series, so that it never reads as 0.
-type uplinkMetrics struct{ node *Node }
+type uplinkMetrics struct {
+	node *Node
+	last *atomic.Pointer[seenUplinks]
+}
+
+type seenUplinks struct {
+	uplinks []api.Uplink
+	at      clock.Time
+}
+
+// scrapeWait is all that a scrape waits for the shards. The node's other metrics matter most just when those are too busy to answer.
+const scrapeWait = 250 * time.Millisecond
+
+// recent returns what the shards say now or, if they are slow, what they told an earlier scrape.
+func (m uplinkMetrics) recent(v *View) []api.Uplink {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if uplinks, at, err := glance(context.Background(), v, "uplinks", engine.Lookup.Uplinks); err == nil {
+			m.last.Store(&seenUplinks{uplinks, at})
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(scrapeWait):
+	}
+	if last := m.last.Load(); last != nil && v.Now.Sub(last.at) <= state.StaleAfter {
+		return last.uplinks
+	}
+	return nil
+}
 
 func (uplinkMetrics) Describe(out chan<- *prometheus.Desc) {
 	out <- uplinkLoss
@@ -40,11 +73,7 @@ func (m uplinkMetrics) Collect(out chan<- prometheus.Metric) {
 	if v.Now, _ = m.node.clocks.now(); v.Fresh() != nil {
 		return
 	}
-	uplinks, _, err := glance(context.Background(), v, "uplinks", engine.Lookup.Uplinks)
-	if err != nil {
-		return
-	}
-	for labels, u := range boundUplinks(uplinks) {
+	for labels, u := range boundUplinks(m.recent(v)) {
 		gauge := func(desc *prometheus.Desc, value float64) {
 			out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels[:]...)
 		}
