@@ -8,9 +8,11 @@ package rounds
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -122,6 +124,14 @@ func (c *conn) SetDeadline(t time.Time) error {
 		return err
 	}
 	return c.SetWriteDeadline(t)
+}
+
+// SyscallConn fails once the connection has moved.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	if tcp, unmoved := c.socket().(*net.TCPConn); unmoved {
+		return tcp.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (c *conn) Close() error {

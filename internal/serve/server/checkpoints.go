@@ -2,10 +2,8 @@ package server
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"hopscope/internal/ledger/state"
@@ -47,17 +45,6 @@ type checkpoint struct {
 	busy       time.Duration
 	generation int
 	err        error
-}
-
-// dialMeekly makes the connections that fetch a checkpoint. All nodes do that at once, and would fill the queues of the
-// links that carry the log. With a small window they cannot, and get only the bandwidth that the log leaves.
-func dialMeekly(ctx context.Context, network, addr string) (net.Conn, error) {
-	const window = 64 << 10
-	dialer := net.Dialer{Timeout: 3 * time.Second, Control: func(_, _ string, socket syscall.RawConn) error {
-		// Without it the fetch is only greedier.
-		return socket.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, window) })
-	}}
-	return dialer.DialContext(ctx, network, addr)
 }
 
 func (c *checkpoints) age() time.Duration { return clock.Now().Sub(clock.Time(c.last.Load())) }

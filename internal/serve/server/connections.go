@@ -48,6 +48,8 @@ func newConnections() *connections {
 
 type connKey struct{}
 
+func connOf(r *http.Request) net.Conn { return r.Context().Value(connKey{}).(net.Conn) }
+
 // bound applies the limit to a server that has its handler.
 func (c *connections) bound(web *http.Server) {
 	serve := web.Handler
@@ -57,7 +59,7 @@ func (c *connections) bound(web *http.Server) {
 	}
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if slices.ContainsFunc(uninterrupted, func(path string) bool { return strings.HasPrefix(r.URL.Path, path) }) {
-			c.spare(r.Context().Value(connKey{}).(net.Conn))
+			c.spare(connOf(r))
 		}
 		serve.ServeHTTP(w, r)
 	})

@@ -66,13 +66,13 @@ type Config struct {
 
 // Node is one running member of a cluster.
 type Node struct {
-	config      Config
-	log         *slog.Logger
-	ledger      *ledger.Ledger
-	web         *http.Server
-	serving     sync.WaitGroup
-	peers, meek *http.Transport
-	metrics     *metrics
+	config  Config
+	log     *slog.Logger
+	ledger  *ledger.Ledger
+	web     *http.Server
+	serving sync.WaitGroup
+	peers   *http.Transport
+	metrics *metrics
 
 	mux        *http.ServeMux
 	guard      *auth.Guard
@@ -121,7 +121,6 @@ func Open(config Config) (*Node, error) {
 	n := &Node{
 		config: config, log: config.Log, mux: http.NewServeMux(),
 		peers: &http.Transport{DialContext: (&net.Dialer{Timeout: 3 * time.Second}).DialContext, TLSHandshakeTimeout: 3 * time.Second, WriteBufferSize: ledger.WriteBuffer, MaxIdleConnsPerHost: 8},
-		meek:  &http.Transport{DialContext: dialMeekly, TLSHandshakeTimeout: 3 * time.Second},
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
@@ -198,7 +197,7 @@ func (n *Node) secure() (serverTLS *tls.Config, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.peers.TLSClientConfig, n.meek.TLSClientConfig = n.guard.PeerTLS(), n.guard.PeerTLS()
+	n.peers.TLSClientConfig = n.guard.PeerTLS()
 	return n.guard.ServerTLS(append([]string{"localhost", "127.0.0.1", "::1"}, n.config.hosts()...)...)
 }
 
@@ -240,7 +239,6 @@ func (n *Node) Run(ctx context.Context) error {
 	close(n.closing)
 	jobs.Wait()
 	defer n.peers.CloseIdleConnections()
-	defer n.meek.CloseIdleConnections()
 	return errors.Join(err, n.ledger.Close())
 }
 

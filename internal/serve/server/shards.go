@@ -19,7 +19,7 @@ import (
 
 func (n *Node) newHost() *host.Host {
 	return host.New(host.Config{
-		Engine: n.config.Engine, Peers: n.peers, Meek: n.meek, Scheme: n.config.Credential.Scheme(), Log: n.log,
+		Engine: n.config.Engine, Peers: n.peers, ConnOf: connOf, Scheme: n.config.Credential.Scheme(), Log: n.log,
 		Latest: n.latest, Current: n.clocks.caughtUp.Load, Tamper: n.config.Tamper,
 		Settings: func() (settings tier.Settings) {
 			n.inspect(func(s *state.State) { settings = maps.Clone(s.Settings) })

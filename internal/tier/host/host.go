@@ -7,6 +7,7 @@ package host
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -29,9 +30,11 @@ const complainEvery = 10 * time.Second
 type Config struct {
 	// Engine's Shards bounds the site shards that work at one time.
 	Engine engine.Config
-	// Peers reaches the other nodes, by URLs of this Scheme. So does Meek, which gives way to all other traffic.
-	Peers, Meek http.RoundTripper
-	Scheme      string
+	// Peers reaches the other nodes, by URLs of this Scheme.
+	Peers  http.RoundTripper
+	Scheme string
+	// ConnOf returns the connection that a request came by.
+	ConnOf func(*http.Request) net.Conn
 	// Latest returns the committed answer, and Settings the lists in force.
 	Latest   func() state.Solved
 	Settings func() tier.Settings

@@ -72,7 +72,7 @@ func (h *Host) hasTwin(id tier.ID) bool {
 
 // copyTwin returns another node's copy, as of index or later, or nil.
 func (r *runner) copyTwin(index uint64) *tier.Copy {
-	s, err := r.host.fetchSnapshot(r.ctx, r.host.Peers, r.host.others(r.id), r.id, index)
+	s, err := r.host.fetchSnapshot(r.ctx, urgent, r.host.others(r.id), r.id, index)
 	if err != nil {
 		r.host.Log.Debug("cannot copy a shard", "error", err)
 		return nil

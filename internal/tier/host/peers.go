@@ -58,24 +58,23 @@ func (h *Host) Handler() http.Handler {
 func (h *Host) cluster() string { return strconv.FormatUint(h.ledger.Status().Cluster, 10) }
 
 func writeBytes(w http.ResponseWriter, body []byte) {
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	// These fail only if the caller has gone.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(applyWait + time.Duration(len(body)/slowestRate)*time.Second))
-	_, _ = w.Write(body)
+	announce(w, len(body))
+	_, _ = w.Write(body) // It fails only if the caller has gone.
+}
+
+func announce(w http.ResponseWriter, size int) {
+	w.Header().Set("Content-Length", strconv.Itoa(size))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(applyWait + time.Duration(size/slowestRate)*time.Second)) // As in writeBytes.
 }
 
 func (h *Host) call(ctx context.Context, addr, path string, body []byte, read func(*http.Response) error) error {
-	return h.callVia(ctx, h.Peers, addr, path, body, read)
-}
-
-func (h *Host) callVia(ctx context.Context, via http.RoundTripper, addr, path string, body []byte, read func(*http.Response) error) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.Scheme+"://"+addr+PathPrefix+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header.Set(headerCluster, h.cluster())
 	h.stampApplied(request.Header)
-	response, err := via.RoundTrip(request)
+	response, err := h.Peers.RoundTrip(request)
 	if err != nil {
 		return fmt.Errorf("%s: %w", addr, err)
 	}

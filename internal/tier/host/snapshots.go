@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hopscope/internal/base/scavenger"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/tier"
@@ -31,6 +32,11 @@ const (
 	headerIndex   = "Hopscope-Index"
 	headerHistory = "Hopscope-History"
 )
+
+// priority says whether a snapshot competes with the log for a link. All nodes fetch a checkpoint's at once, and would fill every queue.
+type priority string
+
+const urgent, background priority = "urgent", "background"
 
 // snapshot is a packed copy that covers the log up to index.
 type snapshot struct {
@@ -113,12 +119,17 @@ func (h *Host) serveSnapshot(w http.ResponseWriter, r *http.Request, id tier.ID)
 	}
 	w.Header().Set(headerHistory, history)
 	w.Header().Set(headerIndex, fmt.Sprint(s.index))
-	writeBytes(w, s.packed)
+	if priority(r.FormValue("priority")) == urgent {
+		writeBytes(w, s.packed)
+		return nil
+	}
+	announce(w, len(s.packed))
+	_ = scavenger.Send(r.Context(), w, h.ConnOf(r), s.packed) // It fails only if the caller has gone.
 	return nil
 }
 
 // fetchSnapshot gets a snapshot, as of index or later, from the first of the nodes to give one.
-func (h *Host) fetchSnapshot(ctx context.Context, via http.RoundTripper, addrs []string, id tier.ID, index uint64) (s *snapshot, _ error) {
+func (h *Host) fetchSnapshot(ctx context.Context, p priority, addrs []string, id tier.ID, index uint64) (s *snapshot, _ error) {
 	failure := fmt.Errorf("no node gave a copy of %v", id)
 	for _, addr := range addrs {
 		var err error
@@ -127,7 +138,7 @@ func (h *Host) fetchSnapshot(ctx context.Context, via http.RoundTripper, addrs [
 			s, err = h.ownSnapshot(own, id, index)
 			cancel()
 		} else {
-			s, err = h.fetchSnapshotFrom(ctx, via, addr, id, index)
+			s, err = h.fetchSnapshotFrom(ctx, p, addr, id, index)
 		}
 		if err == nil {
 			return s, nil
@@ -159,7 +170,7 @@ func (h *Host) packers(id tier.ID) []string {
 	return slices.Concat(spare, leading, busiest, loading)
 }
 
-func (h *Host) fetchSnapshotFrom(ctx context.Context, via http.RoundTripper, addr string, id tier.ID, index uint64) (*snapshot, error) {
+func (h *Host) fetchSnapshotFrom(ctx context.Context, p priority, addr string, id tier.ID, index uint64) (*snapshot, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var body progress
@@ -174,7 +185,7 @@ func (h *Host) fetchSnapshotFrom(ctx context.Context, via http.RoundTripper, add
 		}
 	}()
 	s := new(snapshot)
-	return s, h.callVia(ctx, via, addr, fmt.Sprintf("%v/snapshot?index=%d", id, index), nil, func(r *http.Response) (err error) {
+	return s, h.call(ctx, addr, fmt.Sprintf("%v/snapshot?index=%d&priority=%s", id, index, p), nil, func(r *http.Response) (err error) {
 		if s.index, err = strconv.ParseUint(r.Header.Get(headerIndex), 10, 64); err == nil {
 			err = h.checkHistory(ctx, s.index, r.Header.Get(headerHistory))
 		}
@@ -241,7 +252,7 @@ func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size
 }
 
 func (h *Host) anySnapshot(ctx context.Context, id tier.ID, index uint64) (*snapshot, error) {
-	s, err := h.fetchSnapshot(ctx, h.Meek, h.packers(id), id, index)
+	s, err := h.fetchSnapshot(ctx, background, h.packers(id), id, index)
 	if err == nil || !h.ledger.Status().WantCheckpoint {
 		return s, err
 	}
