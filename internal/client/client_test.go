@@ -104,7 +104,7 @@ func TestStreamOutlivesTheFailover(t *testing.T) {
 func TestClientsSpreadOverNodes(t *testing.T) {
 	firsts := map[string]int{}
 	for range 600 {
-		order, _ := newRota([]string{"a", "b", "c"}).next()
+		order, _ := newRota([]string{"a", "b", "c"}).next(time.Now())
 		firsts[order[0]]++
 	}
 	if min(firsts["a"], firsts["b"], firsts["c"]) < 120 {

@@ -21,7 +21,7 @@ func read(socket syscall.Conn) (s sample, known bool) {
 			return
 		}
 		pending, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
-		s = sample{int64(info.Bytes_acked), int64(pending), time.Duration(info.Rtt) * time.Microsecond, time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond}
+		s = sample{int64(pending), int64(info.Notsent_bytes), time.Duration(info.Rtt) * time.Microsecond, time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond}
 		known = err == nil
 	})
 	return s, known && err == nil

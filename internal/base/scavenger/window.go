@@ -11,39 +11,37 @@ const (
 	firstWindow = 64 << 10
 	// leastWindow keeps a transfer going when others keep the queue full.
 	leastWindow = 32 << 10
-	// A transfer adds leastTarget of queue, or a quarter of the path's own round trip. Less would mistake jitter for a queue.
+	// A transfer adds leastTarget of queue, or half of the path's own round trip. Less would mistake jitter for a queue.
 	leastTarget = 10 * time.Millisecond
 )
 
 // sample is what the kernel knows of a connection.
 type sample struct {
-	// acked counts from the connection's start. pending has been written, and is not yet acknowledged.
-	acked, pending int64
+	// pending has been written, and is not yet acknowledged. TCP's own window holds back unsent of that.
+	pending, unsent int64
 	// baseRTT is the round trip with no queue.
 	rtt, baseRTT time.Duration
 }
 
 // window bounds the bytes that may be pending. It changes once in each round trip.
 type window struct {
-	size int64
-	// The present round began at began, with so much acked.
-	began time.Time
-	acked int64
+	size    int64
+	changed time.Time
+	// queued is set once the transfer has met a queue. Until then its window doubles.
+	queued bool
 }
 
 // room returns how much more may be written now.
 func (w *window) room(s sample, now time.Time) int64 {
-	target := max(leastTarget, s.baseRTT/4)
-	switch elapsed := now.Sub(w.began); {
-	case w.size == 0:
-		*w = window{firstWindow, now, s.acked}
-	case elapsed >= max(s.rtt, time.Millisecond):
-		// At the rate of the last round, this much fills the path and leaves the target in its queue.
-		fits := int64(float64(s.acked-w.acked) * float64(s.baseRTT+target) / float64(elapsed))
-		if s.rtt-s.baseRTT < target/2 {
-			fits = max(2*fits, w.size)
+	if w.size == 0 {
+		*w = window{size: firstWindow, changed: now}
+	} else if now.Sub(w.changed) >= s.rtt {
+		target, gain := max(leastTarget, s.baseRTT/2), 2.0
+		if w.queued = w.queued || s.rtt-s.baseRTT > target/2; w.queued {
+			// At the present rate, that would fill the path and leave the target in its queue.
+			gain = min(max(float64(s.baseRTT+target)/float64(s.rtt+1), 0.5), gain)
 		}
-		*w = window{max(leastWindow, min(fits, 2*w.size)), now, s.acked}
+		w.size, w.changed = max(leastWindow, int64(gain*float64(w.size-s.unsent))), now
 	}
 	return w.size - s.pending
 }

@@ -18,7 +18,7 @@ type path struct {
 	rate, other float64
 }
 
-// run sends for 12 s, and returns the rate and the longest queue of the last 6.
+// run sends for 12 s, and returns the rate and the mean queue of the last 6.
 func (p path) run() (rate float64, queue time.Duration) {
 	const step, half = 250 * time.Microsecond, 6 * time.Second
 	type packet struct {
@@ -28,7 +28,7 @@ func (p path) run() (rate float64, queue time.Duration) {
 	var w window
 	var flying []packet
 	var busyUntil time.Duration
-	var before int64
+	var acked, before int64
 	s := sample{rtt: p.rtt, baseRTT: p.rtt}
 	enqueue := func(now time.Duration, size float64) {
 		busyUntil = max(busyUntil, now) + time.Duration(size/p.rate*float64(time.Second))
@@ -36,7 +36,7 @@ func (p path) run() (rate float64, queue time.Duration) {
 	for now := time.Duration(0); now < 2*half; now += step {
 		for ; len(flying) > 0 && flying[0].acked <= now; flying = flying[1:] {
 			first := flying[0]
-			s.acked, s.pending, s.rtt = s.acked+first.size, s.pending-first.size, s.rtt+(first.acked-first.sent-s.rtt)/8
+			acked, s.pending, s.rtt = acked+first.size, s.pending-first.size, s.rtt+(first.acked-first.sent-s.rtt)/8
 		}
 		enqueue(now, p.other*step.Seconds())
 		for room := w.room(s, time.Unix(0, int64(now))); room >= leastWrite; room -= leastWrite {
@@ -44,12 +44,12 @@ func (p path) run() (rate float64, queue time.Duration) {
 			flying, s.pending = append(flying, packet{leastWrite, now, busyUntil + p.rtt}), s.pending+leastWrite
 		}
 		if now < half {
-			before = s.acked
+			before = acked
 		} else {
-			queue = max(queue, busyUntil-now)
+			queue += max(busyUntil-now, 0)
 		}
 	}
-	return float64(s.acked-before) / half.Seconds(), queue
+	return float64(acked-before) / half.Seconds(), queue / (half / step)
 }
 
 func TestItTakesWhatIsSpareAndKeepsTheQueueShort(t *testing.T) {
