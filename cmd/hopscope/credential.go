@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
@@ -45,6 +46,7 @@ type credentialIssueCommand struct {
 	Role       auth.Role `required:"" enum:"reader,agent,admin,node" help:"One of reader, agent, admin or node."`
 	Name       string    `required:"" help:"Whose it is. For an agent, its --name; for a node, its host."`
 	Site       string    `help:"For an agent, its --site. Without this, the credential keeps to the first site that it reports."`
+	Days       uint16    `default:"730" help:"How long it is good for."`
 	File       string    `arg:"" help:"The file to create."`
 }
 
@@ -55,11 +57,14 @@ func (c *credentialIssueCommand) Run(context.Context) error {
 	if err := evidence.ValidateName("--site", c.Site); err != nil && c.Site != "" {
 		return err
 	}
+	if c.Days == 0 {
+		return errors.New("--days must be 1 or more")
+	}
 	secret, err := auth.Load(c.SecretFile)
 	if err != nil {
 		return err
 	}
-	issued, err := secret.IssueAt(c.Role, c.Name, c.Site)
+	issued, err := secret.IssueAt(c.Role, c.Name, c.Site, time.Now().AddDate(0, 0, int(c.Days)))
 	if err != nil {
 		return err
 	}
@@ -70,8 +75,15 @@ func (c *credentialIssueCommand) Run(context.Context) error {
 	if err := createPrivate(c.File, content); err != nil {
 		return err
 	}
-	_, err = fmt.Printf("Issued a credential to %s. Keep the id: revoking takes it.\n", issued)
+	_, err = fmt.Printf("Issued a credential to %s. Keep the id: revoking takes it.\n%s", issued, expiryOf(issued))
 	return err
+}
+
+func expiryOf(c *auth.Credential) string {
+	if c.Expires.IsZero() {
+		return "It never expires.\n"
+	}
+	return "It expires at " + c.Expires.Format(time.RFC3339) + ".\n"
 }
 
 type credentialShowCommand struct {
@@ -89,7 +101,7 @@ func (c *credentialShowCommand) Run(context.Context) error {
 	case c.Authority:
 		_, err = os.Stdout.Write(credential.AuthorityPEM())
 	case !c.Token:
-		_, err = fmt.Println(credential)
+		_, err = fmt.Printf("%s\n%s", credential, expiryOf(credential))
 	case credential.Token() == "":
 		err = errors.New("secrets and nodes have no token; issue a reader's credential")
 	default:

@@ -23,8 +23,8 @@ const (
 	vetTimeout = time.Second
 )
 
-// vetter keeps a client from a node whose credential has been revoked. Its
-// certificate is still good, so only the other nodes can say so.
+// vetter keeps a client from a node whose credential has been revoked or has expired. Its
+// certificate still looks good, and this host's clock may be wrong, so only the other nodes can say so.
 type vetter struct {
 	nodes []string
 	// witnesses sends no token, and trusts any node's certificate.
@@ -54,14 +54,14 @@ func (v *vetter) check(connection tls.ConnectionState) error {
 	last, _ := known.(standing)
 	if time.Since(last.asked) > vetEvery {
 		known, _, _ = v.flights.Do(node.ID, func() (any, error) {
-			now := standing{v.poll(node.ID, last.revoked), time.Now()}
+			now := standing{v.poll(node, last.revoked), time.Now()}
 			v.standings.Store(node.ID, now)
 			return now, nil
 		})
 		last = known.(standing)
 	}
 	if last.revoked {
-		return fmt.Errorf("the other nodes say that the credential of %s is revoked", node)
+		return fmt.Errorf("the other nodes say that the credential of %s is revoked, or has expired", node)
 	}
 	return nil
 }
@@ -73,29 +73,32 @@ type testimony struct {
 }
 
 // poll goes by most of the other nodes that answer, so one liar can neither
-// clear a node nor, while a third is up, get one shunned.
-func (v *vetter) poll(id string, before bool) (revoked bool) {
+// clear a node nor, while a third is up, get one shunned. If none answers, this host's clock has to do.
+func (v *vetter) poll(subject auth.Principal, before bool) (revoked bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), v.timeout)
 	defer cancel()
 	testimonies := make(chan testimony, len(v.nodes))
 	for _, node := range v.nodes {
-		go func() { testimonies <- v.ask(ctx, node, id) }()
+		go func() { testimonies <- v.ask(ctx, node, subject) }()
 	}
 	var yes, no int
 	for left, others := len(v.nodes), len(v.nodes)-1; left > 0 && 2*yes <= others && 2*no < others; left-- {
 		switch t := <-testimonies; {
-		case t.witness == "" || t.witness == id:
+		case t.witness == "" || t.witness == subject.ID:
 		case t.Revoked:
 			yes++
 		default:
 			no++
 		}
 	}
-	return yes > no || yes == no && before
+	return yes > no || yes == no && (before || yes == 0 && subject.ExpiredBy(time.Now()))
 }
 
-func (v *vetter) ask(ctx context.Context, node, id string) (t testimony) {
-	target := url.URL{Scheme: "https", Host: node, Path: api.PathRevocations + "/" + id}
+func (v *vetter) ask(ctx context.Context, node string, subject auth.Principal) (t testimony) {
+	target := url.URL{Scheme: "https", Host: node, Path: api.PathRevocations + "/" + subject.ID}
+	if !subject.Expires.IsZero() {
+		target.RawQuery = url.Values{"expires": {subject.Expires.Format(time.RFC3339)}}.Encode()
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.String(), nil)
 	if err != nil {
 		return t

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/hkdf"
@@ -27,7 +28,10 @@ const (
 	idLength     = 16
 )
 
-// Certificates never expire: revocation ends them, and a wrong clock must not.
+// DefaultLife is long enough that renewal is rare, and short enough that a lost or forgotten credential does not work for ever.
+const DefaultLife = 730 * 24 * time.Hour
+
+// The authority lasts as long as the secret. No certificate has a start, which only a slow clock could be before.
 var (
 	notBefore = time.Unix(0, 0)
 	notAfter  = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
@@ -69,11 +73,11 @@ func fromSecret(secret []byte) (*Credential, error) {
 // Issue makes a narrower credential with a fresh id. A node's certificate is
 // valid for its name as a host, which only other programs' clients check.
 func (c *Credential) Issue(role Role, name string) (*Credential, error) {
-	return c.IssueAt(role, name, "")
+	return c.IssueAt(role, name, "", time.Now().Add(DefaultLife))
 }
 
-// IssueAt is Issue with a site, which only an agent may have.
-func (c *Credential) IssueAt(role Role, name, site string) (*Credential, error) {
+// IssueAt is Issue with an expiry, and a site, which only an agent may have.
+func (c *Credential) IssueAt(role Role, name, site string, expires time.Time) (*Credential, error) {
 	if site != "" && role != Agent {
 		return nil, errors.New("only an agent's credential has a site")
 	}
@@ -81,7 +85,7 @@ func (c *Credential) IssueAt(role Role, name, site string) (*Credential, error) 
 		return nil, errors.New("only the cluster's secret can issue credentials")
 	}
 	issued := &Credential{
-		Principal: Principal{Role: role, Name: name, Site: site, ID: strings.ToLower(rand.Text()[:idLength])},
+		Principal: Principal{Role: role, Name: name, Site: site, ID: strings.ToLower(rand.Text()[:idLength]), Expires: expires.UTC().Truncate(time.Second)},
 		authority: c.authority,
 	}
 	var err error
@@ -112,7 +116,7 @@ func (c *Credential) certify(p Principal, hosts []string) (*tls.Certificate, err
 	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: p.Name, SerialNumber: p.ID},
-		NotBefore: notBefore, NotAfter: notAfter,
+		NotBefore: notBefore, NotAfter: cmp.Or(p.Expires, notAfter),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{nodeHostname},
@@ -131,8 +135,15 @@ func (c *Credential) certify(p Principal, hosts []string) (*tls.Certificate, err
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
 }
 
+// anyTime keeps TLS from judging expiry by this host's clock, which may be years off. The cluster's time judges it.
+func anyTime() time.Time { return notBefore.Add(time.Second) }
+
 func nodeOf(leaf *x509.Certificate) Principal {
-	return Principal{Role: Node, Name: leaf.Subject.CommonName, ID: leaf.Subject.SerialNumber}
+	p := Principal{Role: Node, Name: leaf.Subject.CommonName, ID: leaf.Subject.SerialNumber}
+	if leaf.NotAfter.Before(notAfter) {
+		p.Expires = leaf.NotAfter
+	}
+	return p
 }
 
 // NodeAt returns the node that a client has dialled and verified.

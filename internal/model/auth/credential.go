@@ -134,7 +134,7 @@ func (c *Credential) ClientTLS() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	config := &tls.Config{RootCAs: c.roots(), ServerName: nodeHostname, MinVersion: tls.VersionTLS13}
+	config := &tls.Config{RootCAs: c.roots(), ServerName: nodeHostname, MinVersion: tls.VersionTLS13, Time: anyTime}
 	if c.certificate != nil {
 		config.Certificates = []tls.Certificate{*c.certificate}
 	}

@@ -7,12 +7,17 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 )
 
 // Guard is a node's side of authentication.
 type Guard struct {
 	credential *Credential
 	revoked    func(id string) bool
+	// Now, if set, gives the time by which credentials expire. None does while it is unknown.
+	Now func() (_ time.Time, known bool)
+	// inUse holds a use for each id that has passed a check.
+	inUse sync.Map
 	// verified saves a signature check on each request. Only tokens that the
 	// authority signed get in, so strangers cannot grow it.
 	verified sync.Map
@@ -42,6 +47,7 @@ func (g *Guard) ServerTLS(hosts ...string) (*tls.Config, error) {
 		ClientAuth:   tls.VerifyClientCertIfGiven,
 		ClientCAs:    c.roots(),
 		MinVersion:   tls.VersionTLS13,
+		Time:         anyTime,
 	}, nil
 }
 
@@ -79,10 +85,47 @@ func (g *Guard) Identify(r *http.Request) (Principal, error) {
 	return p, g.Check(p)
 }
 
-// Check refuses a revoked principal.
+// Check refuses a principal that is revoked or has expired.
 func (g *Guard) Check(p Principal) error {
 	if p.ID != SecretID && g.revoked(p.ID) {
 		return fmt.Errorf("the credential of %s is revoked", p)
 	}
+	if p.Expires.IsZero() || g.Now == nil {
+		return nil
+	}
+	now, known := g.Now()
+	if !known {
+		return nil
+	}
+	if last, ok := g.inUse.Load(p.ID); !ok || now.Sub(last.(use).at).Abs() > time.Minute {
+		g.inUse.Store(p.ID, use{p, now})
+	}
+	if p.ExpiredBy(now) {
+		return fmt.Errorf("the credential of %s expired at %s; issue a new one", p, p.Expires.Format(time.RFC3339))
+	}
 	return nil
+}
+
+// A credential counts as in use for inUseFor after it was last shown.
+const inUseFor = time.Hour
+
+type use struct {
+	Principal
+	at time.Time
+}
+
+// FirstToExpire returns the credential with the least time left, among the node's own and those in use. It is zero if none expires.
+// One that has expired stays in use for as long as its holder keeps trying.
+func (g *Guard) FirstToExpire(now time.Time) Principal {
+	first := g.credential.Principal
+	g.inUse.Range(func(id, last any) bool {
+		switch u := last.(use); {
+		case now.Sub(u.at) > inUseFor || g.revoked(u.ID):
+			g.inUse.Delete(id)
+		case first.Expires.IsZero() || u.Expires.Before(first.Expires):
+			first = u.Principal
+		}
+		return true
+	})
+	return first
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Role is what a credential may do.
@@ -35,6 +36,8 @@ type Principal struct {
 	ID string `json:"id"`
 	// Site, if set, is the only one that an agent may report for. Otherwise that is the first that it claims.
 	Site string `json:"site,omitempty"`
+	// Expires is zero for the secret, and for a credential that was issued before any expired.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 func (p Principal) String() string {
@@ -43,6 +46,9 @@ func (p Principal) String() string {
 	}
 	return fmt.Sprintf("%s %q (id %s)", p.Role, p.Name, p.ID)
 }
+
+// ExpiredBy reports whether the credential has run out by then.
+func (p Principal) ExpiredBy(now time.Time) bool { return !p.Expires.IsZero() && now.After(p.Expires) }
 
 // May reports whether p may do what the given role may.
 func (p Principal) May(role Role) bool {

@@ -123,7 +123,7 @@ func TestAFaultLostFromSightLeavesAWarning(t *testing.T) {
 	if l := new(Config).labels(&alerts[0]); l["severity"] != "warning" || l["fault_severity"] != "critical" || l["verdict"] != "v-1" {
 		t.Errorf("the sample route cannot put %v with its fault", l)
 	}
-	s.wait(unconfirmedFor + time.Second).expect("RepairUnconfirmed/v-1 ended unconfirmed; Fault/v-1 ended unconfirmed")
+	s.wait(vanishedFor + time.Second).expect("RepairUnconfirmed/v-1 ended unconfirmed; Fault/v-1 ended unconfirmed")
 	s.wait(remember).expect("")
 }
 

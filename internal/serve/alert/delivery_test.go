@@ -213,7 +213,7 @@ func TestAnAlertThatTheHistoryNoLongerGivesIsEnded(t *testing.T) {
 		node := l.sender()
 		s.become(verdict.Named).drop()
 		node.tell()
-		l.shows("RepairUnconfirmed/v-1 firing")
+		l.shows([]string{webhook: "Fault/v-1 firing unconfirmed; "}[l.kind] + "RepairUnconfirmed/v-1 firing")
 		s.become(verdict.Named)
 		node.tell()
 		l.shows("Fault/v-1 firing")
@@ -320,8 +320,8 @@ func TestAlertsGoOutWhileEveryReadIsSlow(t *testing.T) {
 
 func TestAFaultWhoseStartWasTrimmedIsEndedByANodeThatNeverSawIt(t *testing.T) {
 	for name, end := range map[string]func(*story){
-		"":                             func(s *story) { s.become(verdict.Cleared).Changes = s.Changes[1:] },
-		"RepairUnconfirmed/v-1 firing": func(s *story) { s.drop().Changes, s.Past = nil, []verdict.Verdict{s.last} },
+		"": func(s *story) { s.become(verdict.Cleared).Changes = s.Changes[1:] },
+		"Fault/v-1 firing unconfirmed; RepairUnconfirmed/v-1 firing": func(s *story) { s.drop().Changes, s.Past = nil, []verdict.Verdict{s.last} },
 	} {
 		s := newStory(t).become(verdict.Named)
 		l := newListener(s, webhook)

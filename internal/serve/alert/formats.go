@@ -74,7 +74,7 @@ func (c *Config) forAlertmanager(alerts []Alert, now clock.Time) any {
 
 func (c *Config) labels(a *Alert) map[string]string {
 	labels := map[string]string{"alertname": a.Name, "cluster": c.Cluster, "severity": string(a.severity()), "key": c.key(a)}
-	if a.Name == NoQuorum {
+	if a.isOwn() {
 		labels["node"] = a.Subject
 	}
 	if a.Name == Unconfirmed {
@@ -110,6 +110,15 @@ type Message struct {
 	Version int    `json:"version"`
 	Cluster string `json:"cluster"`
 	Alerts  []Item `json:"alerts"`
+	// Open is left out by a node that has no quorum.
+	Open *Open `json:"open,omitempty"`
+}
+
+// Open lists every alert about a verdict that was firing at one time. One that began earlier and is not
+// listed has ended. Nothing else can end the alert for a verdict that the cluster has lost with its disks.
+type Open struct {
+	At   clock.Time `json:"at"`
+	Keys []string   `json:"keys"`
 }
 
 // Item is one alert in a Message.
@@ -146,4 +155,13 @@ func (c *Config) forWebhook(alerts []Alert, now clock.Time) any {
 		body.Alerts = append(body.Alerts, item)
 	}
 	return body
+}
+
+func (m *Message) listOpen(all []Alert, now clock.Time) {
+	m.Open = &Open{At: now, Keys: []string{}}
+	for _, a := range all {
+		if a.Verdict != nil && a.throughDoubt().Ends == 0 {
+			m.Open.Keys = append(m.Open.Keys, (&Config{Cluster: m.Cluster}).key(&a))
+		}
+	}
 }

@@ -28,7 +28,7 @@ func covering(episodes []*episode, v *verdict.Verdict) *episode {
 // covers reports whether the episode has already told on-call of a router at which v began at the same moment.
 func (e *episode) covers(v *verdict.Verdict) bool {
 	told := e.latest
-	return e.ends == 0 && e.behind == nil && told.Symptom == v.Symptom && !v.Graded().Above(told.Graded()) &&
+	return e.ends == 0 && e.lost == 0 && e.behind == nil && told.Symptom == v.Symptom && !v.Graded().Above(told.Graded()) &&
 		told.Since.Sub(v.Since).Abs() <= sameOnset && anyAdjoin(addrsOf(told), addrsOf(v))
 }
 
@@ -38,10 +38,10 @@ func (e *episode) held(r Reading) bool {
 	switch first := e.behind; {
 	case first == nil, len(e.stages) > 1:
 		return false
-	case e.gone != 0:
-		return e.gone < until && (first.gone == 0 || first.gone > e.gone)
+	case e.gone() != 0:
+		return e.gone() < until && (first.gone() == 0 || first.gone() > e.gone())
 	default:
-		return r.Answer.Watermark < until && first.gone == 0
+		return r.Answer.Watermark < until && first.gone() == 0
 	}
 }
 

@@ -69,6 +69,7 @@ func reader(node *server.Node) func(context.Context) Reading {
 			skew, err = view.Now.Sub(clock.Now()), view.Fresh()
 		}
 		r.Refusal, _ = errors.AsType[*api.Error](err)
+		r.FirstToExpire = node.FirstToExpire()
 		r.Leads, r.Term, r.Outside = node.IsLeader(), node.Term(), node.IsOutside()
 		return r
 	}
@@ -93,7 +94,7 @@ func (c *Config) receivers(metrics prometheus.Registerer) (receivers []*receiver
 	}
 	for i, address := range c.Webhooks {
 		add(fmt.Sprint("webhook-", i+1), &receiver{
-			url: address, format: c.forWebhook, outbox: outbox{identify: (*Alert).key, repeat: 5 * time.Minute, leaderOnly: true},
+			url: address, format: c.forWebhook, outbox: outbox{identify: (*Alert).key, repeat: 5 * time.Minute, leaderOnly: true, byKey: true},
 		})
 	}
 	return receivers

@@ -18,6 +18,8 @@ type outbox struct {
 	repeat, repeatEndsFor time.Duration
 	// leaderOnly is for a receiver that would not merge every node's copy.
 	leaderOnly bool
+	// byKey is for one that cannot keep an incident open by another alert.
+	byKey bool
 
 	term     uint64
 	receipts map[string]*receipt
@@ -56,7 +58,7 @@ func (o *outbox) due(alerts []Alert, r Reading) (firing, ended []Alert) {
 			told.settled = true
 		}
 		switch {
-		case o.leaderOnly && !r.Leads && a.Name != NoQuorum && (told == nil || told.settled):
+		case o.leaderOnly && !r.Leads && !a.isOwn() && (told == nil || told.settled):
 		case knows && r.Now.Sub(told.last) < o.repeat:
 		case a.Ends == 0:
 			firing = append(firing, *a)
@@ -74,7 +76,7 @@ func (o *outbox) due(alerts []Alert, r Reading) (firing, ended []Alert) {
 func (o *outbox) forgetLastTerm() {
 	for id, told := range o.receipts {
 		switch {
-		case told.alert.Name == NoQuorum:
+		case told.alert.isOwn():
 		case told.settled:
 			delete(o.receipts, id)
 		default:
@@ -89,6 +91,12 @@ func (o *outbox) present(alerts []Alert, r Reading) map[string]*Alert {
 	present := make(map[string]*Alert, len(alerts))
 	for i := range alerts {
 		a := &alerts[i]
+		if o.byKey {
+			a = new(a.throughDoubt())
+		}
+		if a.Ends != 0 && r.Now.Sub(a.Ends) > remember {
+			continue
+		}
 		id := o.identify(a)
 		if other := present[id]; other == nil || a.Ends == 0 || other.Ends != 0 && a.Ends >= other.Ends {
 			present[id] = a

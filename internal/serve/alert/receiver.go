@@ -79,11 +79,17 @@ func (r *receiver) run(ctx context.Context, read func(context.Context) Reading, 
 
 // deliver makes at most one post.
 func (r *receiver) deliver(ctx context.Context, reading Reading) (idle bool, err error) {
-	alerts := r.next(r.due(r.tracker.Observe(reading), reading))
+	all := r.tracker.Observe(reading)
+	alerts := r.next(r.due(all, reading))
 	if len(alerts) == 0 {
 		return true, nil
 	}
-	err = r.post(ctx, r.format(alerts, reading.Now))
+	message := r.format(alerts, reading.Now)
+	if hook, ok := message.(Message); ok && !reading.cutOff() {
+		hook.listOpen(all, reading.Now)
+		message = hook
+	}
+	err = r.post(ctx, message)
 	r.posted(alerts, reading.Now, err)
 	return false, err
 }

@@ -6,10 +6,11 @@
 package alert
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
@@ -21,6 +22,7 @@ const (
 	Unconfirmed = "HopscopeRepairUnconfirmed"
 	Blind       = "HopscopeBlind"
 	NoQuorum    = "HopscopeNoQuorum"
+	Expiring    = "HopscopeCredentialExpiring"
 	SitesBehind = "HopscopeSitesBehind"
 )
 
@@ -29,15 +31,13 @@ const (
 	outcomeCleared     = "cleared"
 	outcomeUnconfirmed = "unconfirmed"
 	outcomeMerged      = "merged"
+	outcomeClosed      = "closed_by_hand"
+	outcomeNoFault     = "no_fault"
 	outcomeReplaced    = "replaced"
 )
 
-const (
-	// remember is how long an ended alert is kept: as long as a receiver that missed the end may show it firing.
-	remember = faultLease
-	// unconfirmedFor is how long the warning about a fault lost from sight stands.
-	unconfirmedFor = time.Hour
-)
+// remember is how long an ended alert is kept: as long as a receiver that missed the end may show it firing.
+const remember = faultLease
 
 // Alert is one condition, firing or ended.
 type Alert struct {
@@ -52,10 +52,14 @@ type Alert struct {
 	Verdict *verdict.Verdict
 	// Labelled is the version of the verdict that gives the labels.
 	Labelled *verdict.Verdict
+	// doubt is the warning that follows a fault which was lost from sight.
+	doubt *Alert
 	// news changes when a receiver should hear of it again, which a new loss figure or another burst does not warrant.
 	news string
 	// presumed marks the end of a condition that this node did not see fire, though another run or node may have.
 	presumed bool
+	// urgent makes a warning critical.
+	urgent bool
 }
 
 func (a *Alert) key() string {
@@ -66,14 +70,26 @@ func (a *Alert) key() string {
 }
 
 func (a *Alert) severity() verdict.Severity {
-	switch a.Name {
-	case Fault:
+	switch {
+	case a.Name == Fault && (a.Ends != 0 || a.Outcome != outcomeUnconfirmed):
 		return a.Labelled.Graded()
-	case Blind, NoQuorum:
+	case a.Name == Blind, a.Name == NoQuorum, a.urgent:
 		return verdict.Critical
 	}
 	return verdict.Warning
 }
+
+// throughDoubt has a fault that was lost from sight fire on, as a warning, until its doubt ends.
+// That is for a receiver that knows it by key alone, and would take an end for a repair.
+func (a Alert) throughDoubt() Alert {
+	if d := a.doubt; d != nil {
+		a.Ends, a.Outcome, a.Summary = d.Ends, cmp.Or(d.Outcome, outcomeUnconfirmed), d.Summary
+	}
+	return a
+}
+
+// isOwn reports whether only this node can vouch for the alert.
+func (a *Alert) isOwn() bool { return a.Name == NoQuorum || a.Name == Expiring }
 
 // Reading is what a node learnt from one linearizable read.
 type Reading struct {
@@ -88,6 +104,8 @@ type Reading struct {
 	// Leads, Term and Outside are the node's place in the cluster.
 	Leads, Outside bool
 	Term           uint64
+	// FirstToExpire is among the credentials that the node has lately seen in use.
+	FirstToExpire auth.Principal
 }
 
 func (r *Reading) cutOff() bool { return r.Refusal != nil && r.Refusal.Code == api.NoQuorum }
@@ -97,6 +115,7 @@ type Tracker struct {
 	Node string
 
 	noQuorum, blind, behind condition
+	expiry                  expiry
 }
 
 // Observe returns the alerts that this node can vouch for. Without a quorum that
@@ -108,7 +127,7 @@ func (t *Tracker) Observe(r Reading) []Alert {
 	}
 	alerts := t.noQuorum.observe(r.cutOff() && !r.Outside, r.Now,
 		Alert{Name: NoQuorum, Subject: t.Node, Summary: "Node " + t.Node + " refuses reads: " + why}, "Node "+t.Node+" is not waiting for a quorum.")
-	if r.cutOff() {
+	if alerts = append(alerts, t.expiry.observe(t.Node, r)...); r.cutOff() {
 		return alerts
 	}
 	behind := r.Answer.SitesBehind

@@ -99,6 +99,7 @@ func (n *Node) addNodeMetrics(add promauto.Factory) {
 		func() float64 { return n.pressure() })
 	gauge("checkpoint_seconds", "Time that the last checkpoint took.", func() float64 { return time.Duration(n.checkpoints.cost.Load()).Seconds() })
 	gauge("replay_seconds", "Inference that a restart would repeat.", func() float64 { return n.unsaved().Seconds() })
+	gauge("credential_expiry_seconds", "Time left to the first credential to expire, of those in use at this node.", n.secondsToExpiry)
 	gauge("disk_bytes", "Size of the log and checkpoints.", func() float64 { return float64(n.ledger.Status().Disk.Bytes) })
 	gauge("disk_short", "1 if raw evidence is being dropped early to make room.", func() float64 { return oneIf(n.ledger.Status().Disk.Short) })
 	gauge("disk_full", "1 if this node has stopped saving for lack of room.", func() float64 { return oneIf(n.ledger.Status().Disk.Full) })

@@ -131,7 +131,13 @@ func (n *Node) getRevocation(w http.ResponseWriter, r *http.Request, caller auth
 			return err
 		}
 	}
-	return WriteJSON(w, api.Revocation{Revoked: isRevoked()})
+	// The caller has the node's certificate, and cannot trust its own clock.
+	var node auth.Principal
+	if text := r.FormValue("expires"); text != "" && node.Expires.UnmarshalText([]byte(text)) != nil {
+		return api.Errorf(api.Invalid, "the expires parameter must be an RFC 3339 time")
+	}
+	now, known := n.clocks.median()
+	return WriteJSON(w, api.Revocation{Revoked: isRevoked() || known && node.ExpiredBy(now)})
 }
 
 func (n *Node) revoke(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {

@@ -49,12 +49,8 @@ func TestCredentialsExpire(t *testing.T) {
 	c := startCluster(t, 1, Config{Credential: must(secret.Issue(auth.Node, "localhost"))})
 	later := must(secret.Issue(auth.Reader, "ops")).ClientTLS()
 	later.Time = func() time.Time { return time.Now().AddDate(100, 0, 0) }
-	var wrong error
 	var invalid x509.CertificateInvalidError
-	if err := c[0].handshake(later); err == nil {
-		wrong = errors.New("a node's credential is still good after 100 years")
-	} else if !errors.As(err, &invalid) || invalid.Reason != x509.Expired {
-		t.Fatal(err)
+	if err := c[0].handshake(later); !errors.As(err, &invalid) || invalid.Reason != x509.Expired {
+		t.Errorf("after 100 years a handshake gives %v", err)
 	}
-	knownbug.Shows(t, wrong)
 }

@@ -1,0 +1,45 @@
+package alert
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/serve/report"
+)
+
+// A cluster's credentials are mostly issued on one day, so it would go blind all at once. A warning may go unread, so the last week pages.
+const expiryWarning, expiryPage = 30 * 24 * time.Hour, 7 * 24 * time.Hour
+
+// expiry warns of the first credential to expire. An alert that an earlier run of the node sent lapses with its lease.
+type expiry struct {
+	// last holds the latest warning, and the latest page.
+	last [2]Alert
+}
+
+func (e *expiry) observe(node string, r Reading) (alerts []Alert) {
+	p := r.FirstToExpire
+	left := time.Duration(math.MaxInt64)
+	if !p.Expires.IsZero() {
+		left = p.Expires.Sub(r.Now.Std())
+	}
+	for i := range e.last {
+		a, urgent := &e.last[i], i == 1
+		switch {
+		case left < expiryWarning && left < expiryPage == urgent:
+			if a.Starts == 0 || a.Ends != 0 {
+				*a = Alert{Name: Expiring, Subject: node, Starts: r.Now, urgent: urgent, news: fmt.Sprint(r.Now)}
+			}
+			a.Summary = fmt.Sprintf("The credential of %s expires at %s, and others may soon after. Issue a new one.", p, report.Time(clock.From(p.Expires)))
+		case a.Starts == 0 || a.Ends != 0 && r.Now.Sub(a.Ends) > conditionLease:
+			continue
+		case a.Ends == 0 && !urgent && left < expiryPage:
+			a.Ends, a.Outcome = max(r.Now, a.Starts), outcomeReplaced
+		case a.Ends == 0:
+			a.Ends, a.Outcome, a.Summary = max(r.Now, a.Starts), outcomeCleared, "That credential is no longer in use at "+node+"."
+		}
+		alerts = append(alerts, *a)
+	}
+	return alerts
+}

@@ -1,0 +1,102 @@
+package alert
+
+import (
+	"slices"
+
+	"hopscope/internal/model/verdict"
+)
+
+// history sorts the versions of verdicts into episodes.
+//
+// A merge never makes a fault quieter. If the verdict that takes another in pages less loudly, the other's
+// alert rides on it: it fires on under its own key until that verdict is as loud, or ends.
+type history struct {
+	// episodes are in order of their starts, and latest has each verdict's last.
+	episodes []*episode
+	latest   map[string]*episode
+	// riders lists, by id, the last versions of the verdicts that ride on one.
+	riders map[string][]*verdict.Verdict
+	merged map[string]bool
+}
+
+func readHistory(r Reading) []*episode {
+	h := history{latest: map[string]*episode{}, riders: map[string][]*verdict.Verdict{}, merged: map[string]bool{}}
+	for i := range r.Changes {
+		h.take(&r.Changes[i], false)
+	}
+	for i := range r.Past {
+		if v := &r.Past[i]; h.latest[v.ID] == nil {
+			h.take(v, false)
+		}
+	}
+	for i := range r.Answer.Verdicts {
+		h.take(&r.Answer.Verdicts[i], true)
+	}
+	h.endVanished(r)
+	return h.episodes
+}
+
+// take reads a version from the answer, if listed, or else from the log of changes.
+func (h *history) take(v *verdict.Verdict, listed bool) {
+	if v.MergedInto == "" || !h.merged[v.ID] {
+		h.merged[v.ID] = v.MergedInto != ""
+		h.pass(v, listed)
+	}
+}
+
+// pass gives a version to its own verdict, and to those that ride on that.
+func (h *history) pass(v *verdict.Verdict, listed bool) {
+	riders := h.riders[v.ID]
+	if v.MergedInto != "" {
+		delete(h.riders, v.ID)
+		for _, rider := range append(slices.Clone(riders), v) {
+			h.merge(rider, v.MergedInto, v.Closed, listed)
+		}
+		return
+	}
+	h.step(v, listed)
+	if len(riders) == 0 {
+		return
+	}
+	delete(h.riders, v.ID)
+	for _, rider := range riders {
+		if !h.merge(rider, v.ID, &verdict.Closing{At: v.Watermark}, listed) {
+			as := *v
+			as.ID, as.Severity = rider.ID, rider.Graded()
+			h.step(&as, listed)
+		}
+	}
+}
+
+// merge ends a verdict's episode, unless it has to ride on the other.
+func (h *history) merge(v *verdict.Verdict, into string, when *verdict.Closing, listed bool) (ended bool) {
+	own, other := h.latest[v.ID], h.latest[into]
+	if own != nil && own.ends == 0 && (other == nil || other.ends != 0 || own.labelled().Graded().Above(other.labelled().Graded())) {
+		h.riders[into] = append(h.riders[into], v)
+		return false
+	}
+	last := *v
+	last.MergedInto, last.Closed = into, when
+	h.step(&last, listed)
+	return true
+}
+
+func (h *history) step(v *verdict.Verdict, listed bool) {
+	e := h.latest[v.ID]
+	if e == nil || !e.takes(v) {
+		// An episode begins with its end if the history has lost its start.
+		if v.Graded() == verdict.Info || listed && !v.Open() {
+			return
+		}
+		next := &episode{stages: []*verdict.Verdict{v}, claim: v}
+		if e != nil {
+			e.end(v.Watermark, outcomeReplaced)
+			next.earlier = e.earlier + 1
+		} else if !listed {
+			next.behind = covering(h.episodes, v)
+		}
+		e, h.episodes, h.latest[v.ID] = next, append(h.episodes, next), next
+	}
+	e.follow(v, !listed)
+	e.listed = listed
+}
