@@ -7,17 +7,18 @@ const (
 )
 
 type labCommands struct {
-	Run    labRunCommand    `cmd:"" help:"Run routers, agents and a cluster through a scenario."`
-	Agents labAgentsCommand `cmd:"" help:"Run a share of a scenario's agents against router processes."`
-	Watch  labWatchCommand  `cmd:"" help:"Give a cluster a scenario's targets, then follow and score its verdicts."`
-	Load   labLoadCommand   `cmd:"" help:"Load a cluster with results drawn from a scenario, without packets."`
-	Chaos  labChaosCommand  `cmd:"" help:"Crash, stall and split clusters under load, and check every promise."`
-	Gen    labGenCommand    `cmd:"" help:"Generate a scenario from a seed."`
-	Score  labScoreCommand  `cmd:"" help:"Score a verdict history against its scenario."`
-	Router labRouterCommand `cmd:"" help:"Host a share of a scenario's routers."`
-	Tun    labTunCommand    `cmd:"" help:"Run a program, such as traceroute, inside an emulated network."`
-	Bench  labBenchCommand  `cmd:"" help:"Measure accuracy on every class of fault."`
-	Days   labDaysCommand   `cmd:"" help:"Follow generated faults through flaps, drains, restarts, outages and crashes."`
-	Sweep  labSweepCommand  `cmd:"" help:"Try every fault of a network in turn, and list the wrong claims and misses."`
-	Table  labTableCommand  `cmd:"" help:"Merge the results files of lab bench into one table."`
+	Run      labRunCommand      `cmd:"" help:"Run routers, agents and a cluster through a scenario."`
+	Agents   labAgentsCommand   `cmd:"" help:"Run a share of a scenario's agents on the wall clock."`
+	Headline labHeadlineCommand `cmd:"" help:"Time the naming of 300 plain faults at Kestrel load, on the wall clock."`
+	Watch    labWatchCommand    `cmd:"" help:"Give a cluster a scenario's targets, then follow and score its verdicts."`
+	Load     labLoadCommand     `cmd:"" help:"Load a cluster with results drawn from a scenario, without packets."`
+	Chaos    labChaosCommand    `cmd:"" help:"Crash, stall and split clusters under load, and check every promise."`
+	Gen      labGenCommand      `cmd:"" help:"Generate a scenario from a seed."`
+	Score    labScoreCommand    `cmd:"" help:"Score a verdict history against its scenario."`
+	Router   labRouterCommand   `cmd:"" help:"Host a share of a scenario's routers."`
+	Tun      labTunCommand      `cmd:"" help:"Run a program, such as traceroute, inside an emulated network."`
+	Bench    labBenchCommand    `cmd:"" help:"Measure accuracy on every class of fault."`
+	Days     labDaysCommand     `cmd:"" help:"Follow generated faults through flaps, drains, restarts, outages and crashes."`
+	Sweep    labSweepCommand    `cmd:"" help:"Try every fault of a network in turn, and list the wrong claims and misses."`
+	Table    labTableCommand    `cmd:"" help:"Merge the results files of lab bench into one table."`
 }

@@ -18,11 +18,12 @@ import (
 type labAgentsCommand struct {
 	Scenario string `arg:"" help:"Scenario file, JSON or YAML."`
 	clusterFlags
-	Routers []string    `required:"" placeholder:"HOST:PORT" help:"Every router process, in the order that they were given."`
-	Start   time.Time   `required:"" placeholder:"RFC3339" help:"The scenario's second 0, the same for every process."`
-	Share   fleet.Share `default:"1/1" placeholder:"I/N" help:"Run the I'th of N equal parts of the agents."`
-	Data    string      `required:"" placeholder:"DIR" help:"Where the agents keep their spools."`
-	Record  string      `placeholder:"FILE" help:"Save these agents' evidence."`
+	Routers    []string        `placeholder:"HOST:PORT" help:"Every router process, in the order that they were given. Without any, this process carries the packets."`
+	RoundTrips []time.Duration `placeholder:"TIME" help:"Put these round trips between the sites, in turn, and the nodes."`
+	Start      time.Time       `required:"" placeholder:"RFC3339" help:"The scenario's second 0, the same for every process."`
+	Share      fleet.Share     `default:"1/1" placeholder:"I/N" help:"Run the I'th of N equal parts of the agents."`
+	Data       string          `required:"" placeholder:"DIR" help:"Where the agents keep their spools."`
+	Record     string          `placeholder:"FILE" help:"Save these agents' evidence."`
 }
 
 // Run prints the agents' counts as JSON when the scenario ends or it is stopped.
@@ -41,7 +42,7 @@ func (c *labAgentsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	agents := lab.Agents{
-		Scenario: sc, Share: c.Share, Routers: routers, Start: clock.From(c.Start),
+		Scenario: sc, Share: c.Share, Routers: routers, RoundTrips: c.RoundTrips, Start: clock.From(c.Start),
 		Cluster: fleet.Cluster{Servers: c.Server, Credential: credential, Dir: c.Data},
 	}
 	return recordTo(c.Record, &agents.Tap, func() error {

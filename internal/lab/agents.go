@@ -5,14 +5,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/netip"
-	"runtime"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"hopscope/internal/agent"
 	"hopscope/internal/agent/uplink"
-	"hopscope/internal/base/wait"
+	"hopscope/internal/agent/wire"
+	"hopscope/internal/lab/direct"
+	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/fleet"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/tunnel"
@@ -23,16 +23,15 @@ import (
 // drain is how long agents that are told to stop go on sending their spools.
 const drain = 30 * time.Second
 
-// probesPerLane a second take about half a core. With more lanes than that, a
-// busy machine gives the agents the cores that the routers and nodes need.
-const probesPerLane = 100_000
-
-// Agents is a share of a scenario's agents, probing router processes on the wall clock.
+// Agents is a share of a scenario's agents, probing on the wall clock.
 type Agents struct {
 	Scenario *scenario.Scenario
 	Share    fleet.Share
-	Routers  []netip.AddrPort
-	Cluster  fleet.Cluster
+	// Routers are the router processes. With none, Share must be the whole, and this process walks the packets.
+	Routers []netip.AddrPort
+	// RoundTrips to the nodes are dealt to the sites in turn.
+	RoundTrips []time.Duration
+	Cluster    fleet.Cluster
 	// Start is the scenario's second 0.
 	Start clock.Time
 	// Tap, if set, sees each batch before it is spooled. It is called concurrently.
@@ -49,6 +48,8 @@ type FleetStats struct {
 	Tunnel      tunnel.Stats     `json:"tunnel"`
 	// Probes says what became of those sent.
 	Probes agent.Account `json:"probes"`
+	// Idled is the time, from the first event on and summed over agents, in which they were not run and so sent nothing.
+	Idled time.Duration `json:"idled_ns"`
 }
 
 // Add adds other's counts to s.
@@ -56,6 +57,7 @@ func (s *FleetStats) Add(other FleetStats) {
 	s.Sent += other.Sent
 	s.Acknowledged += other.Acknowledged
 	s.Undelivered += other.Undelivered
+	s.Idled += other.Idled
 	s.Latency.Merge(&other.Latency)
 	s.Tunnel.Add(other.Tunnel)
 	s.Probes.Add(other.Probes)
@@ -69,24 +71,24 @@ func (a Agents) Run(ctx context.Context) (FleetStats, error) {
 	for i := range indexes {
 		indexes[i] = from + i
 	}
-	hub, err := tunnel.Dial(ctx, tunnel.HubConfig{Scenario: a.Scenario, Routers: a.Routers, Start: a.Start, Agents: indexes})
+	conn, detach, err := a.attach(ctx, indexes)
 	if err != nil {
 		return FleetStats{}, err
 	}
-	uplinks, err := a.Cluster.Connect(len(indexes))
+	uplinks, err := a.Cluster.ConnectFrom(a.roundTrips()[from:to])
 	if err != nil {
-		hub.Close()
+		detach()
 		return FleetStats{}, err
 	}
 	cores := make([]*agent.Core, len(indexes))
 	drivers := make([]*agent.Driver, len(indexes))
 	for i, index := range indexes {
 		cores[i] = agent.NewCore(agentConfig(a.Scenario, all[index], rand.Uint64()), max(a.Start, clock.Now()))
-		drivers[i] = agent.NewDriver(cores[i], hub.Conn(index), tapped{uplinks.Each[i], a.Tap})
+		drivers[i] = agent.NewDriver(cores[i], conn(index), tapped{uplinks.Each[i], a.Tap})
 	}
-	err = a.drive(ctx, drivers)
+	idled, err := a.drive(ctx, drivers)
 
-	stats := FleetStats{Tunnel: hub.Close()}
+	stats := FleetStats{Tunnel: detach(), Idled: idled}
 	draining, stop := context.WithTimeout(context.WithoutCancel(ctx), drain)
 	defer stop()
 	if closing := uplinks.Close(draining); !errors.Is(closing, uplink.ErrUndelivered) {
@@ -101,28 +103,31 @@ func (a Agents) Run(ctx context.Context) (FleetStats, error) {
 	return stats, err
 }
 
-// drive steps the drivers from a few goroutines, which is far cheaper than a timer for each.
-func (a Agents) drive(ctx context.Context, drivers []*agent.Driver) error {
-	ctx, stop := context.WithTimeout(ctx, a.Start.Add(a.Scenario.Duration()).Sub(clock.Now()))
-	defer stop()
-	group, ctx := errgroup.WithContext(ctx)
-	lanes := int(min(float64(min(runtime.GOMAXPROCS(0), len(drivers))), 1+float64(len(drivers))*AgentRate(a.Scenario)/probesPerLane))
-	for lane := range lanes {
-		group.Go(func() error {
-			// Lanes take turns, so that their packets do not all queue at once.
-			next := a.Start.Add(step * time.Duration(lane) / time.Duration(lanes))
-			for wait.Sleep(ctx, next.Sub(clock.Now())) {
-				for i := lane; i < len(drivers); i += lanes {
-					if err := drivers[i].Step(clock.Now()); err != nil {
-						return err
-					}
-				}
-				next = max(next.Add(step), clock.Now())
-			}
-			return nil
-		})
+// attach connects the agents to the network. detach ends that, and returns its counts.
+func (a Agents) attach(ctx context.Context, agents []int) (conn func(agent int) wire.Conn, detach func() tunnel.Stats, err error) {
+	if len(a.Routers) > 0 {
+		hub, err := tunnel.Dial(ctx, tunnel.HubConfig{Scenario: a.Scenario, Routers: a.Routers, Start: a.Start, Agents: agents})
+		return hub.Conn, hub.Close, err
 	}
-	return group.Wait()
+	if a.Share.Parts > 1 {
+		return nil, nil, errors.New("a share of the agents needs router processes, to reach the others and share their limits")
+	}
+	network := emu.New(a.Scenario, a.Start)
+	network.Warm()
+	all := direct.Attach(network, len(agents), agentsPerLane, clock.Now)
+	return func(agent int) wire.Conn { return all.Conn(agent) }, all.Stats, nil
+}
+
+// roundTrips has each agent's distance from the nodes.
+func (a Agents) roundTrips() (each []time.Duration) {
+	for i, site := range a.Scenario.Sites {
+		var roundTrip time.Duration
+		if len(a.RoundTrips) > 0 {
+			roundTrip = a.RoundTrips[i%len(a.RoundTrips)]
+		}
+		each = append(each, slices.Repeat([]time.Duration{roundTrip}, len(site.Agents))...)
+	}
+	return each
 }
 
 type tapped struct {

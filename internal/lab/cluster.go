@@ -30,7 +30,10 @@ func (r *liveRun) startNodes() ([]string, error) {
 		if i >= r.Nodes {
 			args = append(args, "--worker")
 		}
-		node, err := r.group.Start(name, args...)
+		if r.TLS {
+			args = append(args, "--secret-file", r.SecretFile)
+		}
+		node, err := r.start(i*r.NodeCores, (i+1)*r.NodeCores, name, args...)
 		if err != nil {
 			return nil, err
 		}

@@ -3,12 +3,14 @@ package lab
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -37,9 +39,17 @@ type Live struct {
 	Servers        []string
 	SecretFile     string
 	Nodes, Workers int
-	// Kill is how many nodes crash, the leader first, when the first event starts.
-	Kill int
-	// Routers and Fleets are the processes for routers and for agents. 0 picks the fewest.
+	// NodeCores, if set, holds each node to so many cores of its own, and the agents to the rest.
+	NodeCores int
+	// TLS gives the nodes that the run starts a secret, and so TLS.
+	TLS bool
+	// RoundTrips is as in Agents.
+	RoundTrips []time.Duration
+	// Kill is how many nodes crash, the leader first, KillAfter the first event starts.
+	Kill      int
+	KillAfter time.Duration
+	// Routers is the number of router processes. With none, one process has all agents and walks
+	// their packets, which is far cheaper. Otherwise agents take Fleets processes, or the fewest.
 	Routers, Fleets int
 	// Record names a file for the agents' evidence.
 	Record string
@@ -83,6 +93,15 @@ func (l Live) Run(ctx context.Context) (*Result, error) {
 }
 
 func (r *liveRun) run(ctx context.Context) error {
+	if need := (r.Nodes+r.Workers)*r.NodeCores + 1; need > runtime.NumCPU() {
+		return fmt.Errorf("the nodes and agents need %d cores or more, and there are %d", need, runtime.NumCPU())
+	}
+	if r.TLS && len(r.Servers) == 0 {
+		r.SecretFile = filepath.Join(r.dir, "secret")
+		if err := os.WriteFile(r.SecretFile, []byte(rand.Text()+rand.Text()), 0o600); err != nil {
+			return err
+		}
+	}
 	credential, err := auth.Load(r.SecretFile)
 	if err != nil {
 		return err
@@ -117,8 +136,8 @@ func (r *liveRun) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The agents need time to read the scenario and open their spools.
-	start := clock.Now().Add(time.Second + time.Duration(len(r.Scenario.Prefixes))*10*time.Microsecond)
+	// The agents need time to read the scenario, build its routes and open their spools.
+	start := clock.Now().Add(time.Second + time.Duration(len(r.Scenario.Prefixes))*30*time.Microsecond)
 	if err := r.startFleets(file, routers, start); err != nil {
 		return err
 	}
@@ -127,26 +146,31 @@ func (r *liveRun) run(ctx context.Context) error {
 	}
 	r.watcher = Watcher{Scenario: r.Scenario, Client: r.client, Start: start, Changed: r.Changed, Log: r.Log}
 	g, watching := errgroup.WithContext(ctx)
-	g.Go(func() error { return r.watcher.Watch(watching) })
+	measuring, stop := context.WithCancel(watching)
+	defer stop()
+	g.Go(func() error {
+		defer stop()
+		return r.watcher.Watch(watching)
+	})
+	warm := start.Add(firstEvent(r.Scenario))
 	if r.Kill > 0 {
-		g.Go(func() error { return r.killNodes(watching, start.Add(firstEvent(r.Scenario))) })
+		g.Go(func() error { return r.killNodes(watching, warm.Add(r.KillAfter)) })
 	}
+	// The last reading comes a little early, since the agents then stop.
+	var from, to reading
+	g.Go(func() error {
+		from, to = r.readAt(measuring, warm), r.readAt(measuring, start.Add(r.Scenario.Duration()-readEvery*5))
+		return nil
+	})
 	if err := g.Wait(); err != nil {
 		return err
 	}
+	r.watcher.Result.Warm.measure(from, to)
 	return r.finish(ctx, before)
 }
 
-func firstEvent(sc *scenario.Scenario) time.Duration {
-	first := sc.DurationS
-	for _, e := range sc.Events {
-		first = min(first, e.AtS)
-	}
-	return scenario.Seconds(first)
-}
-
 func (r *liveRun) startRouters(ctx context.Context, file string) (peers string, err error) {
-	addrs, err := proc.FreeAddrs(max(r.Routers, 1))
+	addrs, err := proc.FreeAddrs(r.Routers)
 	if err != nil {
 		return "", err
 	}
@@ -159,6 +183,14 @@ func (r *liveRun) startRouters(ctx context.Context, file string) (peers string, 
 		r.routers = append(r.routers, p)
 	}
 	return peers, awaitReady(ctx, r.routers)
+}
+
+// start holds a process to a range of cores, if the run gives nodes their own.
+func (r *liveRun) start(from, to int, name string, args ...string) (*proc.Process, error) {
+	if r.NodeCores == 0 {
+		return r.group.Start(name, args...)
+	}
+	return r.group.StartOn(from, to, name, args...)
 }
 
 func awaitReady(ctx context.Context, processes []*proc.Process) error {
@@ -175,11 +207,20 @@ func awaitReady(ctx context.Context, processes []*proc.Process) error {
 func (r *liveRun) startFleets(file, routers string, start clock.Time) error {
 	agents := len(r.Scenario.Agents())
 	parts := min(agents, max(r.Fleets, (agents+agentsPerProcess-1)/agentsPerProcess))
+	if routers == "" {
+		parts = min(parts, 1)
+	}
 	for part := range parts {
 		name := fmt.Sprint("agents", part+1)
 		args := []string{
-			"lab", "agents", file, "--routers", routers, "--server", strings.Join(r.Servers, ","),
+			"lab", "agents", file, "--server", strings.Join(r.Servers, ","),
 			"--share", fmt.Sprintf("%d/%d", part+1, parts), "--start", start.Std().Format(time.RFC3339Nano),
+		}
+		if routers != "" {
+			args = append(args, "--routers", routers)
+		}
+		for _, roundTrip := range r.RoundTrips {
+			args = append(args, "--round-trips", roundTrip.String())
 		}
 		if r.SecretFile != "" {
 			args = append(args, "--secret-file", r.SecretFile)
@@ -187,7 +228,7 @@ func (r *liveRun) startFleets(file, routers string, start clock.Time) error {
 		if r.Record != "" {
 			args = append(args, "--record", r.recordPart(name))
 		}
-		p, err := r.group.Start(name, append(args, "--data", filepath.Join(r.dir, name))...)
+		p, err := r.start(len(r.nodes)*r.NodeCores, runtime.NumCPU(), name, append(args, "--data", filepath.Join(r.dir, name))...)
 		if err != nil {
 			return err
 		}

@@ -20,6 +20,7 @@ type Result struct {
 	Seconds float64
 	// MaxLag is the age of the oldest watermark that a read returned.
 	MaxLag time.Duration
+	Warm   Warm
 	// The usage of the processes that the run started.
 	Nodes, Routers, Agents proc.Usage
 }
@@ -58,6 +59,7 @@ func (r *Result) WriteFigures(w io.Writer) {
 	if r.MaxLag > 0 {
 		fmt.Fprintf(w, "watermark at most %v old\n", r.MaxLag.Round(time.Millisecond))
 	}
+	r.Warm.write(w)
 	r.writeUsage(w, "nodes", r.Nodes)
 	r.writeUsage(w, "router processes", r.Routers)
 	r.writeUsage(w, "agent processes", r.Agents)

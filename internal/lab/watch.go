@@ -42,13 +42,18 @@ func (w *Watcher) Watch(ctx context.Context) error {
 	if clock.Now() < w.Start && w.read(ctx) == nil {
 		w.Result.History.Inherit(w.last)
 	}
-	report := w.Start.Add(progressEvery)
+	report, warmS := w.Start.Add(progressEvery), firstEvent(w.Scenario).Seconds()
 	for delay := w.Start.Sub(clock.Now()); ; delay = readEvery {
 		if !wait.Sleep(ctx, delay) {
 			return context.Cause(ctx)
 		}
 		refusal := w.read(ctx)
 		w.Result.Seconds = w.elapsed()
+		if warm := &w.Result.Warm; w.Result.Seconds >= warmS && refusal != nil {
+			warm.Refused++
+		} else if w.Result.Seconds >= warmS {
+			warm.Ages = append(warm.Ages, clock.Now().Sub(w.last.Watermark))
+		}
 		if refusal == nil && !observe(&w.Result.History, w.last, w.Result.Seconds, w.Changed) || w.Result.Seconds >= w.Scenario.DurationS {
 			return nil
 		}

@@ -64,3 +64,14 @@ func (b *Inbox) closeHoles() {
 	}
 	b.data = b.data[:end]
 }
+
+// MoveTo empties the inbox into another, and counts the packets that arrived before a time.
+func (b *Inbox) MoveTo(other *Inbox, before clock.Time) (count int) {
+	for _, p := range b.waiting {
+		if other.Put(p.at, b.data[p.from:p.to]); p.at < before {
+			count++
+		}
+	}
+	b.waiting, b.data = b.waiting[:0], b.data[:0]
+	return count
+}

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,12 +32,15 @@ type Uplinks struct {
 }
 
 // Connect opens n uplinks. They must be closed.
-func (c Cluster) Connect(n int) (*Uplinks, error) {
+func (c Cluster) Connect(n int) (*Uplinks, error) { return c.ConnectFrom(make([]time.Duration, n)) }
+
+// ConnectFrom is Connect for agents that are each some round trip away from the nodes.
+func (c Cluster) ConnectFrom(roundTrips []time.Duration) (*Uplinks, error) {
 	// Thousands of agents would each warn of the same outage.
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	u := &Uplinks{}
-	for i := range n {
-		if err := u.connect(c, filepath.Join(c.Dir, strconv.Itoa(i)), log); err != nil {
+	for i, roundTrip := range roundTrips {
+		if err := u.connect(c, filepath.Join(c.Dir, strconv.Itoa(i)), roundTrip, log); err != nil {
 			stopped, stop := context.WithCancel(context.Background())
 			stop()
 			return nil, errors.Join(err, u.Close(stopped))
@@ -44,10 +49,13 @@ func (c Cluster) Connect(n int) (*Uplinks, error) {
 	return u, nil
 }
 
-func (u *Uplinks) connect(to Cluster, dir string, log *slog.Logger) error {
+func (u *Uplinks) connect(to Cluster, dir string, roundTrip time.Duration, log *slog.Logger) error {
 	c, err := client.New(to.Servers, to.Credential)
 	if err != nil {
 		return err
+	}
+	if roundTrip > 0 {
+		c.Intercept(func(next http.RoundTripper) http.RoundTripper { return &distant{next: next, roundTrip: roundTrip} })
 	}
 	u.clients = append(u.clients, c)
 	up, err := uplink.Open(dir, c, uplink.Options{Log: log})

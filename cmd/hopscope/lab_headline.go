@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"hopscope/internal/lab"
+	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/headline"
+	"hopscope/internal/lab/scenario"
+	"hopscope/internal/lab/score"
+)
+
+type labHeadlineCommand struct {
+	Size       string          `default:"kestrel" help:"tiny (6 agents), small (48), medium (240) or kestrel (3,000)."`
+	Seed       *uint64         `help:"Equal seeds give equal networks and faults. Default: a fresh one."`
+	Faults     int             `default:"300" help:"Plain faults in all."`
+	Gap        float64         `default:"1" help:"Least seconds between their starts."`
+	Hold       float64         `default:"90" help:"Seconds that each lasts."`
+	Warm       float64         `default:"100" help:"Seconds of calm before the first."`
+	Nodes      int             `default:"5" help:"Nodes of the cluster."`
+	Workers    int             `placeholder:"N" help:"Nodes to start besides, without a vote."`
+	NodeCores  int             `default:"4" help:"Cores that each node is held to. The agents get the rest. With 0, all share."`
+	RoundTrips []time.Duration `default:"20ms,100ms,200ms" help:"From the sites, in turn, to the nodes."`
+	Kill       int             `placeholder:"N" help:"Crash N nodes, the leader first, when the most faults are open."`
+	Skew       bool            `help:"Give the n'th site a share of 1/n of the agents."`
+	Keep       string          `type:"path" placeholder:"DIR" help:"Save the scenario and the verdict history here."`
+}
+
+func (c *labHeadlineCommand) Validate() error {
+	switch {
+	case c.Faults < 1 || c.Nodes < 1 || c.Hold <= 0:
+		return errors.New("--faults, --nodes and --hold must be above 0")
+	case c.Gap < 0 || c.Warm < 0 || c.Workers < 0 || c.NodeCores < 0:
+		return errors.New("--gap, --warm, --workers and --node-cores must be at least 0")
+	case c.Kill < 0 || 2*c.Kill >= c.Nodes:
+		return errors.New("--kill must leave a majority of --nodes")
+	}
+	return nil
+}
+
+func (c *labHeadlineCommand) Run(ctx context.Context) error {
+	sc, err := c.stage()
+	if err != nil {
+		return err
+	}
+	debug.FreeOSMemory()
+	slog.Info("staged", "scenario", sc.Name, "agents", len(sc.Agents()), "takes", sc.Duration())
+	result, err := lab.Live{
+		Scenario: sc, Nodes: c.Nodes, Workers: c.Workers, NodeCores: c.NodeCores, TLS: true, RoundTrips: c.RoundTrips,
+		Kill: c.Kill, KillAfter: headline.Peak(sc), Log: slog.Default(),
+	}.Run(ctx)
+	if result == nil || len(result.History.Lines) == 0 {
+		return err
+	}
+	// A run that failed at its end still took minutes, so its figures are shown before its error.
+	report := score.NewJudge(sc).Score(result.History.Lines)
+	for _, problem := range report.Problems() {
+		fmt.Fprintln(os.Stderr, problem)
+	}
+	fmt.Println(sc.Name)
+	return errors.Join(err, headline.Write(os.Stdout, sc, result, report), c.keepHistory(result))
+}
+
+func (c *labHeadlineCommand) stage() (*scenario.Scenario, error) {
+	network, err := gen.Realistic.New("internet", c.Size, seedOrFresh(c.Seed))
+	if err != nil {
+		return nil, err
+	}
+	if c.Skew {
+		headline.Skew(network.Scenario)
+	}
+	err = gen.Schedule{Faults: c.Faults, GapS: c.Gap, HoldS: c.Hold}.Stage(network, gen.Options{WarmS: c.Warm, Decoys: 1})
+	if err != nil || c.Keep == "" {
+		return network.Scenario, err
+	}
+	if err := os.MkdirAll(c.Keep, 0o777); err != nil {
+		return nil, err
+	}
+	return network.Scenario, network.Save(filepath.Join(c.Keep, "scenario.json"))
+}
+
+func (c *labHeadlineCommand) keepHistory(result *lab.Result) error {
+	if c.Keep == "" {
+		return nil
+	}
+	file, err := os.Create(filepath.Join(c.Keep, "history.jsonl"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(result.History.Write(file), file.Close())
+}
