@@ -60,7 +60,7 @@ func (r *liveRun) readAt(ctx context.Context, at clock.Time) reading {
 	}
 	got := reading{at: clock.Now(), nodes: proc.CPU(r.nodes), rig: proc.CPU(r.fleets) + proc.CPU(r.routers)}
 	if s, err := status(ctx, r.client, http.MethodGet, api.PathStatus); err == nil {
-		got.watermark, got.counted = s.Watermark, s.ResultsCounted
+		got.watermark, got.counted = clock.Now().Add(-age(s.Watermark)), s.ResultsCounted
 	}
 	return got
 }

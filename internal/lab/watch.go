@@ -52,7 +52,7 @@ func (w *Watcher) Watch(ctx context.Context) error {
 		if warm := &w.Result.Warm; w.Result.Seconds >= warmS && refusal != nil {
 			warm.Refused++
 		} else if w.Result.Seconds >= warmS {
-			warm.Ages = append(warm.Ages, clock.Now().Sub(w.last.Watermark))
+			warm.Ages = append(warm.Ages, age(w.last.Watermark))
 		}
 		if refusal == nil && !observe(&w.Result.History, w.last, w.Result.Seconds, w.Changed) || w.Result.Seconds >= w.Scenario.DurationS {
 			return nil
@@ -85,9 +85,12 @@ func (w *Watcher) read(ctx context.Context) error {
 		return err
 	}
 	w.last = answer
-	w.Result.MaxLag = max(w.Result.MaxLag, clock.Now().Sub(answer.Watermark))
+	w.Result.MaxLag = max(w.Result.MaxLag, age(answer.Watermark))
 	return nil
 }
+
+// age goes by the system's clock, which the cluster follows when it is stepped, and clock.Now does not.
+func age(watermark clock.Time) time.Duration { return time.Since(watermark.Std()) }
 
 // observe notes an answer, and reports whether the run should go on.
 func observe(h *verdict.History, answer verdict.Answer, atS float64, changed func(verdict.Line) bool) bool {
@@ -101,5 +104,5 @@ func (w *Watcher) progress(now clock.Time, refusal error) {
 		return
 	}
 	w.Log.Info("running", "at", at, "of", w.Scenario.Duration(),
-		"results_counted", w.last.ResultsCounted, "watermark_age", now.Sub(w.last.Watermark).Round(time.Millisecond))
+		"results_counted", w.last.ResultsCounted, "watermark_age", age(w.last.Watermark).Round(time.Millisecond))
 }
