@@ -21,14 +21,14 @@ type labRunCommand struct {
 	VirtualTime bool     `xor:"cluster" help:"Run the same logic in one process, as fast as it goes, repeatably."`
 	historyFlag
 	Record  string `placeholder:"FILE" help:"Save the evidence for analyze or import, gzipped if FILE ends in .gz."`
-	Routers int    `default:"1" help:"Router processes to start."`
+	Routers int    `placeholder:"N" help:"Router processes to start. With none, the agents' process carries the packets, which is far cheaper."`
 	Kill    int    `placeholder:"N" help:"Crash N nodes, the leader first, when the first event starts."`
 }
 
 func (c *labRunCommand) Validate() error {
 	switch {
-	case c.Nodes < 1 || c.Routers < 1:
-		return errors.New("--nodes and --routers must be at least 1")
+	case c.Nodes < 1 || c.Routers < 0:
+		return errors.New("--nodes must be at least 1, and --routers at least 0")
 	case c.Kill != 0 && (c.VirtualTime || len(c.Server) > 0):
 		return errors.New("--kill needs nodes that this run starts")
 	case c.Workers < 0 || c.Workers > 0 && (c.VirtualTime || len(c.Server) > 0):
