@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/peers"
 	"hopscope/internal/lab/score"
+	"hopscope/internal/solve"
 )
 
 // Config says what to run.
@@ -33,6 +35,9 @@ type Config struct {
 	LinkRate float64
 	// Analyze passes the recording through a file and analyze, as a user would.
 	Analyze bool
+	// Why finds the cause of each miss, and the seconds of each stage. Without lists rules of the solver to switch off. Both need Loop.
+	Why     bool
+	Without []solve.Rule
 	// Schedule, if it has faults, is each run of the class Staggered.
 	Schedule gen.Schedule
 	// Peers read the same recordings.
@@ -59,6 +64,8 @@ type Result struct {
 	Report score.Report `json:"report"`
 	// Contradictions are what the recount found against named verdicts.
 	Contradictions []string `json:"contradictions,omitempty"`
+	// Why, if it was asked for, has an entry for each fault.
+	Why []Why `json:"why,omitempty"`
 	// Peers holds a summary for each of the job's.
 	Peers []score.Summary `json:"peers,omitempty"`
 	// Replay is a command that repeats the run.
@@ -67,7 +74,12 @@ type Result struct {
 
 // Problems returns a line for everything in the run that was not right.
 func (r *Result) Problems() []string {
-	lines := r.Report.Problems()
+	report := r.Report
+	report.Faults = slices.Clone(report.Faults)
+	for i, why := range r.Why {
+		report.Faults[i].Why = why.Cause + "; " + report.Faults[i].Why
+	}
+	lines := report.Problems()
 	for _, why := range r.Contradictions {
 		lines = append(lines, "CONTRADICTED "+why)
 	}

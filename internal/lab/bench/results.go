@@ -37,7 +37,7 @@ func (cfg *Config) Job() *Job {
 	for _, class := range cfg.Classes {
 		classes = append(classes, class.Name)
 	}
-	if len(classes) < len(gen.Classes) && cfg.Schedule.Faults == 0 {
+	if !slices.EqualFunc(cfg.Classes, gen.Classes, func(a, b gen.Class) bool { return a.Name == b.Name }) && cfg.Schedule.Faults == 0 {
 		job.Command += " --class " + strings.Join(classes, ",")
 	}
 	if !slices.Equal(cfg.Families, gen.FamilyNames()) {
@@ -54,6 +54,12 @@ func (cfg *Config) Job() *Job {
 		job.Command += " --loop"
 	} else {
 		job.Command += fmt.Sprintf(" --link-rate %g", cfg.LinkRate)
+	}
+	if cfg.Why {
+		job.Command += " --why"
+	}
+	for _, rule := range cfg.Without {
+		job.Command += " --without " + string(rule)
 	}
 	if cfg.Analyze {
 		job.Command += " --analyze"

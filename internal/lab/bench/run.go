@@ -26,6 +26,7 @@ import (
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/offline/analyze"
+	"hopscope/internal/solve"
 )
 
 // run stages the result's class, runs it, and fills in the result.
@@ -48,9 +49,10 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 	fleet := ceiling.NewFleet(net.Scenario, max(1, cfg.Cores))
 	judge, checker := score.NewJudge(net.Scenario), recount.New(fleet.Graph.Alias)
 	var history []verdict.Line
+	looks := new(diary)
 	switch {
 	case cfg.Loop:
-		history, err = cfg.closedLoop(ctx, net.Scenario, checker)
+		history, err = cfg.closedLoop(ctx, net.Scenario, checker, looks)
 	case cfg.Analyze:
 		history, err = analyzed(ctx, net.Scenario, cfg.recording(net.Scenario, judge, result), checker)
 	default:
@@ -61,6 +63,9 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 	}
 	result.Report = judge.Score(history)
 	ceiling.Annotate(fleet, judge, &result.Report)
+	if cfg.Why {
+		result.Why = looks.explain(net.Scenario, judge, &result.Report)
+	}
 	if cfg.recounts() {
 		result.Contradictions = checker.CheckHistory(history)
 	}
@@ -73,9 +78,17 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 // recounts reports whether a run's raw evidence fits in memory.
 func (cfg *Config) recounts() bool { return cfg.Size != "kestrel" }
 
-func (cfg *Config) closedLoop(ctx context.Context, sc *scenario.Scenario, checker *recount.Checker) ([]verdict.Line, error) {
-	virtual := lab.Virtual{Scenario: sc, Cores: max(1, cfg.Cores)}
-	if cfg.recounts() {
+func (cfg *Config) closedLoop(ctx context.Context, sc *scenario.Scenario, checker *recount.Checker, looks *diary) ([]verdict.Line, error) {
+	study := solve.Study{Off: cfg.Without}
+	if cfg.Why {
+		study.Looked = looks.note
+	}
+	virtual := lab.Virtual{Scenario: sc, Cores: max(1, cfg.Cores), Solver: func() engine.Solver {
+		s := solve.New(solve.Defaults())
+		s.Study(study)
+		return s
+	}}
+	if checker != nil && cfg.recounts() {
 		virtual.Tap = func(b *evidence.Batch) error { checker.Add(b); return nil }
 		virtual.Answered = checker.Watch
 	}

@@ -89,7 +89,7 @@ func Tables(results []*Result) string {
 		}
 		sources = append(sources, fmt.Sprintf("%s runs of `%s`", count, command))
 	}
-	page := strings.Join(sources, ", and\n") + ":\n\n" + classTable(results) + causeList(results)
+	page := strings.Join(sources, ", and\n") + ":\n\n" + classTable(results) + causeList(results) + whyTables(results)
 	if job := results[0].Job; job.tunes() {
 		page += "\n" + tuningTable(results)
 	} else if len(job.Peers) > 0 {
@@ -110,7 +110,7 @@ func FalseAllClears(results []*Result) error {
 // classTable gives the engine's score in each class, as a Markdown table.
 func classTable(results []*Result) string {
 	rows := [][]any{{"class", "hours", "faults", "named in 90 s", "goal", "of the ceiling", "one link where it allows", "no verdict in 30 s", "vague", "false blame",
-		"contradicted", "renamed", "dropped", "slow to clear", "p50 s", "p90 s", "p99 s", "false all-clear", "stuck"}}
+		"contradicted", "renamed", "dropped", "slow to clear", "p50 s", "p90 s", "p99 s", "false all-clear", "stuck", "second id", "in calm", "since within 5 s", "ended within 5 s"}}
 	for _, t := range tallies(results) {
 		s, goal := t.report.Summary(), "-"
 		if t.goal > 0 {
@@ -118,7 +118,7 @@ func classTable(results []*Result) string {
 		}
 		rows = append(rows, []any{t.name, fmt.Sprintf("%.1f", t.report.Seconds/3600), s.Faults, percent(s.InTime, s.Faults), goal,
 			percent(s.Reached, s.Nameable), percent(s.Narrowed, s.Narrowable), s.Unnoticed, s.Vague, s.FalseBlame, t.contradictions, s.Renamed, s.Dropped, s.SlowToClear, s.Time(s.P50), s.Time(s.P90), s.Time(s.P99),
-			s.FalseAllClear, s.Stuck})
+			s.FalseAllClear, s.Stuck, s.SecondID, s.InCalm, percent(s.Since.Right, s.Since.Right+s.Since.Wrong+s.Since.Unknown), percent(s.Ended.Right, s.Ended.Right+s.Ended.Wrong+s.Ended.Unknown)})
 	}
 	return table(rows)
 }
