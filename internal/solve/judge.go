@@ -124,6 +124,7 @@ func (t *trial) look(c *court) {
 		v.prescribe()
 	}
 	c.log(v)
+	v.tellStudy()
 }
 
 func (t *trial) stretched(d time.Duration) time.Duration {
@@ -153,12 +154,12 @@ func (v *view) try() {
 		return
 	}
 	v.Rise = max(v.meanRise(), v.p*shares[v.cell/len(rates)]/2)
-	if v.endsAt = v.findDeadEnd(); v.endsAt.IsValid() {
+	if v.endsAt = v.findDeadEnd(); v.barred(ruleDeadEnd, v.endsAt.IsValid()) {
 		v.why = deadEnd
 		v.giveUp(nil)
 		return
 	}
-	if v.turnBack() {
+	if v.uses(ruleTurnBack) && v.turnBack() {
 		return
 	}
 	all, open := v.eliminate()
@@ -200,7 +201,7 @@ func (v *view) screen() {
 		v.end = wasUnplaced
 	case v.waited(3 * v.Patience):
 		v.end = wasClean
-	case v.closeIn():
+	case v.uses(ruleCloseIn) && v.closeIn():
 	case v.Live && v.busy && !v.Sudden && v.gain < 0 && v.waited(v.Patience) && v.onlyFewSuffer():
 		v.end = wasUnplaced
 	case len(v.Open) == 0 && v.now > v.Aimed && len(v.panel) > 0:
@@ -343,21 +344,21 @@ func (v *view) convict(all, open []*rival) {
 		v.end = wasClean
 		return
 	}
-	if slices.ContainsFunc(open, func(r *rival) bool { return r.isEnd() && r.chance > v.allowed()/2 }) {
+	if v.barred(ruleRivalEnd, slices.ContainsFunc(open, func(r *rival) bool { return r.isEnd() && r.chance > v.allowed()/2 })) {
 		v.why = mayBeEnds
 		v.blameEnd(all, open)
 		return
 	}
 	dosed := v.dosed()
 	c := v.claimOf(all, open[0])
-	if v.endsAt = v.strayedAt(&c); v.endsAt.IsValid() {
+	if v.endsAt = v.strayedAt(&c); v.barred(ruleStrayed, v.endsAt.IsValid()) {
 		v.why = deadEnd
 		return
 	}
 	v.askHops(&c)
 	b := v.direction(&c, all, open)
 	v.bearing, v.Leaning = b, b.outward() >= v.Witness
-	if b.outward() <= -v.Margin || b.controls >= v.Hurt && b.outward() < v.Bracket {
+	if v.barred(ruleWayBack, b.outward() <= -v.Margin || b.controls >= v.Hurt && b.outward() < v.Bracket) {
 		v.why = onWayBack
 		return
 	}
@@ -371,11 +372,11 @@ func (v *view) convict(all, open []*rival) {
 	v.claim = &c
 	twoWay, ok := v.orient(open[0], &c, b)
 	switch {
-	case !ok:
+	case v.barred(ruleDirection, !ok):
 		v.why = noDirection
-	case v.mayBeDetour(&c, twoWay):
+	case v.barred(ruleDetour, v.mayBeDetour(&c, twoWay)):
 		v.why = verdict.Rerouted
-	case !dosed:
+	case v.barred(ruleDose, !dosed):
 		v.why = mayBeLimit
 	case v.Suspect.Kind == site && v.Symptom == loss && v.Live && v.Finding.Kind != inNetwork:
 		// A site's harm takes no dose test, and a link's must.

@@ -12,14 +12,14 @@ import (
 
 // objection returns what still stands against a claim's place, if anything.
 func (v *view) objection(c *claim, all []*rival, best *rival) verdict.ReasonCode {
-	if mostlyUnsure(v.hurt(v.panel)) {
+	if v.barred(ruleUnsurePaths, mostlyUnsure(v.hurt(v.panel))) {
 		return pathsUnsure
 	}
 	// Lost replies are the weaker evidence, and must not overrule flows that point elsewhere.
-	if c.doubt > v.allowed() || best.outdone > v.Margin*2/3 {
+	if v.barred(ruleRivalsLeft, c.doubt > v.allowed() || best.outdone > v.Margin*2/3) {
 		return tooWide
 	}
-	for v.runsOn(c) {
+	for v.uses(ruleRunsOn) && v.runsOn(c) {
 		c.along.to = c.along.legs[c.along.to+1].within.to
 		v.spell(c, all, best)
 	}
@@ -31,29 +31,29 @@ func (v *view) objection(c *claim, all []*rival, best *rival) verdict.ReasonCode
 		v.near, v.far = v.bracket(c.ends)
 	}
 	switch _, farToCome := v.toCome(c.ends); {
-	case v.routers(c.along)+len(c.akin) > v.MaxRouters, len(c.beside) > 0 && c.along.to-c.along.from+len(c.beside) > v.MaxRouters, len(c.awaited) > 0:
+	case v.barred(ruleMostRouters, v.routers(c.along)+len(c.akin) > v.MaxRouters || len(c.beside) > 0 && c.along.to-c.along.from+len(c.beside) > v.MaxRouters || len(c.awaited) > 0):
 		for _, p := range slices.Concat(c.beside, c.akin, c.awaited) {
 			v.Open = including(v.Open, p)
 		}
 		return tooWide
-	case v.lull >= v.Witness, v.bursts && !v.recurs:
+	case v.barred(ruleLull, v.lull >= v.Witness || v.bursts && !v.recurs):
 		return tooWeak
-	case v.Symptom == delay && (evenness(c.ends) < 0 || !v.heardAlong(c.along)):
+	case v.barred(ruleDelayRetraced, v.Symptom == delay && (evenness(c.ends) < 0 || !v.heardAlong(c.along))):
 		return pathsUnsure // Some of the flows no longer go as they were traced.
-	case v.far <= -v.Bracket, v.latelyWell(c.ends), c.along.from <= 2 && v.atGateway(c) >= v.Bracket:
+	case v.barred(ruleHopsAgree, v.far <= -v.Bracket || v.latelyWell(c.ends) || c.along.from <= 2 && v.atGateway(c) >= v.Bracket):
 		return hopsDisagree
-	case !isEven(best.cell) && v.far < v.Bracket && (v.gain < 2*v.Hurt || farToCome):
+	case v.barred(ruleUnevenWeak, !isEven(best.cell) && v.far < v.Bracket && (v.gain < 2*v.Hurt || farToCome)):
 		return tooWeak // A few unlucky flows can pass for a fault that spares the rest.
-	case !isEven(v.cell) && v.cell%len(rates) == 0:
+	case v.barred(ruleUnevenSlight, !isEven(v.cell) && v.cell%len(rates) == 0):
 		return tooWeak
-	case (!isEven(best.cell) || !isEven(v.cell)) && v.bearing.without-v.bearing.twins < v.Outward-1 && !v.bracketed():
+	case v.barred(ruleUnevenEcho, (!isEven(best.cell) || !isEven(v.cell)) && v.bearing.without-v.bearing.twins < v.Outward-1 && !v.bracketed()):
 		return noDirection // So can a few that cross another fault, among many whose replies do.
-	case v.bearing.siblings < v.Witness && v.far < v.Witness && (slices.ContainsFunc(all, v.wholeEnd) || v.byHost()),
-		slices.ContainsFunc(all, func(r *rival) bool { return r.isEnd() && r.fit > 1.2*best.fit+v.Hurt }):
+	case v.barred(ruleSickEnds, v.bearing.siblings < v.Witness && v.far < v.Witness && (slices.ContainsFunc(all, v.wholeEnd) || v.byHost()) ||
+		slices.ContainsFunc(all, func(r *rival) bool { return r.isEnd() && r.fit > 1.2*best.fit+v.Hurt })):
 		return mayBeEnds
-	case v.claimRestsOnOne(c):
+	case v.barred(ruleOneAgent, v.claimRestsOnOne(c)):
 		return oneAgent
-	case !v.mapped(c), c.unfilled, v.sprays(c.along):
+	case v.barred(ruleMapped, !v.mapped(c) || c.unfilled || v.sprays(c.along)):
 		return pathsUnsure
 	}
 	return ""

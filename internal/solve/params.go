@@ -44,6 +44,8 @@ type Params struct {
 	Linger time.Duration
 	// MaxRouters is the most routers that a claim may spread over and still tell on-call staff whom to call.
 	MaxRouters int
+
+	study Study
 }
 
 // Defaults returns the product's parameters.

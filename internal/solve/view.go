@@ -82,6 +82,7 @@ type view struct {
 	claim     *claim
 	near, far float64
 	why       verdict.ReasonCode
+	rule      Rule
 	// endsAt is the router past which the paths of the flows that suffer are not known, if there is one.
 	endsAt netip.Addr
 	// atLast is shown in place of why, where that is mayBeEnds.
