@@ -36,8 +36,10 @@ func beganAlone(owner store.Owner) bool {
 
 // nextOwner is what the directory records of this start.
 func nextOwner(cfg Config, members, latest Membership) store.Owner {
-	alone := []string{cfg.Addr}
-	growing := beganAlone(cfg.Store.Owner()) && slices.Equal(members.Voters, alone) && !slices.Equal(cfg.Peers, alone) && !cfg.ForceAlone
+	last := cfg.Store.Owner()
+	growing := last.Addr != "" && !cfg.ForceAlone && slices.ContainsFunc(cfg.Peers, func(peer string) bool {
+		return !members.IsVoter(peer) && (last.Growing || !slices.Contains(last.Peers, peer))
+	})
 	owner := store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing, Unforced: !cfg.ForceAlone}
 	owner.Cluster = cmp.Or(members.Cluster, cfg.Store.Owner().Cluster)
 	if members.Version > 0 && members.Cluster != latest.Cluster {
@@ -46,10 +48,10 @@ func nextOwner(cfg Config, members, latest Membership) store.Owner {
 	return owner
 }
 
-// newcomers are the voters that a cluster of one is about to add. For all that its
-// disk can tell it added them long ago, so it must hear from them before it serves.
+// newcomers are the voters that the cluster is about to add, going by --peers. For all that this disk
+// can tell it added them long ago, and has been rolled back, so it must hear from them before it serves.
 func (c *Core) newcomers() []string {
-	if !c.owner.Growing || len(c.known.Voters) > 1 {
+	if !c.owner.Growing {
 		return nil
 	}
 	return c.owner.Peers

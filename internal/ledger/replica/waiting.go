@@ -54,7 +54,9 @@ func (c *Core) waiting() string {
 			"waiting for their disks, or for any voter that was added later (if there is none, run %s)", list(t.blank), acceptLoss)
 	case missing == "":
 		return "this node has just started, and is comparing logs with the other voters"
-	case c.newcomers() != nil:
+	case len(c.known.Voters) > 1 && slices.ContainsFunc(t.missing, func(addr string) bool { return slices.Contains(c.newcomers(), addr) && !c.known.IsVoter(addr) }):
+		return "--peers lists a voter that this disk does not know of, so the disk may be old; waiting for " + missing + " (if it is no voter, take it out of --peers)"
+	case c.newcomers() != nil && len(c.known.Voters) <= 1:
 		return "this node was a cluster of one, and serves once all its --peers are up; waiting for " + missing + " (to stay alone, start it without --peers)"
 	case c.known.Version == 0 && c.last.Index == 0:
 		return "an empty node starts when every other voter is up, or a leader confirms it; waiting for " + missing

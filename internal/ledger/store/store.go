@@ -35,7 +35,7 @@ type Options struct {
 type Owner struct {
 	Addr  string   `json:"addr"`
 	Peers []string `json:"peers"`
-	// Growing marks a cluster of one that has been given Peers, and has yet to add them.
+	// Growing marks a node whose Peers have gained one that its log does not know of.
 	Growing bool `json:"growing,omitempty"`
 	// Cluster is the one that it belonged to at its start, if it knew.
 	Cluster uint64 `json:"cluster,omitempty"`
