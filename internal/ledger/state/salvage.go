@@ -137,13 +137,19 @@ func (s *State) RevocationOf(id string) Change {
 	return Change{Revoke: id, By: r.By, Given: r.Given, Uptime: r.Uptime}
 }
 
-// Unauthorized reports that the author of another history's revocation had been revoked here before giving it.
-func (s *State) Unauthorized(c Change) bool {
+// StrayRevocation dates another history's revocation by the uptime of the machine that salvages it, and reports whether it holds:
+// its author is not revoked here, or surely was not yet. One that cannot be dated may have been given at any time, and is dated first.
+func (s *State) StrayRevocation(c Change, now clock.Time, uptime Uptime) (_ Change, holds bool) {
 	own := s.RevocationOf(c.By)
-	if _, before := own.Uptime.Since(c.Uptime); before {
-		return false // One machine took both, whatever its clock said.
+	age, dated := uptime.Since(c.Uptime)
+	if c.Given = min(c.Given, 1); dated {
+		c.Given = now.Add(age/slewDivisor - age) // Cluster time may have run slow since.
 	}
-	return s.Revoked[c.By] && own.Given < c.Given
+	if _, before := own.Uptime.Since(c.Uptime); before || !s.Revoked[c.By] {
+		return c, true
+	}
+	_, after := c.Uptime.Since(own.Uptime)
+	return c, !after && dated && c.Given < own.Given
 }
 
 // Lists names the settings that have been set.

@@ -14,8 +14,8 @@ func TestRevocationsThatOneMachineTookGoByItsUptime(t *testing.T) {
 	}
 	s.Apply(entry)
 	for uptime, want := range map[Uptime]bool{{"one", 10 * time.Second}: false, {"one", 30 * time.Second}: true, {"two", 10 * time.Second}: true, {}: true} {
-		if got := s.Unauthorized(Change{Revoke: "other", By: "ex", Given: epoch, Uptime: uptime}); got != want {
-			t.Errorf("at %v: unauthorized is %v", uptime, got)
+		if _, holds := s.StrayRevocation(Change{Revoke: "other", By: "ex", Given: epoch, Uptime: uptime}, at(60), Uptime{"one", time.Minute}); holds == want {
+			t.Errorf("at %v: unauthorized is %v", uptime, !holds)
 		}
 	}
 }

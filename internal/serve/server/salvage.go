@@ -66,9 +66,16 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	if !n.awaitCurrent(ctx) {
 		return ctx.Err()
 	}
-	lag := n.lagOf(stray.State)
+	revocations := strayRevocations{node: n}
+	// They are all judged before any applies, since the stray log has ordered them among themselves.
+	var sound []state.Change
 	for _, id := range stray.Revocations() {
-		n.salvageRevocation(ctx, stray.RevocationOf(id), lag)
+		if c, holds := revocations.judge(stray.RevocationOf(id)); holds {
+			sound = append(sound, c)
+		}
+	}
+	for _, c := range sound {
+		n.insistOnChange(ctx, c)
 	}
 	for _, list := range stray.Lists() {
 		if err := n.salvageList(ctx, name, stray.State, list); err != nil {
@@ -79,7 +86,10 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	commits.SetLimit(salvageWindow)
 	var recovered, refused atomic.Int64
 	damaged, err := n.ledger.ScavengeStray(ctx, name, func(data []byte) {
-		n.salvageRevocation(ctx, state.Revocation(data), lag) // It may lie in a file that the replay did not follow.
+		// It may lie in a file that the replay did not follow.
+		if c, holds := revocations.judge(state.Revocation(data)); holds {
+			n.insistOnChange(ctx, c)
+		}
 		ticket := newTicket()
 		if entry := stray.StrayEvidence(ticket, data); entry != nil && !n.holds(entry) {
 			n.inspect(func(s *state.State) { entry = s.Reopening(stray.State, entry) })
@@ -96,7 +106,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	if err = cmp.Or(commits.Wait(), err, n.salvageRetirements(ctx, stray.State)); err != nil {
 		return err
 	}
-	if err := n.leaveDoubts(name, doubts); err != nil {
+	if err := cmp.Or(n.leaveDoubts(name, doubts), revocations.leave(name)); err != nil {
 		return err
 	}
 	folder, err := n.ledger.Salvaged(name)
@@ -150,29 +160,7 @@ func (n *Node) salvageRetirements(ctx context.Context, stray *state.State) error
 	return ctx.Err()
 }
 
-// lagOf is how far another history's time was behind the cluster's, if this node's clock is slow and that history went by it.
-func (n *Node) lagOf(stray *state.State) time.Duration {
-	var offset time.Duration
-	self := n.Addr()
-	n.clocks.with(func(k *state.Timekeeper) { offset, _ = k.Offset(self) })
-	return max(min(stray.LoggedOffsets()[self], 0)-offset, 0)
-}
-
-func (n *Node) salvageRevocation(ctx context.Context, c state.Change, lag time.Duration) {
-	if c.Revoke == "" || n.revoked(c.Revoke) {
-		return
-	}
-	now, _ := n.clocks.now()
-	if age, known := n.config.Uptime().Since(c.Uptime); known {
-		c.Given = now.Add(-age)
-	} else if c.Given != 0 {
-		c.Given = c.Given.Add(lag)
-	}
-	var unauthorized bool
-	if n.inspect(func(s *state.State) { unauthorized = s.Unauthorized(c) }); unauthorized {
-		n.log.Warn("ignoring a revocation in a log that was set aside, because its author had been revoked", "id", c.Revoke, "by", c.By)
-		return
-	}
+func (n *Node) insistOnChange(ctx context.Context, c state.Change) {
 	ticket := newTicket()
 	if entry, err := state.ChangeEntry(ticket, c); err == nil {
 		n.insist(ctx, ticket, entry, func() bool { return true })

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/client"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
@@ -160,8 +159,10 @@ func TestASlowClockThatWasPutRightDoesNotBackdateAStrayRevocation(t *testing.T) 
 	}
 }
 
-func TestKnownASlowClockThatARebootPutRightBackdatesAStrayRevocation(t *testing.T) {
-	knownbug.Shows(t, salvageBackdatedRevocation(t, 0, true))
+func TestASlowClockThatARebootPutRightDoesNotBackdateAStrayRevocation(t *testing.T) {
+	if err := salvageBackdatedRevocation(t, 0, true); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAFastClockDoesNotPostdateAStrayRevocation(t *testing.T) {
@@ -197,8 +198,12 @@ func salvageBackdatedRevocation(t *testing.T, skew time.Duration, reboot bool) e
 	if reboot {
 		own[0].reboot()
 	}
-	if own[0].takeStray(stray[0]); own[0].revoked(good.ID) {
+	folder := own[0].takeStray(stray[0])
+	if own[0].revoked(good.ID) {
 		return errors.New("a revoked admin has revoked another")
+	}
+	if kept, _ := os.ReadFile(filepath.Join(folder, "revocations.txt")); !bytes.HasPrefix(kept, []byte(good.ID)) {
+		return errors.New("the revocation was not left for the operator")
 	}
 	return nil
 }
