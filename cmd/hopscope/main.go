@@ -18,6 +18,7 @@ type commands struct {
 	Trace      traceCommand       `cmd:"" help:"Map every branch to some targets, with no cluster."`
 	Verdicts   verdictsCommand    `cmd:"" help:"Show the current answer. Exits 3 if the read is refused."`
 	Explain    explainCommand     `cmd:"" help:"Print a verdict's evidence, to paste into a provider's ticket."`
+	Close      closeCommand       `cmd:"" help:"End a verdict whose repair no probe can show."`
 	Paths      pathsCommand       `cmd:"" help:"Show the paths and incidents for a prefix, address, link, site or AS."`
 	Status     statusCommand      `cmd:"" help:"Show the cluster's progress, nodes and agents."`
 	Targets    targetsCommands    `cmd:"" help:"Set or show the targets and the cluster's other lists."`

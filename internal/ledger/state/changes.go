@@ -24,11 +24,23 @@ type Change struct {
 	RetireSite string `json:"retire_site,omitempty"`
 	// Heard goes with it, for salvage: the last batch of each start of that site's agents.
 	Heard []evidence.BatchID `json:"heard,omitempty"`
+	// Close ends an open verdict with no proof of repair.
+	Close *Closure `json:"close,omitempty"`
 	// Confirms names a command that has taken effect, for salvage.
 	Confirms Ticket `json:"confirms,omitempty"`
 	// ClockOffsets, unless nil, replaces the voters' logged clock offsets.
 	ClockOffsets map[string]time.Duration `json:"clock_offsets,omitzero"`
 }
+
+// Closure is an operator's word that a verdict is over.
+type Closure struct {
+	ID   string `json:"id"`
+	By   string `json:"by"`
+	Note string `json:"note"`
+}
+
+// VerdictSubject is the Subject of a command that closes a verdict.
+func VerdictSubject(id string) string { return "verdict " + id }
 
 // revoker is who first revoked a credential, and when.
 type revoker struct {
@@ -55,6 +67,9 @@ func (s *State) applyChange(body []byte) Outcome {
 	}
 	if c.RetireSite != "" && s.Sites[c.RetireSite] == nil {
 		return Outcome{Err: api.Errorf(api.NotFound, "no active site is named %q", c.RetireSite)}
+	}
+	if v := c.Close; v != nil && !s.closeByHand(v.ID, v.By, v.Note) {
+		return Outcome{Err: api.Errorf(api.NotFound, "there is no open verdict %q", v.ID)}
 	}
 	delete(s.Sites, c.RetireSite)
 	if c.Revoke != "" && !s.Revoked[c.Revoke] {

@@ -51,6 +51,7 @@ func (n *Node) route() {
 	n.Handle("GET "+api.PathRevocations, auth.Admin, n.getRevocations)
 	n.Handle("GET "+api.PathRevocations+"/{id}", Anyone, n.getRevocation)
 	n.Handle("PUT "+api.PathRevocations+"/{id}", auth.Admin, n.revoke)
+	n.Handle("POST "+api.PathVerdicts+"/{id}"+api.SuffixClose, auth.Admin, n.closeVerdict)
 	n.Handle("DELETE "+api.PathSites+"/{name}", auth.Admin, n.retireSite)
 
 	n.Handle("POST "+api.PathNodes, auth.Admin, n.addNode)
