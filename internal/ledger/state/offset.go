@@ -36,6 +36,8 @@ type offsetFilter struct {
 	Earlier time.Duration
 	RoseSeq uint64
 	RoseAt  clock.Time
+	// StoodAt is the most that the agent's clock can have read by then, if it has stepped back.
+	StoodAt clock.Time
 
 	// The least sample is Least over the open window, and Before over the one before it.
 	Least, Before time.Duration
@@ -43,8 +45,8 @@ type offsetFilter struct {
 	Samples       int
 }
 
-// observe learns from a request whose clock is the one that dated its batch.
-func (f *offsetFilter) observe(r *Receipt) {
+// observe learns from a request whose clock is the one that dated its batch. An earlier release's entry keeps that release's rules.
+func (f *offsetFilter) observe(r *Receipt, earlier bool) {
 	before := *f
 	// The true offset is this, less the request's delay.
 	most := r.Received.Sub(r.Sent)
@@ -64,7 +66,20 @@ func (f *offsetFilter) observe(r *Receipt) {
 		f.First, f.Earlier = r.ID.Seq, f.Applied
 	case f.Applied > before.Applied:
 		f.Earlier, f.RoseSeq, f.RoseAt = min(f.Earlier, before.Applied), max(f.RoseSeq, r.ID.Seq), r.Sent
+		if !earlier {
+			f.StoodAt = max(f.StoodAt, r.Sent.Add(f.Applied-before.Applied))
+		}
+	case f.predatesStep(r):
+		f.RoseSeq, f.RoseAt = max(f.RoseSeq, r.ID.Seq), max(f.RoseAt, min(r.Sent.Add(futureSlack), f.StoodAt))
 	}
+}
+
+// predatesStep reports whether a batch shows that its sender, whose clock stepped back, is still sending what it measured
+// before: it is dated after its own request, or is one more of a backlog.
+func (f *offsetFilter) predatesStep(r *Receipt) bool {
+	const rounding = 10 * time.Millisecond
+	age := r.Sent.Sub(r.Newest)
+	return r.Sent <= f.StoodAt && r.Newest != 0 && (age < -rounding || age > futureSlack && r.Newest <= f.RoseAt)
 }
 
 // confirm reports whether a first sample may be believed. Requests that waited out

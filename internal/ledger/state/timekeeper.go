@@ -54,7 +54,7 @@ func (k *Timekeeper) SawCut(cut, at clock.Time) {
 	}
 }
 
-// Recall notes what the median would now be by an earlier run of this node. It only breaks a tie.
+// Recall notes what the median would now be by an earlier run of this node, or by others who kept time. It only breaks a tie.
 func (k *Timekeeper) Recall(median, at clock.Time) { k.median, k.recalled = median.Sub(at), true }
 
 // Median returns the time by the voters' clocks alone.

@@ -41,6 +41,8 @@ type clocks struct {
 	agreed clock.Time
 	// untied is when there was last no tie, or no current log to settle one.
 	untied clock.Time
+	// witnesses holds, by host, the time that senders gave before the node had any, less its own clock.
+	witnesses map[string]time.Duration
 	// first is the first cluster time that this run of the node knew.
 	first atomic.Int64
 	// caughtUp is set once the node has applied all that was committed before it started.
@@ -167,6 +169,9 @@ func (c *clocks) hear(members []ledger.Member, logged map[string]time.Duration, 
 	disputed := k.Disputed(voters, logged)
 	if !disputed || c.agreed == 0 {
 		c.agreed = at
+	}
+	if !k.Kept() && logIsCurrent && c.untied != 0 && at.Sub(c.untied) > witnessPatience && k.Tied(voters, logged) {
+		c.askWitnesses(at)
 	}
 	blind := !k.Kept() && k.Tied(voters, logged)
 	if !blind || !logIsCurrent || c.untied == 0 {

@@ -55,7 +55,7 @@ func (c *connections) bound(web *http.Server) {
 	serve := web.Handler
 	web.ConnState = c.track
 	web.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connKey{}, conn)
+		return withLastAck(context.WithValue(ctx, connKey{}, conn))
 	}
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if slices.ContainsFunc(uninterrupted, func(path string) bool { return strings.HasPrefix(r.URL.Path, path) }) {

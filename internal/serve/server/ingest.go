@@ -80,10 +80,12 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	if err != nil {
 		return err
 	}
+	n.clocks.witness(r, from)
 	now, err := n.inTouch(r.Context(), caller)
 	if err != nil {
 		return err
 	}
+	boundByLastAck(r, &from, now)
 	var (
 		ticket  = newTicket()
 		held    = n.clocks.stalled(clock.Now()) || clock.Now().Sub(began) > stallAfter

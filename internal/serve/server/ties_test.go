@@ -48,3 +48,25 @@ func TestAVoterThatHasKeptTimeBreaksATie(t *testing.T) {
 		}
 	}
 }
+
+// Both machines restart, so only an agent knows how long they were down.
+func TestAgentsBreakATieThatNoVoterCan(t *testing.T) {
+	t.Parallel()
+	for wrong := range 2 {
+		t.Run(fmt.Sprint("voter ", wrong, " is fast"), func(t *testing.T) {
+			c := newCluster(t, 2, Config{})
+			c.start().do(post(testBatch("ams", 1, 0)), nil)
+			c[0].stop()
+			c[1].stop()
+			c[wrong].settings.Ledger.ClockSkew = time.Hour
+			for _, m := range c {
+				m.reboot()
+				m.start()
+			}
+			c.do(post(testBatch("ams", 2, 0)), nil)
+			if ahead := c.settle().Watermark.Sub(clock.Now()); ahead > 2*time.Second {
+				t.Errorf("the watermark is %v ahead", ahead)
+			}
+		})
+	}
+}
