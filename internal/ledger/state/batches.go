@@ -51,7 +51,7 @@ func (s *State) applyBatch(body []byte) Outcome {
 	// The spool of an earlier start was measured on a clock that may since have been set.
 	agent.SaysCurrent = agent.SaysCurrent || r.Current
 	if r.Sent != 0 && !r.Backlog && (r.Current || !agent.SaysCurrent || r.NotBefore != 0) {
-		inc.Offset.observe(&r)
+		inc.Offset.observe(&r, s.earlier())
 		agent.Offset = inc.Offset.Applied
 	}
 	offset, dated := inc.Offset.date(&r)
