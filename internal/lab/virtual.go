@@ -161,6 +161,9 @@ func newVirtualRun(v Virtual) *virtualRun {
 			r.byAddr[addr] = h
 		}
 	}
+	for _, l := range r.lanes {
+		l.walker.CachePaths(len(l.hosts))
+	}
 	return r
 }
 

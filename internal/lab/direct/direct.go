@@ -44,6 +44,7 @@ func Attach(network *emu.Network, agents, perLane int, now func() clock.Time) *F
 		if agent%perLane == 0 {
 			l := &lane{fleet: f}
 			l.walker = network.Share(nil, l)
+			l.walker.CachePaths(min(perLane, agents-agent))
 			f.lanes = append(f.lanes, l)
 		}
 		f.conns = append(f.conns, &Conn{lane: f.lanes[len(f.lanes)-1]})

@@ -29,13 +29,25 @@ func key4(addr netip.Addr) uint32 {
 	return binary.BigEndian.Uint32(b[:])
 }
 
+func (m *addrMap) home(key uint32) int {
+	return int(below(uint64(key)*0x9e3779b97f4a7c15, uint64(len(m.slots))))
+}
+
 // slot returns the key's slot, or the free one where it belongs.
 func (m *addrMap) slot(key uint32) *addrSlot {
-	i := int(below(mix(uint64(key), 0), uint64(len(m.slots))))
+	i := m.home(key)
 	for m.slots[i].key != key && m.slots[i].key != 0 {
 		i = (i + 1) & (len(m.slots) - 1)
 	}
 	return &m.slots[i]
+}
+
+// fetch starts to read where an address would lie. The result means nothing.
+func (m *addrMap) fetch(addr netip.Addr) uint64 {
+	if !addr.Is4() {
+		return 0
+	}
+	return uint64(m.slots[m.home(key4(addr))].key)
 }
 
 func (m *addrMap) get(addr netip.Addr) (place, bool) {

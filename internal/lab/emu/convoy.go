@@ -10,17 +10,43 @@ const convoySize = 64
 func (w *Walker) Flush() {
 	for len(w.waiting) > 0 {
 		w.moving, w.waiting = w.waiting, w.moving[:0]
-		w.launch()
-		for len(w.moving) > 0 {
-			for _, t := range w.moving {
-				t.entry = t.routes.entry(t.router)
-			}
-			w.keepIf(w.leave)
-			w.keepIf(w.cross)
+		w.paths.makeRoom()
+		for w.launch(); len(w.moving) > 0; {
+			w.move()
 		}
 		if len(w.waiting) == 0 {
 			w.unpark()
 		}
+	}
+}
+
+// move takes the packets that have crossed the fewest links through their next router, and onward.
+func (w *Walker) move() {
+	round := w.moving[0].round
+	for _, t := range w.moving {
+		round = min(round, t.round)
+	}
+	due, ended := w.due[:0], false
+	for _, t := range w.moving {
+		if t.round != round {
+			continue
+		}
+		if w.leave(t) {
+			due = append(due, t)
+		} else {
+			t.round, ended = none, true
+		}
+	}
+	w.recall(due)
+	for _, t := range due {
+		if w.advance(t) {
+			t.round++
+		} else {
+			t.round, ended = none, true
+		}
+	}
+	if w.due = due; ended {
+		w.keepIf(func(t *trip) bool { return t.round != none })
 	}
 }
 
@@ -65,14 +91,15 @@ func (w *Walker) keepIf(goesOn func(*trip) bool) {
 func (w *Walker) launch() {
 	n := w.net
 	w.retransmit()
+	for _, t := range w.moving {
+		w.warmth += n.places.fetch(t.steering().Dst)
+	}
 	w.keepIf(func(t *trip) (routed bool) {
+		t.round, t.run = 0, nil
 		t.to, routed = n.find(t.steering().Dst)
 		return routed
 	})
 	for _, t := range w.moving {
-		t.routes.column = n.routes.column(t.to.router)
-	}
-	for _, t := range w.moving {
-		t.routes.patch = n.routes.patchAt(t.launched, t.routes.column)
+		t.routes = n.routes.table(t.to.router, t.launched)
 	}
 }

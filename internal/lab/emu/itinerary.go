@@ -2,9 +2,7 @@ package emu
 
 import (
 	"slices"
-	"time"
 
-	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
@@ -103,46 +101,6 @@ func (w *Walker) Itinerary(at clock.Time, flow evidence.Flow, ttl uint8, it *Iti
 			leg.Shares = leg.Shares[:0]
 		}
 	}
-}
-
-// Turned lists the routers whose next links toward a router differ between two times.
-func (n *Network) Turned(dest int32, before, after clock.Time) []int32 {
-	old, now := n.routes.table(dest, before.Sub(n.start)), n.routes.table(dest, after.Sub(n.start))
-	var turned []int32
-	for _, p := range [...]patch{old.patch, now.patch} {
-		for router := range p {
-			if !slices.Equal(old.next(router, new([1]int32)), now.next(router, new([1]int32))) {
-				turned = append(turned, router)
-			}
-		}
-	}
-	return turned
-}
-
-// Loss is an event that drops packets, in one direction.
-type Loss struct{ event lossEvent }
-
-// LossOf makes the loss of an event. The salt picks the flows that suffer and the outages.
-func LossOf(e *scenario.Event, salt uint64) Loss { return Loss{lossOf(e, salt)} }
-
-// Afflicts reports whether a leg's flow is among those that suffer.
-func (l *Loss) Afflicts(flow uint64) bool {
-	return l.event.afflicts(l.event.from, flowHash{fiveTuple: flow})
-}
-
-// Share is the part of a suffering flow's packets that are dropped between two times of the scenario.
-func (l *Loss) Share(from, to time.Duration) float64 {
-	if l.event.tick == 0 {
-		return float64(l.event.loss) / (1 << 31)
-	}
-	const looks = 32
-	out := 0.0
-	for i := range time.Duration(looks) {
-		if l.event.inOutage(max(0, from+(to-from)*i/looks)) {
-			out++
-		}
-	}
-	return out / looks
 }
 
 // Routes reports whether an arc is among its router's next links toward another router.

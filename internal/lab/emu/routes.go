@@ -52,6 +52,8 @@ type patch map[int32][]int32
 type table struct {
 	*column
 	patch patch
+	// era tells patches apart. It is 0 without one.
+	era int32
 }
 
 func (c *column) entry(router int32) entry { return c.entries[router] }
@@ -97,8 +99,11 @@ func (n *Network) Warm() {
 }
 
 func (r *routes) table(dest int32, t time.Duration) table {
-	c := r.column(dest)
-	return table{c, r.patchAt(t, c)}
+	c, era := r.column(dest), r.eraAt(t)
+	if p := r.patchIn(&r.eras[era], dest); p != nil {
+		return table{c, p, int32(era)}
+	}
+	return table{column: c}
 }
 
 func (r *routes) column(dest int32) *column {
@@ -176,7 +181,7 @@ func (r *routes) schedule(costs []costEvent) {
 	}
 }
 
-func (r *routes) eraAt(t time.Duration) *era {
+func (r *routes) eraAt(t time.Duration) int {
 	low, high := 0, len(r.eras)
 	for high-low > 1 {
 		if middle := (low + high) / 2; r.eras[middle].from <= t {
@@ -185,17 +190,16 @@ func (r *routes) eraAt(t time.Duration) *era {
 			high = middle
 		}
 	}
-	return &r.eras[low]
+	return low
 }
 
 // noPatch is shared by the many columns that a change leaves alone, so it stays in cache.
 var noPatch patch
 
-func (r *routes) patchAt(t time.Duration, c *column) patch {
+func (r *routes) patchIn(e *era, dest int32) patch {
 	if len(r.costs) == 0 {
 		return nil
 	}
-	e := r.eraAt(t)
 	e.once.Do(func() {
 		for _, change := range r.costs {
 			if change.holds(e.from) {
@@ -209,15 +213,15 @@ func (r *routes) patchAt(t time.Duration, c *column) patch {
 	if e.changes == nil {
 		return nil
 	}
-	if p := e.patches[c.dest].Load(); p != nil {
+	if p := e.patches[dest].Load(); p != nil {
 		return *p
 	}
 	s := r.solvers.Get().(*solver)
 	defer r.solvers.Put(s)
 	p := &noPatch
-	if repaired := s.repair(c, e.changes); repaired != nil {
+	if repaired := s.repair(r.column(dest), e.changes); repaired != nil {
 		p = &repaired
 	}
-	e.patches[c.dest].Store(p)
+	e.patches[dest].Store(p)
 	return *p
 }

@@ -52,6 +52,11 @@ type Walker struct {
 
 	// Trips wait to set out, move in the convoy, or are spare.
 	waiting, moving, spare []*trip
+	// due are those of the convoy that move in this round.
+	due []*trip
+	// paths is nil unless CachePaths was called. warmth only keeps the compiler from dropping reads that fetch ahead.
+	paths  *pathCache
+	warmth uint64
 	// built is where a packet is put together.
 	built []byte
 
@@ -89,6 +94,13 @@ type trip struct {
 	riding bool
 	// policed is set for a probe that was held at its next link's policer, and has passed.
 	policed bool
+
+	// round counts the links that it has crossed in this convoy, or is none once its trip has ended.
+	round int32
+	// It has crossed ran links of run, which may be nil. key is that of a run from this router, or 0.
+	ran int32
+	run *runSlot
+	key uint64
 
 	routes       table
 	at, launched time.Duration
@@ -193,7 +205,7 @@ func (w *Walker) Resume(f Flight, ipPacket []byte) bool {
 	return true
 }
 
-// leave is a packet's time in a router. It reports whether the packet goes out on a link.
+// leave is a packet's time in a router. It reports whether the packet goes on, and sets next if it is bound to a link.
 func (w *Walker) leave(t *trip) bool {
 	n := w.net
 	if t.policed {
@@ -221,10 +233,31 @@ func (w *Walker) leave(t *trip) bool {
 	if t.agent != none {
 		n.agents[t.agent].nat.translate(t)
 	}
-	if t.next, t.first = t.first, none; t.next == none {
-		t.next = t.choose(r)
+	t.next, t.first = t.first, none
+	return true
+}
+
+// advance takes a packet that has left a router over one link or a run of them, and reports whether it goes on.
+func (w *Walker) advance(t *trip) bool {
+	if t.run != nil && t.ran == 0 {
+		return w.replay(t)
 	}
-	return t.next != none
+	if t.next != none {
+		return w.cross(t)
+	}
+	r := &w.net.routers[t.router]
+	if t.next = t.choose(r); t.next == none {
+		return false
+	}
+	if w.paths != nil {
+		w.record(t, t.hasOneWay(r))
+	}
+	return w.cross(t)
+}
+
+// hasOneWay reports whether r sends every packet of the flow by the same link, for as long as the routes hold.
+func (t *trip) hasOneWay(r *router) bool {
+	return !r.perPacket && (r.events == nil || r.events.rehashes == nil) || len(t.routes.next(t.router, new([1]int32))) == 1
 }
 
 // forwards spends one TTL at the router, and reports whether the packet goes on.
