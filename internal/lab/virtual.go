@@ -231,7 +231,7 @@ func (r *virtualRun) step(now clock.Time) error {
 	}
 	down := r.during(r.Down)
 	parallel.Each(r.Cores, len(r.lanes), func(_, i int) { r.lanes[i].step(now, r.lanes) })
-	r.network.Settle(r.walkers)
+	r.network.Settle(r.walkers, r.Cores)
 	for _, l := range r.lanes {
 		if l.err != nil {
 			return l.err

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"hopscope/internal/base/parallel"
 )
 
 // HoldLimited makes the walker keep every packet whose fate depends on a
@@ -13,30 +15,47 @@ func (w *Walker) HoldLimited() { w.holding = true }
 
 // turn is a held question's place in the order of arrival.
 type turn struct {
-	at       time.Duration
-	dice     dice
-	question *question
+	at     time.Duration
+	dice   dice
+	walker *Walker
+	index  int
+}
+
+// settlers is how many parts Settle divides the routers into. A packet needs only the buckets of the router that it is at.
+const settlers = 32
+
+// hold keeps a question for Settle.
+func (w *Walker) hold(q question) {
+	turns := &w.turns[q.trip.router%settlers]
+	*turns, w.held = append(*turns, turn{q.trip.at, q.trip.dice, w, len(w.held)}), append(w.held, q)
 }
 
 // Settle shares the tokens among the packets that the walkers hold, in order of
 // arrival. They must be flushed, and no other goroutine may be using them.
-func (n *Network) Settle(walkers []*Walker) {
-	n.turns = n.turns[:0]
+func (n *Network) Settle(walkers []*Walker, cores int) {
+	// Fewer packets than this are not worth waking a core for.
+	const perCore = 256
+	held := 0
 	for _, w := range walkers {
-		for i := range w.held {
-			q := &w.held[i]
-			n.turns = append(n.turns, turn{q.trip.at, q.trip.dice, q})
-		}
+		held += len(w.held)
 	}
-	slices.SortFunc(n.turns, func(a, b turn) int {
-		if a.at != b.at {
-			return cmp.Compare(a.at, b.at)
+	parallel.Each(min(cores, 1+held/perCore), settlers, func(_, part int) {
+		turns := n.turns[part][:0]
+		for _, w := range walkers {
+			turns, w.turns[part] = append(turns, w.turns[part]...), w.turns[part][:0]
 		}
-		return cmp.Compare(a.dice, b.dice)
+		slices.SortFunc(turns, func(a, b turn) int {
+			if a.at != b.at {
+				return cmp.Compare(a.at, b.at)
+			}
+			return cmp.Compare(a.dice, b.dice)
+		})
+		for _, t := range turns {
+			q := &t.walker.held[t.index]
+			q.refused = !q.granted()
+		}
+		n.turns[part] = turns
 	})
-	for _, t := range n.turns {
-		t.question.refused = !t.question.granted()
-	}
 }
 
 // AnswerHeld sends on what Settle allowed. Walkers can do this side by side. A

@@ -30,8 +30,6 @@ type Leg struct {
 	Arcs []int32
 	// Shares is empty if every packet crosses every arc. Otherwise it has the share that crosses each.
 	Shares []float32
-	// Flow is the five-tuple's hash, for Loss.Share.
-	Flow uint64
 }
 
 // notes follows one probe, and makes the choices of per-packet balancers for it.
@@ -58,7 +56,6 @@ func (o *notes) cross(n *Network, t *trip) {
 		o.last = n.arcs[t.next].to
 	}
 	leg := &o.Legs[side]
-	leg.Flow = t.hash.fiveTuple
 	if o.again {
 		if i := slices.Index(leg.Arcs, t.next); i >= 0 {
 			leg.Shares[i]++

@@ -2,7 +2,6 @@ package emu
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -22,11 +21,34 @@ const (
 	invalidGap = 500 * time.Millisecond
 )
 
+// A retry is decided ahead of its time, so it is never late however walkers share the probes.
+const retryAhead = firstRetry / 4
+
 // listener is a Linux socket that listens. No prober finishes a handshake, so
 // its connections are only ever half open.
 type listener struct {
-	mu    sync.Mutex
-	opens map[netip.AddrPort]*halfOpen
+	mu sync.Mutex
+	// opens is short, since agents reset at once, and a map would cost several misses of the cache.
+	opens []opening
+}
+
+type opening struct {
+	peer uint64
+	*halfOpen
+}
+
+// find returns the place in opens of a flow's connection, or -1.
+func (l *listener) find(f *evidence.Flow) int {
+	peer := peerOf(f)
+	return slices.IndexFunc(l.opens, func(o opening) bool { return o.peer == peer })
+}
+
+// connection returns a flow's connection, or nil.
+func (l *listener) connection(f *evidence.Flow) *halfOpen {
+	if i := l.find(f); i >= 0 {
+		return l.opens[i].halfOpen
+	}
+	return nil
 }
 
 type halfOpen struct {
@@ -44,7 +66,7 @@ type halfOpen struct {
 
 // handshakes is a walker's part in the connections that its SYNs opened.
 type handshakes struct {
-	opened []*halfOpen
+	opened []watched
 	// checkAt is when they are next looked at for a retry.
 	checkAt time.Duration
 	// A SYN is parked until the walker has finished with the handshake before it.
@@ -53,7 +75,13 @@ type handshakes struct {
 	round  int
 }
 
-func peerOf(f *evidence.Flow) netip.AddrPort { return netip.AddrPortFrom(f.Src, f.SrcPort) }
+// watched is a connection that needs no look until after a time.
+type watched struct {
+	*halfOpen
+	restUntil time.Duration
+}
+
+func peerOf(f *evidence.Flow) uint64 { return mix(foldAddr(f.Src), uint64(f.SrcPort)) }
 
 func (t *trip) endsHandshake() bool {
 	return t.Kind == packet.Segment && t.TCPFlags == packet.RST
@@ -71,7 +99,7 @@ func (w *Walker) listen(q question) bool {
 	t, l := q.trip, &q.host.listener
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := l.opens[peerOf(&t.Flow)]
+	c := l.connection(&t.Flow)
 	switch {
 	case c == nil || t.at >= c.closed:
 		c = w.open(l, t)
@@ -99,11 +127,12 @@ func (w *Walker) open(l *listener, t *trip) *halfOpen {
 		opened: t.at, closed: t.at + halfOpenFor, retry: t.at + firstRetry, challenged: math.MinInt64,
 		walker: w, round: w.round,
 	}
-	if l.opens == nil {
-		l.opens = map[netip.AddrPort]*halfOpen{}
+	if i := l.find(&t.Flow); i >= 0 {
+		l.opens[i].halfOpen = c
+	} else {
+		l.opens = append(l.opens, opening{peerOf(&t.Flow), c})
 	}
-	l.opens[peerOf(&t.Flow)] = c
-	w.opened = append(w.opened, c)
+	w.opened = append(w.opened, watched{c, c.retry - retryAhead})
 	return c
 }
 
@@ -120,7 +149,7 @@ func (w *Walker) unpark() {
 func (l *listener) reset(t *trip) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c := l.opens[peerOf(&t.Flow)]; c != nil && c.expects(t.Seq) {
+	if c := l.connection(&t.Flow); c != nil && c.expects(t.Seq) {
 		c.closed = min(c.closed, max(t.at, c.opened))
 	}
 }
@@ -135,27 +164,41 @@ func (w *Walker) resetFromAgent(t *trip) {
 // retransmit sends the SYN-ACKs that are due again, and forgets closed
 // connections. The probe that is setting out stands in for a clock.
 func (w *Walker) retransmit() {
-	// A retry is decided ahead of its time, so it is never late however walkers share the probes.
-	const every, ahead = firstRetry / 8, firstRetry / 4
+	const every = firstRetry / 8
 	if len(w.opened) == 0 || !w.moving[0].isProbe() || w.moving[0].launched < w.checkAt {
 		return
 	}
 	now := w.moving[0].launched
 	w.checkAt = now + every
-	w.opened = slices.DeleteFunc(w.opened, func(c *halfOpen) bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.retry < min(c.closed, now+ahead) {
-			w.built = c.appendAck(w.built[:0], c.ours, packet.SYN)
-			w.reply(c.router, c.retry, &c.dice)
-			c.retry += c.retry - c.opened + firstRetry
+	kept := w.opened[:0]
+	for _, c := range w.opened {
+		if now <= c.restUntil || w.review(&c, now) {
+			kept = append(kept, c)
 		}
-		gone := c.closed+disorder < now
-		if gone && c.opens[peerOf(&c.flow)] == c {
-			delete(c.opens, peerOf(&c.flow))
-		}
-		return gone
-	})
+	}
+	clear(w.opened[len(kept):])
+	w.opened = kept
+}
+
+// review sends a connection's retry if that is due, and reports whether it is still to be kept.
+func (w *Walker) review(c *watched, now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.retry < min(c.closed, now+retryAhead) {
+		w.built = c.appendAck(w.built[:0], c.ours, packet.SYN)
+		w.reply(c.router, c.retry, &c.dice)
+		c.retry += c.retry - c.opened + firstRetry
+	}
+	if c.closed <= c.retry {
+		c.restUntil = min(c.closed, now) + disorder
+	}
+	if c.closed+disorder >= now {
+		return true
+	}
+	if i := c.find(&c.flow); i >= 0 && c.opens[i].halfOpen == c.halfOpen {
+		c.opens = slices.Delete(c.opens, i, i+1)
+	}
+	return false
 }
 
 // HalfOpen counts the connections that all listeners hold at a time, which

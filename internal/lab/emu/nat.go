@@ -21,14 +21,22 @@ type nat struct {
 	addr netip.Addr
 
 	mu              sync.Mutex
-	bindings, older map[binding]netip.AddrPort
+	bindings, older map[binding]endpoint
+}
+
+// endpoint is an IPv4 address and a port in one word, which keeps the tables small and free of pointers.
+type endpoint uint64
+
+func endpointOf(addr netip.Addr, port uint16) endpoint {
+	return endpoint(foldAddr(addr)<<16 | uint64(port))
+}
+
+func (e endpoint) addrPort() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{byte(e >> 40), byte(e >> 32), byte(e >> 24), byte(e >> 16)}), uint16(e))
 }
 
 // binding is a public port, as used toward one remote address.
-type binding struct {
-	remote netip.Addr
-	port   uint16
-}
+type binding = endpoint
 
 // bind returns the public port of a flow. It is a hash of the private one
 // unless that is taken, so it rarely depends on the order of packets.
@@ -36,29 +44,32 @@ func (n *nat) bind(f *evidence.Flow) uint16 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.bindings == nil || len(n.bindings) == maxBindings {
-		n.bindings, n.older = map[binding]netip.AddrPort{}, n.bindings
+		n.bindings, n.older = map[binding]endpoint{}, n.bindings
 	}
-	private := netip.AddrPortFrom(f.Src, f.SrcPort)
+	private := endpointOf(f.Src, f.SrcPort)
 	d := dice(mix(foldAddr(f.Src), uint64(f.SrcPort)))
 	const attempts = 16
 	var b binding
 	for range attempts {
-		b = binding{f.Dst, firstNATPort + uint16(below(d.roll(), natPorts))}
-		if holder, taken := n.bindings[b]; !taken || holder == private {
+		b = endpointOf(f.Dst, firstNATPort+uint16(below(d.roll(), natPorts)))
+		if holder, taken := n.bindings[b]; holder == private {
+			return uint16(b)
+		} else if !taken {
 			break
 		}
 	}
 	n.bindings[b] = private
-	return b.port
+	return uint16(b)
 }
 
-func (n *nat) lookup(b binding) (private netip.AddrPort, ok bool) {
+func (n *nat) lookup(b binding) (netip.AddrPort, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if private, ok = n.bindings[b]; !ok {
+	private, ok := n.bindings[b]
+	if !ok {
 		private, ok = n.older[b]
 	}
-	return private, ok
+	return private.addrPort(), ok
 }
 
 // translate rewrites a packet that leaves the site. n may be nil.
@@ -76,7 +87,7 @@ func (n *nat) restore(t *trip) bool {
 	}
 	// Reversing leaves checksums right, and lets SetSource set the destination.
 	reverse(&t.Packet)
-	private, ok := n.lookup(binding{t.Flow.Dst, t.Flow.SrcPort})
+	private, ok := n.lookup(endpointOf(t.Flow.Dst, t.Flow.SrcPort))
 	if ok {
 		t.SetSource(private.Addr(), private.Port())
 		reverse(&t.Packet)
@@ -91,7 +102,7 @@ func (n *nat) restoreError(t *trip) bool {
 	if quote.ParseQuote(slices.Clone(t.Payload)) != nil {
 		return false
 	}
-	private, ok := n.lookup(binding{quote.Flow.Dst, quote.Flow.SrcPort})
+	private, ok := n.lookup(endpointOf(quote.Flow.Dst, quote.Flow.SrcPort))
 	if !ok {
 		return false
 	}

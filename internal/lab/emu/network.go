@@ -43,7 +43,7 @@ type Network struct {
 
 	walkers sync.Pool
 	// turns is scratch space for Settle.
-	turns []turn
+	turns [settlers][]turn
 }
 
 // router holds what forwarding reads. The rest is behind pointers, to keep the table small.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -165,7 +164,7 @@ func TestParallelRunsRepeat(t *testing.T) {
 			})
 		}
 		group.Wait()
-		n.Settle(walkers)
+		n.Settle(walkers, 4)
 		for _, w := range walkers {
 			group.Go(func() { w.AnswerHeld(deliver) })
 		}
@@ -214,7 +213,7 @@ sites:
 	n, f := New(sc, start), flowTo("10.2.0.1", evidence.UDP)
 	near := n.agents[0].nat
 	port := near.bind(&f)
-	near.bindings[binding{addr("10.6.0.2"), port}] = netip.MustParseAddrPort("10.1.0.2:8620")
+	near.bindings[endpointOf(addr("10.6.0.2"), port)] = endpointOf(addr("10.1.0.2"), 8620)
 	done := make(chan Outcome)
 	go func() { done <- n.Walker().Probe(start, f, 0) }()
 	select {

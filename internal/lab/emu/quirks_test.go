@@ -260,7 +260,7 @@ func TestPolicersLimitProbesAndSpareReplies(t *testing.T) {
 		w.Send(start, packet.AppendProbe(nil, &f, 4, id+1), deliver)
 	}
 	for range 2 {
-		n.Settle([]*Walker{w})
+		n.Settle([]*Walker{w}, 1)
 		w.AnswerHeld(deliver)
 	}
 	if len(from) != 1 || from[f.Dst] != scenario.DefaultBurst {

@@ -102,7 +102,7 @@ func (w *Walker) ask(q question) {
 	case q.voice != nil && q.voice.silentAt(q.trip.at):
 	case w.holding && (q.voice != nil && q.voice.limited || q.meter != nil || q.askers != nil):
 		q.trip = w.copyOf(q.trip)
-		w.held = append(w.held, q)
+		w.hold(q)
 	case q.granted():
 		w.answer(q)
 	}
@@ -117,7 +117,7 @@ func (w *Walker) police(t *trip, policer *meter) bool {
 	case w.holding:
 		kept := w.copyOf(t)
 		kept.policed = true
-		w.held = append(w.held, question{trip: kept, meter: policer})
+		w.hold(question{trip: kept, meter: policer})
 		return false
 	default:
 		return policer.grants(t.at)

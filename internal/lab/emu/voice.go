@@ -129,14 +129,14 @@ func (m *meter) grants(t time.Duration) bool {
 type askers struct {
 	rate, burst float64
 	mu          sync.Mutex
-	buckets     map[netip.Addr]*bucket
+	buckets     map[uint64]*bucket
 }
 
 func newAskers(rate, burst float64) *askers {
 	if rate == 0 {
 		return nil
 	}
-	return &askers{rate: rate, burst: cmp.Or(burst, scenario.DefaultAskerBurst), buckets: map[netip.Addr]*bucket{}}
+	return &askers{rate: rate, burst: cmp.Or(burst, scenario.DefaultAskerBurst), buckets: map[uint64]*bucket{}}
 }
 
 func (a *askers) grants(t time.Duration, asker netip.Addr) bool {
@@ -145,10 +145,12 @@ func (a *askers) grants(t time.Duration, asker netip.Addr) bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.buckets[asker] == nil {
-		a.buckets[asker] = newBucket(a.rate, a.burst)
+	b := a.buckets[foldAddr(asker)]
+	if b == nil {
+		b = newBucket(a.rate, a.burst)
+		a.buckets[foldAddr(asker)] = b
 	}
-	return a.buckets[asker].take(t) != none
+	return b.take(t) != none
 }
 
 type quirks struct {

@@ -62,6 +62,7 @@ type Walker struct {
 
 	holding         bool
 	held, answering []question
+	turns           [settlers][]turn
 	handshakes
 	probeID uint16
 	one     [1]Probe
