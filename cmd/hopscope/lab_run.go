@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"hopscope/internal/base/hugeheap"
 	"hopscope/internal/lab"
@@ -13,12 +14,13 @@ import (
 )
 
 type labRunCommand struct {
-	Scenario    string   `arg:"" help:"Scenario file, JSON or YAML."`
-	Nodes       int      `default:"3" help:"Nodes of the cluster to start."`
-	Workers     int      `placeholder:"N" help:"Nodes to start besides, without a vote. Two or more run all the shards."`
-	Server      []string `xor:"cluster" placeholder:"HOST:PORT" help:"Use this running cluster. Its targets are replaced, and its AS list if the scenario has AS numbers."`
-	SecretFile  string   `placeholder:"FILE" help:"That cluster's secret."`
-	VirtualTime bool     `xor:"cluster" help:"Run the same logic in one process, as fast as it goes, repeatably."`
+	Scenario    string        `arg:"" help:"Scenario file, JSON or YAML."`
+	Nodes       int           `default:"3" help:"Nodes of the cluster to start."`
+	Workers     int           `placeholder:"N" help:"Nodes to start besides, without a vote. Two or more run all the shards."`
+	Server      []string      `xor:"cluster" placeholder:"HOST:PORT" help:"Use this running cluster. Its targets are replaced, and its AS list if the scenario has AS numbers."`
+	SecretFile  string        `placeholder:"FILE" help:"That cluster's secret."`
+	VirtualTime bool          `xor:"cluster" help:"Run the same logic in one process, as fast as it goes, repeatably."`
+	Lag         time.Duration `placeholder:"TIME" help:"In virtual time, let each cut take this multiple of 250ms, as on a busy cluster. The engine then runs beside the agents."`
 	historyFlag
 	Record  string `placeholder:"FILE" help:"Save the evidence for analyze or import, gzipped if FILE ends in .gz."`
 	Routers int    `placeholder:"N" help:"Router processes to start. With none, the agents' process carries the packets, which is far cheaper."`
@@ -29,6 +31,8 @@ func (c *labRunCommand) Validate() error {
 	switch {
 	case c.Nodes < 1 || c.Routers < 0:
 		return errors.New("--nodes must be at least 1, and --routers at least 0")
+	case c.Lag != 0 && !c.VirtualTime:
+		return errors.New("--lag needs --virtual-time")
 	case c.Kill != 0 && (c.VirtualTime || len(c.Server) > 0):
 		return errors.New("--kill needs nodes that this run starts")
 	case c.Workers < 0 || c.Workers > 0 && (c.VirtualTime || len(c.Server) > 0):
@@ -46,7 +50,7 @@ func (c *labRunCommand) Run(ctx context.Context) error {
 func (c *labRunCommand) run(ctx context.Context, sc *scenario.Scenario) (result *lab.Result, err error) {
 	if c.VirtualTime {
 		prepareHeap(len(sc.Agents()))
-		virtual := lab.Virtual{Scenario: sc, Changed: printNews, Log: slog.Default()}
+		virtual := lab.Virtual{Scenario: sc, Lag: c.Lag, Changed: printNews, Log: slog.Default()}
 		err = recordTo(c.Record, &virtual.Tap, func() error {
 			result, err = virtual.Run(ctx)
 			return err

@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"errors"
+	"fmt"
 	"hash/fnv"
 	"log/slog"
 	"net/netip"
@@ -33,6 +34,9 @@ type Virtual struct {
 	Scenario *scenario.Scenario
 	// Cores is how many to use, or 0 for all.
 	Cores int
+	// Lag, if set, is how long each cut takes, as on a busy cluster. Its answer and plans come that much later,
+	// and the next cut begins only then. It is a multiple of state.CutInterval, and does not go with Down.
+	Lag time.Duration
 	// Solver is as in engine.Config.
 	Solver func() engine.Solver
 	// Tap, if set, sees each batch as the engine gets it, and must not keep it.
@@ -73,6 +77,8 @@ type virtualRun struct {
 	result  Result
 	// spool holds the batches that were sent while the cluster was down.
 	spool [][]byte
+	// laggard is nil without a Lag.
+	laggard *laggard
 	// These are scratch space.
 	senders []*virtualHost
 	batches []*evidence.Batch
@@ -80,7 +86,16 @@ type virtualRun struct {
 
 // Run runs the scenario.
 func (v Virtual) Run(ctx context.Context) (*Result, error) {
+	if v.Lag < 0 || v.Lag%state.CutInterval != 0 || v.Lag > 0 && v.Down != nil {
+		return nil, fmt.Errorf("a lag must be a multiple of %v, in a run with no outage", state.CutInterval)
+	}
 	r := newVirtualRun(v)
+	cut := r.engine.TryCut
+	if v.Lag > 0 {
+		r.laggard = &laggard{virtualRun: r, offers: make([]offer, len(r.hosts))}
+		cut = r.laggard.cut
+		defer r.laggard.wait()
+	}
 	var answer verdict.Answer
 	reported := time.Now()
 	end := v.Scenario.Duration()
@@ -91,10 +106,10 @@ func (v Virtual) Run(ctx context.Context) (*Result, error) {
 		if err := errors.Join(ctx.Err(), r.step(now)); err != nil {
 			return nil, err
 		}
-		if elapsed%state.CutInterval != 0 || r.during(v.Down) {
+		if elapsed%max(state.CutInterval, v.Lag) != 0 || r.during(v.Down) {
 			continue
 		}
-		solved, crash := r.engine.TryCut(now)
+		solved, crash := cut(now)
 		if crash != nil && (v.Survives == nil || !v.Survives(crash)) {
 			panic(crash)
 		}
@@ -115,6 +130,9 @@ func (v Virtual) Run(ctx context.Context) (*Result, error) {
 			reported = time.Now()
 			v.Log.Info("running", "at", elapsed, "of", v.Scenario.Duration(), "results_counted", answer.ResultsCounted)
 		}
+	}
+	if v.Lag > 0 {
+		r.laggard.finish()
 	}
 	answer = r.engine.Cut(VirtualStart.Add(scenario.Seconds(r.result.Seconds)))
 	for _, h := range r.hosts {
@@ -156,12 +174,13 @@ func newVirtualRun(v Virtual) *virtualRun {
 		if v.Sent != nil {
 			h.sent = func(at clock.Time, packet []byte) { v.Sent(i, at, packet) }
 		}
-		r.hosts = append(r.hosts, h)
+		h.index, r.hosts = i, append(r.hosts, h)
 		for _, addr := range a.Addrs {
 			r.byAddr[addr] = h
 		}
 	}
 	for _, l := range r.lanes {
+		l.filling, l.filled = make([]mailbag, len(r.lanes)), make([]mailbag, len(r.lanes))
 		l.walker.CachePaths(len(l.hosts))
 	}
 	return r
@@ -221,6 +240,9 @@ func (r *virtualRun) restart(now clock.Time) error {
 
 // step runs the agents side by side, and then all that they share in a fixed order.
 func (r *virtualRun) step(now clock.Time) error {
+	if r.laggard != nil {
+		r.laggard.begin()
+	}
 	if r.during(r.Paused) {
 		return nil
 	}
@@ -255,6 +277,10 @@ func (r *virtualRun) step(now clock.Time) error {
 		}
 	}
 	if down {
+		return nil
+	}
+	if r.laggard != nil {
+		r.laggard.gather(now)
 		return nil
 	}
 	r.engine.AddAll(r.batches)

@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -18,7 +19,12 @@ func TestVirtualTimeRepeatsOnAnyNumberOfCores(t *testing.T) {
 	t.Run("demo", func(t *testing.T) {
 		sc := gen.Demo(3, 15)
 		sc.DurationS = 30
-		checkRepeats(t, sc)
+		checkRepeats(t, sc, 0)
+	})
+	t.Run("lag", func(t *testing.T) {
+		sc := gen.Demo(3, 15)
+		sc.DurationS = 30.1
+		checkRepeats(t, sc, 500*time.Millisecond)
 	})
 	// Policers hold probes between agents, and listeners send SYN-ACKs again when a reset is lost.
 	t.Run("quirks", func(t *testing.T) {
@@ -32,14 +38,14 @@ func TestVirtualTimeRepeatsOnAnyNumberOfCores(t *testing.T) {
 			network.Links[i].Loss = 0.005
 		}
 		network.DurationS = 10
-		checkRepeats(t, network.Scenario)
+		checkRepeats(t, network.Scenario, 0)
 	})
 }
 
-func checkRepeats(t *testing.T, sc *scenario.Scenario) {
+func checkRepeats(t *testing.T, sc *scenario.Scenario, lag time.Duration) {
 	run := func(cores int) (string, uint32) {
 		sum := crc32.NewIEEE()
-		result, err := Virtual{Scenario: sc, Cores: cores, Tap: func(b *evidence.Batch) error {
+		result, err := Virtual{Scenario: sc, Cores: cores, Lag: lag, Tap: func(b *evidence.Batch) error {
 			_, err := sum.Write(evidence.Append(nil, b))
 			return err
 		}}.Run(t.Context())
@@ -77,5 +83,29 @@ func TestDemoNetworkGetsItsBranchNamed(t *testing.T) {
 		if problems := report.Problems(); len(problems) > 0 || !report.Faults[0].Single {
 			t.Errorf("seed %d: %v, single link: %v", seed, problems, report.Faults[0].Single)
 		}
+	}
+}
+
+func TestLagAgesTheWatermarkAndSlowsTheVerdict(t *testing.T) {
+	timeToVerdict := func(lag time.Duration) float64 {
+		sc := gen.Demo(1, 20)
+		result, err := Virtual{Scenario: sc, Lag: lag, Changed: func(line verdict.Line) bool {
+			if age := scenario.Seconds(line.AtS) - line.Watermark.Sub(VirtualStart); age != lag {
+				t.Errorf("with a lag of %v, an answer was %v old when it came", lag, age)
+			}
+			return line.News[0].State != verdict.Named
+		}}.Run(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		fault := score.NewJudge(sc).Score(result.History.Lines).Faults[0]
+		if !fault.Found {
+			t.Fatalf("with a lag of %v, the fault was not named", lag)
+		}
+		return fault.TimeS
+	}
+	// The evidence waits for one cut, and the orders that follow it for another.
+	if prompt, slow := timeToVerdict(0), timeToVerdict(2*time.Second); slow < prompt+4 {
+		t.Errorf("named in %.1f s, and in %.1f s with the lag", prompt, slow)
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"hopscope/internal/model/plan"
 )
 
-// maxLanes is enough to keep many cores busy, and few enough for their walkers to stay in cache.
-const maxLanes = 60
+// maxLanes gives each of Kestrel's sites its own, so that no core waits long for the last of a step.
+const maxLanes = 256
 
 // A lane is the agents of some sites, which one core steps at a time. Lanes must not depend on the
 // number of cores: a walker times its listeners' retries, and a site's agents share a NAT's ports.
@@ -41,7 +41,7 @@ type letter struct {
 
 func newLane(index int, walker *emu.Walker, byAddr map[netip.Addr]*virtualHost) *lane {
 	walker.HoldLimited()
-	return &lane{index: index, walker: walker, byAddr: byAddr, filling: make([]mailbag, maxLanes), filled: make([]mailbag, maxLanes)}
+	return &lane{index: index, walker: walker, byAddr: byAddr}
 }
 
 func (l *lane) post(to *virtualHost, at clock.Time, packet []byte) {
@@ -50,6 +50,9 @@ func (l *lane) post(to *virtualHost, at clock.Time, packet []byte) {
 }
 
 func (b *mailbag) deliver() {
+	if len(b.letters) == 0 {
+		return
+	}
 	data := b.data
 	for _, l := range b.letters {
 		l.to.inbox.Put(l.at, data[:l.size])
@@ -80,14 +83,17 @@ func (l *lane) step(now clock.Time, all []*lane) {
 
 // virtualHost is an agent's network and uplink in virtual time.
 type virtualHost struct {
-	config  agent.Config
-	core    *agent.Core
-	driver  *agent.Driver
-	lane    *lane
-	now     clock.Time
-	inbox   emu.Inbox
-	deliver emu.Deliver
-	sent    func(clock.Time, []byte)
+	index int
+	// config is that of the first start, and incarnation that of the latest.
+	config      agent.Config
+	incarnation uint64
+	core        *agent.Core
+	driver      *agent.Driver
+	lane        *lane
+	now         clock.Time
+	inbox       emu.Inbox
+	deliver     emu.Deliver
+	sent        func(clock.Time, []byte)
 
 	encoded   []byte
 	batch     evidence.Batch
@@ -113,7 +119,7 @@ func newVirtualHost(config agent.Config, l *lane) *virtualHost {
 
 func (h *virtualHost) start(config agent.Config, now clock.Time) {
 	h.core, h.update, h.ready = agent.NewCore(config, now), plan.Update{}, make(chan struct{}, 1)
-	h.driver = agent.NewDriver(h.core, h, h)
+	h.driver, h.incarnation = agent.NewDriver(h.core, h, h), config.Incarnation
 }
 
 // destination reads the address of a packet that the emulator has checked.
