@@ -31,6 +31,9 @@ const (
 // DefaultLife is long enough that renewal is rare, and short enough that a lost or forgotten credential does not work for ever.
 const DefaultLife = 730 * 24 * time.Hour
 
+// RenewWithin is how long before an expiry a cluster starts to warn of it.
+const RenewWithin = 30 * 24 * time.Hour
+
 // The authority lasts as long as the secret. No certificate has a start, which only a slow clock could be before.
 var (
 	notBefore = time.Unix(0, 0)

@@ -5,12 +5,13 @@ import (
 	"math"
 	"time"
 
+	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/serve/report"
 )
 
 // A cluster's credentials are mostly issued on one day, so it would go blind all at once. A warning may go unread, so the last week pages.
-const expiryWarning, expiryPage = 30 * 24 * time.Hour, 7 * 24 * time.Hour
+const expiryPage = 7 * 24 * time.Hour
 
 // expiry warns of the first credential to expire. An alert that an earlier run of the node sent lapses with its lease.
 type expiry struct {
@@ -27,7 +28,7 @@ func (e *expiry) observe(node string, r Reading) (alerts []Alert) {
 	for i := range e.last {
 		a, urgent := &e.last[i], i == 1
 		switch {
-		case left < expiryWarning && left < expiryPage == urgent:
+		case left < auth.RenewWithin && left < expiryPage == urgent:
 			if a.Starts == 0 || a.Ends != 0 {
 				*a = Alert{Name: Expiring, Subject: node, Starts: r.Now, urgent: urgent, news: fmt.Sprint(r.Now)}
 			}

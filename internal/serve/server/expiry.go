@@ -1,9 +1,12 @@
 package server
 
 import (
+	"context"
+	"fmt"
 	"math"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 )
@@ -32,4 +35,22 @@ func (n *Node) secondsToExpiry() float64 {
 	}
 	now, _ := n.clocks.median()
 	return first.Expires.Sub(now).Seconds()
+}
+
+// expiring says which credential needs renewing, if any does.
+func (n *Node) expiring() string {
+	first := n.FirstToExpire()
+	if now, _ := n.clocks.median(); !first.ExpiredBy(now.Add(auth.RenewWithin)) {
+		return ""
+	}
+	return fmt.Sprintf("that of %s expires at %s; issue a new one", first, first.Expires.Format(time.RFC3339))
+}
+
+// warnOfExpiry is for a cluster that sends no alerts.
+func (n *Node) warnOfExpiry(ctx context.Context) {
+	for pause := time.Minute; wait.Sleep(ctx, pause); pause = time.Hour {
+		if warning := n.expiring(); warning != "" {
+			n.log.Warn("a credential needs renewing: " + warning)
+		}
+	}
 }

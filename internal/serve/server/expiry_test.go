@@ -29,7 +29,7 @@ func TestCredentialsExpireByTheVotersTime(t *testing.T) {
 	soon, gone := must(secret.IssueAt(auth.Reader, "soon", "", time.Now().Add(time.Hour))), must(secret.IssueAt(auth.Admin, "gone", "", time.Now().Add(-time.Minute)))
 	for i, m := range c {
 		eventually(t, "a read", func() bool { return c[i:i+1].readAs(soon) == nil })
-		if first := m.FirstToExpire(); first.ID != soon.ID {
+		if first := m.FirstToExpire(); first.ID != soon.ID || !strings.Contains(c[i:i+1].settle().Expiring, soon.ID) {
 			t.Errorf("%v is said to expire first", first)
 		}
 		if err := c[i : i+1].readAs(gone); codeOf(err) != api.Unauthorized || !strings.Contains(err.Error(), "expired") {
