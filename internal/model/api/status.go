@@ -30,6 +30,8 @@ type Status struct {
 	Commands uint64 `json:"commands"`
 	// RawSince is how far back this node's raw evidence goes.
 	RawSince clock.Time `json:"raw_since,omitzero"`
+	// Expiring names the first credential to expire, of those in use at this node, once that is near.
+	Expiring string `json:"expiring,omitempty"`
 }
 
 // BlindSite is a site none of whose agents can measure.

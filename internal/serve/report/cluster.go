@@ -72,6 +72,9 @@ func Status(s api.Status) string {
 	w.line("Active sites\t%d", s.Sites)
 	w.line("Sites behind\t%s", cmp.Or(strings.Join(s.SitesBehind, ", "), "none"))
 	w.line("Raw evidence since\t%s, on %s", Stamp(s.RawSince), s.Node)
+	if s.Expiring != "" {
+		w.line("Credentials\t%s", s.Expiring)
+	}
 	w.line("\nNODE\tROLE\tSTATE\tCLOCK")
 	for _, node := range s.Nodes {
 		role, state := "voter", "down"
