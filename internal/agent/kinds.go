@@ -32,7 +32,25 @@ type Kinds struct {
 }
 
 func (k Kinds) withDefaults() Kinds {
-	return Kinds{cmp.Or(k.FullSize, DefaultFullSize), cmp.Or(k.FullShare, DefaultFullShare), k.Extra}
+	return Kinds{cmp.Or(k.FullSize, DefaultFullSize), cmp.Or(k.FullShare, DefaultFullShare), k.Extra[:min(len(k.Extra), MaxExtraKinds)]}
+}
+
+// sends reports whether an agent with these options could have made f. An earlier start may have had others.
+func (k *Kinds) sends(f *flow) bool {
+	if f.key.Size != 0 {
+		return k.FullShare > 0 && int(f.key.Size) == k.FullSize
+	}
+	return !f.isExtra() || slices.ContainsFunc(k.Extra, func(kind evidence.Kind) bool { return kind.Has(&f.key) })
+}
+
+// reviewKinds notes the links that carry padding, and keeps the agent's flows to its options, unless a verdict rests on them.
+func (c *Core) reviewKinds() {
+	for _, f := range slices.Backward(c.flows.list) {
+		if noteCarried(f.padding.carriedOn); !c.cfg.Kinds.sends(f) && !c.isPinned(f) {
+			c.retire(f)
+		}
+	}
+	c.reviewExtras()
 }
 
 // extras is how the agent's flows of extra kinds are coming on.
@@ -44,7 +62,7 @@ type extras struct {
 
 // isExtra reports whether f differs from the flows by which its target is watched.
 func (f *flow) isExtra() bool {
-	return f.key.Class != 0 || f.target.role == watched && f.key.Proto == evidence.UDP && f.target.method != datagramMethod
+	return f.target.role == watched && (f.key.Class != 0 || f.key.Proto == evidence.UDP && f.target.alive && f.target.method != datagramMethod)
 }
 
 // rationed reports whether f is answered by ICMP errors, which hosts ration.
@@ -119,7 +137,7 @@ func (c *Core) newFlowLike(of *flow) *flow {
 	f := c.newFlowBy(t, method)
 	// Only a small flow can tell a sick target from one that drops padded probes.
 	hasSmall := slices.ContainsFunc(t.flows, func(g *flow) bool { return g.key.Size == 0 })
-	if f.key.Class, f.padding.chosen = of.key.Class, true; hasSmall {
+	if f.key.Class = of.key.Class; hasSmall {
 		f.padding.wanted = of.key.Size
 	}
 	return f

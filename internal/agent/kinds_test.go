@@ -15,15 +15,8 @@ import (
 	"hopscope/internal/model/plan"
 )
 
-// fourBranches has 16 targets, and a dear detour around its branches.
-func fourBranches(seed uint64) *scenario.Scenario {
-	sc := chain(seed, 16, 4)
-	sc.Routers = append(sc.Routers, scenario.NewRouter("detour"))
-	connect(sc, "j0", "detour")
-	connect(sc, "detour", "j1")
-	findLink(sc, "j0-detour").CostAB, findLink(sc, "j0-detour").CostBA = 5, 5
-	return sc
-}
+// fourBranches has 16 targets.
+func fourBranches(seed uint64) *scenario.Scenario { return chain(seed, 16, 4) }
 
 func findLink(sc *scenario.Scenario, id string) *scenario.Link {
 	return &sc.Links[slices.IndexFunc(sc.Links, func(l scenario.Link) bool { return l.ID == id })]
@@ -98,19 +91,6 @@ func TestAPathThatNeverCarriedLargePacketsLosesNothing(t *testing.T) {
 	requireClean(t, w, a)
 	if large, _ := a.tallyOf(0, 60, evidence.Large.Has); large == 0 || len(a.defs) < before+50 {
 		t.Errorf("%d large probes, and %d siblings", large, len(a.defs)-before)
-	}
-}
-
-func TestFlowsThatMoveOntoSuchAPathAreGivenUp(t *testing.T) {
-	sc := fourBranches(3)
-	dropLarge(sc, "detour-j1", 0)
-	sc.Events = append(sc.Events, scenario.Event{Kind: scenario.LinkCost, Link: "j0-detour", CostAB: 1, CostBA: 1, AtS: 30, UntilS: sc.DurationS})
-	_, a := watch(t, sc, 120)
-	if _, lost := a.tally(30, 60); lost == 0 {
-		t.Fatal("no large flow moved")
-	}
-	if sent, lost := a.tallyOf(100, 120, evidence.Large.Has); sent == 0 || lost > 0 {
-		t.Errorf("lost %d of %d", lost, sent)
 	}
 }
 
@@ -221,6 +201,24 @@ func TestAHostThatRefusesLongPacketsGetsShorterOnes(t *testing.T) {
 	w.runUntil(30)
 	if requireClean(t, w, a); shrunk == 0 {
 		t.Error("no probe was shortened")
+	}
+}
+
+func TestARestartDropsTheKindsThatAreNoLongerAskedFor(t *testing.T) {
+	w := newWorld(t, fourBranches(9))
+	cfg := w.config(0)
+	cfg.Kinds.Extra = []evidence.Kind{evidence.OfDSCP(18), evidence.Datagrams}
+	first := w.add(NewCore(cfg, w.now))
+	w.runUntil(30)
+	cfg.Kinds, cfg.Incarnation, w.agents = Kinds{FullShare: NoPadding}, cfg.Incarnation+1, nil
+	a := w.add(NewCore(cfg, w.now))
+	if a.Restore(first.Save()) != len(first.flows.list) {
+		t.Fatal("some flows were not restored")
+	}
+	w.runUntil(40)
+	all, _ := a.tally(32, 40)
+	if odd, _ := a.tallyOf(32, 40, func(f *evidence.Flow) bool { return f.Size != 0 || f.Class != 0 || f.Proto != evidence.TCP }); odd > 0 || all == 0 {
+		t.Errorf("%d of %d probes are of other kinds", odd, all)
 	}
 }
 

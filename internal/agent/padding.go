@@ -15,21 +15,22 @@ import (
 //
 //   - Only TCP is padded. Its replies stay small, so harm to padded flows alone lies on their way out.
 //   - Only probes that become results are padded. No router hashes a length, so a small trace shows the path, even across a hole.
-//   - A flow is padded only on a path that has carried padding. Whatever has always dropped it is no fault.
+//   - A flow starts padded only on a path that has carried padding. Whatever has always dropped it is no fault, until flows that worked move there.
 //   - A router that says "too big" is obeyed, as a host's traffic would obey it.
 
 // padding is a flow's part in that.
 type padding struct {
-	// wanted is the size that a new flow is to prove, once chosen is set. It has sent tries probes, the first at began and the last at sent.
-	chosen      bool
-	tries       uint8
-	wanted      uint16
-	began, sent clock.Time
+	// wanted is the size that a new flow is to have, if its path carries that.
+	wanted uint16
 	// mtu is what the path is said to take, until mtuUntil.
 	mtu      uint16
 	mtuUntil clock.Time
-	// carriedAt is when the flow was last seen to work.
-	carriedAt clock.Time
+	// carriedOn is the path that the flow had when a padded probe last arrived.
+	carriedOn graph.Path
+	// proving is set while its first trace waits for one to arrive. It has sent tries of them, the last at triedAt.
+	proving bool
+	tries   uint8
+	triedAt clock.Time
 }
 
 const (
@@ -41,33 +42,45 @@ const (
 	leastMTU = 68
 )
 
+// hearPadded takes the reply to any probe of f.
+func (c *Core) hearPadded(f *flow, asked *probe, r *reply) {
+	if p := &f.padding; asked.padded != 0 && r.arrived && asked.sent >= f.movedAt {
+		if p.carriedOn = f.path; p.proving && f.job != nil {
+			p.carriedOn = c.path(f.job)
+			c.tracer.rosterOf(f.job).Set(f.job.slot, 0)
+		}
+	}
+}
+
 // trace advances j, and reports whether it is ready to finish.
 func (c *Core) trace(j *job) bool {
-	f := j.flow
-	if f.padding.began == 0 || f.path != nil {
+	p := &j.flow.padding
+	if !p.proving {
 		if done := j.urgent && c.rush(j) || !j.urgent && c.step(j); !done || !c.needsProof(j) {
 			return done
 		}
-		f.key.Size, f.padding.began = f.padding.wanted, c.now
 	}
-	return c.prove(j)
+	p.proving = !c.prove(j)
+	return !p.proving
 }
 
-// needsProof decides whether the flow that j has traced is to be padded, and reports whether its path must first carry a padded probe.
+// needsProof pads the flow that j has traced, if that is new and is to be large. It reports whether its path must first carry padding.
 func (c *Core) needsProof(j *job) bool {
 	f, p := j.flow, &j.flow.padding
-	isNew := j.kind == first || j.kind == spare || j.kind == sibling
-	if !isNew || c.surveying || f.key.Size != 0 || f.key.Proto != evidence.TCP || f.target.role != watched {
+	if c.surveying || f.key.Size != 0 || f.key.Proto != evidence.TCP || f.target.role != watched {
 		return false
 	}
-	if !p.chosen && !f.isExtra() && c.choose(j) {
-		p.wanted = uint16(c.cfg.Kinds.FullSize)
-	}
-	if p.wanted != 0 && f.dead() && carried(c.path(j)) {
-		f.key.Size = p.wanted // It is the sibling of a dead flow, and may well die too.
+	switch {
+	case j.kind == sibling && p.wanted != 0 && f.dead() && carried(c.path(j)):
+		f.key.Size = p.wanted // Its pattern is dead, and it may well die too.
 		return false
+	case j.end == 0:
+	case j.kind == sibling:
+		f.key.Size = p.wanted
+	case (j.kind == first || j.kind == spare) && !f.isExtra() && c.choose(j):
+		f.key.Size = uint16(c.cfg.Kinds.FullSize)
 	}
-	return p.wanted != 0 && j.end != 0
+	return f.key.Size != 0
 }
 
 // design picks one of the ways to choose large flows that are being compared.
@@ -100,30 +113,29 @@ func (c *Core) farCarried(far *graph.Node) bool {
 // prove sends j's flow padded probes until one is answered, and reports whether that is settled. If none is, the flow stays small.
 func (c *Core) prove(j *job) bool {
 	f, p := j.flow, &j.flow.padding
-	if f.heard >= p.began {
-		f.misses = 0
-		c.noteCarried(f, c.path(j))
+	wait := c.patience(j) - c.now.Sub(p.triedAt)
+	switch {
+	case p.carriedOn != nil:
+		noteCarried(p.carriedOn)
 		return true
-	}
-	if c.now.Sub(p.sent) >= c.patience(j) {
-		if p.tries == proofTries {
-			f.key.Size = 0
-			return true
-		}
-		if g := (gate{own: c.targetToll(f.target, f.target.host, tracePriority)}); g.wait(c.now) == 0 && c.affords(j) {
+	case wait > 0:
+	case p.tries == proofTries:
+		f.key.Size = 0
+		return true
+	default:
+		if g := (gate{own: c.targetToll(f.target, f.target.host, tracePriority)}); g.wait(c.now) == 0 {
 			if g.charge(c.now); !j.urgent {
 				c.spendOnMapping()
 			}
-			p.tries, p.sent = p.tries+1, c.now
+			p.tries, p.triedAt = p.tries+1, c.now
 			c.launch(f, 0, sounding)
 		}
 	}
-	c.sleep(j, max(0, j.hops[j.end].rtt-c.now.Sub(p.sent)))
+	c.sleep(j, max(0, wait))
 	return false
 }
 
-func (c *Core) noteCarried(f *flow, path graph.Path) {
-	f.padding.carriedAt = c.now
+func noteCarried(path graph.Path) {
 	for near, far := range path.Links {
 		if e := near.Edge(far); e != nil {
 			e.Carried = true
@@ -141,25 +153,12 @@ func carried(path graph.Path) bool {
 	return path.Reached()
 }
 
-// reviewPadding notes the links that carry padded flows, and gives up a flow that died as it moved onto one that never has.
-func (c *Core) reviewPadding() {
-	for _, f := range slices.Backward(c.flows.list) {
-		switch {
-		case f.key.Size == 0:
-		case f.misses == 0 && f.heard > f.movedAt.Add(time.Second):
-			c.noteCarried(f, f.path)
-		case f.dead() && f.padding.carriedAt < f.movedAt && f.path.Reached() && !carried(f.path):
-			c.retire(f)
-		}
-	}
-}
-
 // padLength is the length of f's padded probes now.
 func (c *Core) padLength(f *flow) int {
 	if c.now < f.padding.mtuUntil {
 		return int(f.padding.mtu)
 	}
-	return int(f.key.Size)
+	return min(int(f.key.Size), MaxFullSize)
 }
 
 // pad lengthens the probe in the buffer if it is one that must be like its flow's traffic, and returns the bytes added.
