@@ -203,6 +203,7 @@ func (v *view) direction(claim *claim, all, open []*rival) bearing {
 			b.oneWay, units = b.oneWay+c.gain[v.cell], append(units, unit{match{treated: c.witness}, c.gain[v.cell]})
 		}
 	}
+	b.oneWay += v.bySize()
 	spares := v.spares()
 	for _, m := range v.pairs(among) {
 		if claim.Scope == verdict.ScopeRouter && v.surelyOn(open[0], m.control) || claim.holdsAll(m.control) {

@@ -15,6 +15,9 @@ func (c *court) log(v *view) {
 	all := counted(v.panel)
 	fmt.Fprintf(&b, "%.2f #%d s%d %v: %d+%d flows %.0f/%.0f gain %.0f p %.3f share %.2f", math.Mod(c.now.Seconds(), 3600), v.ID, v.Symptom, v.Suspect,
 		len(v.panel), len(v.others), all.K, all.N, v.gain, v.p, shares[v.cell/len(rates)])
+	if v.Kinds.Only != 0 {
+		fmt.Fprintf(&b, " only %v (%.0f, beside %d)", v.Kinds.Only, v.byKind, len(v.unlike))
+	}
 	if d := v.bearing; d != (bearing{}) {
 		fmt.Fprintf(&b, " twins %.0f sib %.0f/%d one-way %.0f hops %.0f controls %.0f without %.0f near %.0f far %.0f", d.twins, d.siblings, len(v.pairs(nil)), d.oneWay, d.hops, d.controls, d.without, v.near, v.far)
 	}
