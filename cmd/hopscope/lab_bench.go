@@ -115,7 +115,7 @@ func (c *labBenchCommand) config() (bench.Config, error) {
 		}
 	}
 	if len(c.Class) > 0 {
-		cfg.Classes = slices.DeleteFunc(slices.Concat(gen.Classes, gen.Storms), func(class gen.Class) bool { return !slices.Contains(c.Class, class.Name) })
+		cfg.Classes = slices.DeleteFunc(slices.Concat(gen.Classes, gen.Storms, gen.KindClasses), func(class gen.Class) bool { return !slices.Contains(c.Class, class.Name) })
 	}
 	if c.Faults > 0 {
 		cfg.Classes, cfg.Schedule = []gen.Class{bench.Staggered}, gen.Schedule{Faults: c.Faults, GapS: c.Gap, HoldS: c.Hold}

@@ -267,8 +267,7 @@ func (c *Core) upkeep() {
 		c.reportSprays()
 	}
 	c.reviewFlows()
-	c.reviewPadding()
-	c.reviewExtras()
+	c.reviewKinds()
 	c.expireSessions()
 	c.explore(every)
 	c.forgiveScouts(every)

@@ -173,6 +173,7 @@ func (c *Core) matchError(p *packet.Packet, r *reply) *probe {
 // settle gives a probe its one outcome.
 func (c *Core) settle(p *probe, r *reply) {
 	c.inflight.heard = max(c.inflight.heard, p.sent)
+	c.hearPadded(p.flow, p, r)
 	if t := p.flow.target; r.byError && t.role == watched && p.fate == awaited {
 		t.host.Ration.Answered(p.sent)
 	}

@@ -198,9 +198,10 @@ func brief(e *engine.Engine, sc *scenario.Scenario) *engine.Engine {
 }
 
 func agentConfig(sc *scenario.Scenario, a scenario.Agent, incarnation uint64) agent.Config {
+	site := &sc.Sites[slices.IndexFunc(sc.Sites, func(s scenario.Site) bool { return s.ID == a.Site })]
 	return agent.Config{
 		Name: a.Name, Site: a.Site, Addrs: a.Addrs, Rate: AgentRate(sc),
-		Incarnation: incarnation, ReflectPort: agent.DefaultReflectPort,
+		Incarnation: incarnation, ReflectPort: agent.DefaultReflectPort, Kinds: agent.Kinds{Extra: site.AlsoProbe},
 	}
 }
 

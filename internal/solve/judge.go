@@ -108,9 +108,11 @@ func (t *trial) look(c *court) {
 	v := t.view(c)
 	defer v.scratch.release()
 	v.pairUp()
-	if t.testing() {
+	switch {
+	case v.sortKinds():
+	case t.testing():
 		v.try()
-	} else {
+	default:
 		v.hold()
 	}
 	t.Hopeful = v.gain >= v.Witness && v.bearing.outward() > -v.Bracket && v.bearing.controls < v.Witness && v.why != onWayBack

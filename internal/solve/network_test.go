@@ -41,6 +41,8 @@ func (n *network) read(t *testing.T, words []string) {
 		amend(t, n.routers, "id", words[1:])
 	case "link":
 		amend(t, n.links, "id", words[1:])
+	case "site":
+		amend(t, n.sites, "id", words[1:])
 	case "target":
 		amend(t, n.prefixes, "prefix", words[1:])
 	case "from":

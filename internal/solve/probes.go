@@ -78,6 +78,7 @@ func (t *trial) callPanel(c *court) {
 		flows = c.Controls
 	}
 	t.call(c, call{Purpose: forPanel, Place: t.Suspect}, d, flows, c.PanelRate*2/3)
+	t.callUnlike(c)
 	t.Drawn = c.now
 }
 
@@ -92,7 +93,7 @@ func (t *trial) call(c *court, made call, d seam.Draw, flows int, rate float64) 
 	if made.Rate = coarse(rate * t.dose(c) * c.plenty() / float64(flows)); !t.Live {
 		flows, made.Rate, d.Past = flows*recordedFlows, 0, max(d.Past, c.now.Sub(t.Onset))
 	}
-	d.Tag, d.Count, d.Rate = uint32(len(t.Calls)), (flows+shards-1)/max(1, shards), made.Rate
+	d.Tag, d.Count, d.Rate, d.Only = uint32(len(t.Calls)), (flows+shards-1)/max(1, shards), made.Rate, t.Kinds.Only
 	t.Calls, t.order.Draws = append(t.Calls, made), append(t.order.Draws, d)
 }
 
@@ -329,6 +330,7 @@ func (v *view) prescribe() {
 		v.askTraces(sufferers)
 		v.wantHops(want, sufferers, dose)
 	}
+	v.wantUnlike(want, dose)
 	v.ask(want)
 }
 

@@ -15,6 +15,7 @@ type trial struct {
 	ID      seam.TrialID
 	Symptom symptom
 	Suspect place
+	Kinds   narrowing
 	// Likeliest is the suspect with every other way into its far address, once all those are seen to suffer.
 	Likeliest place
 	// Tried lists every place that has been the suspect.
@@ -208,6 +209,7 @@ func (s *Solver) newTrial(a alarm) *trial {
 	t.Excess = excesses[len(excesses)/2]
 	t.Cured, t.Masks = s.cured(&a), s.masks(&a)
 	t.Eager = !t.Live || a.urgency >= s.params.Hurt
+	t.Kinds.Only = likelyKind(a.witnesses)
 	t.aim(s.court(), a.place)
 	return t
 }

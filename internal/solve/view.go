@@ -50,6 +50,9 @@ type view struct {
 	// panel holds the members across the suspect, and others the rest.
 	panel, others []*witness
 	byID          map[seam.FlowID]*witness
+	// unlike holds the members across the suspect that are not of the trial's kind, and byKind the evidence that they are spared.
+	unlike []*witness
+	byKind float64
 	// course is the panel's end-to-end counts over time.
 	course []moment
 	// active holds the slots in which the panel suffered. Probes of other times clear nothing.
@@ -139,6 +142,9 @@ func (t *trial) view(c *court) *view {
 	for i, m := range t.Members {
 		if c.explained(t.Symptom, m.Flow, t) {
 			v.taken++
+			continue
+		}
+		if v.setAside(m, &across) {
 			continue
 		}
 		if m.path == nil || m.version != c.Version && !c.agrees(m.path) {

@@ -62,7 +62,7 @@ var Classes = []Class{
 
 // ClassNamed looks a class up.
 func ClassNamed(name string) (Class, error) {
-	return find("class", name, slices.Concat(Classes, Storms), func(c Class) string { return c.Name })
+	return find("class", name, slices.Concat(Classes, Storms, KindClasses), func(c Class) string { return c.Name })
 }
 
 const (

@@ -7,6 +7,8 @@ package scenario
 import (
 	"net/netip"
 	"time"
+
+	"hopscope/internal/model/evidence"
 )
 
 // Scenario is a network, the agents and targets in it, and what happens to it.
@@ -126,6 +128,8 @@ type Site struct {
 	NAT netip.Addr `json:"nat,omitzero"`
 	// ResetPorts are the TCP ports for which the site's firewall sends a reset in the target's name.
 	ResetPorts []uint16 `json:"reset_ports,omitempty"`
+	// AlsoProbe is its agents' --also-probe.
+	AlsoProbe []evidence.Kind `json:"also_probe,omitempty"`
 }
 
 // Prefix is a destination network with one host that may answer.

@@ -84,6 +84,7 @@ type Draw struct {
 	Site, Agent    string
 	Dest           netip.Addr
 	Peer           bool
+	Only           evidence.Kind
 
 	// Matched takes only flows that have kin which do not cross Through, and adds one such to each, as a group.
 	// Kin are of one site, and go to one destination or to destinations that hang straight off one router.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/shard/tally"
 	"hopscope/internal/shard/topo"
@@ -191,6 +192,9 @@ func coprime(a, b int) bool {
 // admits checks all but Through.
 func (w *drawing) admits(id topo.FlowID) bool {
 	f := &w.Map.Flows[id]
+	if w.order.Only != evidence.AnyKind && !w.order.Only.Has(new(f.Tuple.Flow())) {
+		return false
+	}
 	return (w.site == 0 || f.Site == w.site) && (w.agent == 0 || f.Agent == w.agent) && (w.dest == 0 || f.Dest == w.dest) &&
 		(!w.order.Peer || w.Tally.Flows[id].Peer) && !w.avoid.crossedBy(id) && w.probed(id)
 }
