@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
 )
 
@@ -33,6 +32,7 @@ func (c *pathsCommand) lookUp(ctx context.Context) error {
 		return err
 	}
 	var paths api.Paths
+	var shown api.Query
 	for _, r := range api.Readings(q) {
 		if r.Links {
 			// --json always gives flows.
@@ -45,20 +45,21 @@ func (c *pathsCommand) lookUp(ctx context.Context) error {
 			continue
 		}
 		r.Site = cmp.Or(c.From, r.Site)
+		paths = api.Paths{}
 		if err := c.get(ctx, api.PathPaths+"?"+r.Encode(), &paths); err != nil {
 			return err
 		}
-		if paths.Total > 0 {
+		if shown = r.Query; paths.Total+len(paths.Incidents) > 0 {
 			break
 		}
 	}
 	switch {
 	case c.JSON:
 		return printJSON(paths)
-	case paths.Total == 0:
+	case paths.Total+len(paths.Incidents) == 0:
 		return fmt.Errorf("no traced flow matches %s; hopscope targets show lists what is watched, and the Coverage page what never answers", report.Asked(q))
 	}
-	return printText(report.Paths(&paths) + more(paths.Page))
+	return printText(report.Reversed(q, shown) + report.Paths(shown, &paths) + more(paths.Page))
 }
 
 func (c *pathsCommand) query(ctx context.Context) (api.Query, error) {
@@ -98,11 +99,7 @@ func (c *pathsCommand) showLinks(ctx context.Context, q api.Query) (found bool, 
 	if err := c.get(ctx, api.PathLinks+"?"+q.Encode(), &links); err != nil || links.Total+len(links.Incidents) == 0 {
 		return false, err
 	}
-	var answer verdict.Answer
-	if err := c.get(ctx, api.PathVerdicts, &answer); err != nil {
-		return false, err
-	}
-	return true, printText(report.Links(q, &links, answer.Verdicts) + more(links.Page))
+	return true, printText(report.Links(q, &links) + more(links.Page))
 }
 
 func more(page api.Page) string {

@@ -7,7 +7,6 @@ import (
 	"net/url"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
 )
 
@@ -16,8 +15,12 @@ type verdictsCommand struct {
 	JSON    bool       `help:"Print the answer as JSON."`
 	Watch   bool       `xor:"mode" help:"Go on, printing the answer whenever a verdict changes or a read is refused."`
 	History bool       `xor:"mode" help:"List past changes to verdicts."`
-	Near    netip.Addr `placeholder:"ADDR" help:"Keep only verdicts about links from this address."`
-	Far     netip.Addr `placeholder:"ADDR" help:"Keep only verdicts about links to this address."`
+	Near    netip.Addr `placeholder:"ADDR" help:"Keep only verdicts on links from this address, in either direction."`
+	Far     netip.Addr `placeholder:"ADDR" help:"Keep only verdicts on links to this address, in either direction."`
+	// It is not --site, which a host's config file may set for its agent.
+	From string `placeholder:"SITE" help:"Keep only verdicts that hurt traffic from this site."`
+	To   string `placeholder:"PREFIX" help:"Keep only verdicts that hurt traffic to this prefix or address."`
+	ASN  string `placeholder:"N" help:"Keep only verdicts at this network's routers, or that hurt its prefixes."`
 }
 
 func (c *verdictsCommand) Run(ctx context.Context) error {
@@ -27,22 +30,28 @@ func (c *verdictsCommand) Run(ctx context.Context) error {
 			query.Set(name, end.String())
 		}
 	}
+	for name, value := range map[string]string{"site": c.From, "prefix": c.To, "asn": c.ASN} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
 	switch {
 	case c.Watch:
 		return c.watch(ctx, query)
 	case c.History:
 		return c.history(ctx, query)
 	}
-	var answer verdict.Answer
+	var answer api.Answer
 	if err := c.get(ctx, api.PathVerdicts+"?"+query.Encode(), &answer); err != nil {
 		return readFailure(err, c.JSON)
 	}
 	return c.print(answer)
 }
 
-func (c *verdictsCommand) print(answer verdict.Answer) error {
+func (c *verdictsCommand) print(answer api.Answer) error {
 	if c.JSON {
-		return printJSON(answer.Brief())
+		answer.Answer = answer.Brief()
+		return printJSON(answer)
 	}
 	return printText(report.Answer(answer))
 }
@@ -65,7 +74,7 @@ func (c *verdictsCommand) watch(ctx context.Context, query url.Values) error {
 	}
 	defer cluster.Close()
 	var shown string
-	return cluster.Watch(ctx, query, func(answer verdict.Answer, refusal *api.Error) error {
+	return cluster.WatchHealth(ctx, query, func(answer api.Answer, refusal *api.Error) error {
 		gist := gistOf(answer, refusal)
 		if gist == shown {
 			return nil
@@ -82,13 +91,13 @@ func (c *verdictsCommand) watch(ctx context.Context, query url.Values) error {
 }
 
 // gistOf is equal for two reads that would tell the reader nothing new.
-func gistOf(answer verdict.Answer, refusal *api.Error) string {
+func gistOf(answer api.Answer, refusal *api.Error) string {
 	if refusal != nil {
 		return string(refusal.Code)
 	}
 	claims := map[string]string{}
 	for i := range answer.Verdicts {
-		claims[answer.Verdicts[i].ID] = answer.Verdicts[i].Claim()
+		claims[answer.Verdicts[i].ID] = answer.Verdicts[i].Standing()
 	}
-	return fmt.Sprint(claims, answer.SitesBehind, report.Silent(answer))
+	return fmt.Sprint(claims, answer.SitesBehind, answer.SitesQuiet, answer.Health, answer.Watermark.Sub(answer.EvidenceThrough) > api.SilentAfter)
 }

@@ -18,13 +18,18 @@ const watchSilence = 4 * time.Second
 // Watch calls see with every answer or refusal, about once a second and at each
 // change, moving between nodes as they fail. It returns nil when ctx ends.
 func (c *Client) Watch(ctx context.Context, query url.Values, see func(verdict.Answer, *api.Error) error) error {
+	return c.WatchHealth(ctx, query, func(a api.Answer, refusal *api.Error) error { return see(a.Answer, refusal) })
+}
+
+// WatchHealth is Watch with the health of what was asked about.
+func (c *Client) WatchHealth(ctx context.Context, query url.Values, see func(api.Answer, *api.Error) error) error {
 	for failures := 1; ctx.Err() == nil; failures++ {
 		lines, lost, err := c.watchOnce(ctx, query, see)
 		// Losing one node is not news until the others fail too.
 		if lines > 0 {
 			failures = 0
 		} else if err == nil && ctx.Err() == nil {
-			err = see(verdict.Answer{}, lost)
+			err = see(api.Answer{}, lost)
 		}
 		if err != nil {
 			return err
@@ -36,7 +41,7 @@ func (c *Client) Watch(ctx context.Context, query url.Values, see func(verdict.A
 
 // watchOnce follows one node until it is lost, or there is an error that no
 // other node would mend.
-func (c *Client) watchOnce(ctx context.Context, query url.Values, see func(verdict.Answer, *api.Error) error) (lines int, lost *api.Error, err error) {
+func (c *Client) watchOnce(ctx context.Context, query url.Values, see func(api.Answer, *api.Error) error) (lines int, lost *api.Error, err error) {
 	body, err := c.Stream(ctx, api.PathWatch+"?"+query.Encode())
 	if err != nil {
 		lost, err = judgeLoss(err)
@@ -47,7 +52,7 @@ func (c *Client) watchOnce(ctx context.Context, query url.Values, see func(verdi
 	defer silence.Stop()
 	for decoder := json.NewDecoder(body); ; lines++ {
 		var line struct {
-			verdict.Answer
+			api.Answer
 			*api.Error
 		}
 		err := decoder.Decode(&line)

@@ -6,12 +6,14 @@ import (
 	"net/netip"
 	"slices"
 
+	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/tally"
+	"hopscope/internal/shard/topo"
 )
 
 // aroundFlows is the most that Around returns.
@@ -36,16 +38,17 @@ type Atlas struct {
 // Router returns one address for all those that may be one router's.
 func (a *Atlas) Router(addr netip.Addr) netip.Addr { return cmp.Or(a.globals.Routers[addr].Kin, addr) }
 
-// Concerns reports whether a verdict names or suspects a router that may be the network's, or hurts one of its prefixes.
-func (a *Atlas) Concerns(v *verdict.Verdict, asn uint32) bool {
+// Concerns reports whether a verdict names or suspects a router that may be the network's, or hurts one of its prefixes. The record may be nil.
+func (a *Atlas) Concerns(v *verdict.Verdict, hurt *affected.Record, asn uint32) bool {
 	runs := func(addr netip.Addr) bool {
 		hop := a.hop(addr)
 		return hop.ASN == asn || hop.OrASN == asn
 	}
+	holds := func(prefix netip.Prefix) bool { return runs(prefix.Addr()) }
 	return slices.Contains(v.ASNs, asn) || slices.ContainsFunc(v.Concerned(), func(p verdict.Place) bool {
-		return slices.ContainsFunc(p.Routers, runs) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return runs(l.Near) || runs(l.Far) }) ||
-			slices.ContainsFunc(p.Prefixes, func(prefix netip.Prefix) bool { return runs(prefix.Addr()) })
-	})
+		return slices.ContainsFunc(p.Routers, runs) || slices.ContainsFunc(p.Prefixes, holds) ||
+			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return runs(l.Near) || runs(l.Far) })
+	}) || hurt.AnyPrefix(holds)
 }
 
 func (a *Atlas) hop(addr netip.Addr) api.Hop {
@@ -78,8 +81,9 @@ func (l Lookup) widened(q api.Query) api.Query {
 func (l Lookup) Paths(q api.Query) *api.Paths {
 	findings := l.Ask(&shard.Question{Topic: shard.AboutFlows, Query: l.widened(q)})
 	flows, _ := branchesFirst(findings)
-	total, sites := 0, []string{}
+	total, matched, sites := 0, 0, []string{}
 	for _, f := range findings {
+		matched += f.Total
 		flows, total, sites = append(flows, f.Rest...), min(total+f.Total, api.MaxLookupFlows), append(sites, f.Sites...)
 	}
 	flows, _ = api.PageOf(flows[:min(len(flows), total)], q)
@@ -87,6 +91,7 @@ func (l Lookup) Paths(q api.Query) *api.Paths {
 	if paths.Total = total; q.Offset+q.Limit < total {
 		paths.Next = q.Offset + q.Limit
 	}
+	paths.Truncated = matched >= api.MaxLookupFlows
 	slices.Sort(sites)
 	paths.Sites = slices.Compact(sites)
 	return paths
@@ -174,7 +179,7 @@ func (l Lookup) joinLinks(findings []*shard.Finding) []api.MapLink {
 			sum := &links[j]
 			sum.Flows, sum.Sent, sum.Lost = sum.Flows+part.Flows, sum.Sent+part.Sent, sum.Lost+part.Lost
 			sum.ProbesPerS, sum.RoundTripLoss = sum.ProbesPerS+part.ProbesPerS, sum.RoundTripLoss+part.RoundTripLoss
-			sum.Joined, sum.Left = max(sum.Joined, part.Joined), max(sum.Left, part.Left)
+			sum.Joined, sum.Left, sum.Watched = max(sum.Joined, part.Joined), max(sum.Left, part.Left), sum.Watched || part.Watched
 		}
 	}
 	for i := range links {
@@ -182,6 +187,13 @@ func (l Lookup) joinLinks(findings []*shard.Finding) []api.MapLink {
 		link.NearASN, link.FarASN = l.Atlas.hop(link.Near).ASN, l.Atlas.hop(link.Far).ASN
 		link.RoundTripLoss /= max(link.ProbesPerS, 1.0/tally.RecentSeconds)
 		link.Watch = l.Atlas.watched.Watch(planner.LinkName(link.Key))
+		// Probes count for more than plans: no plan covers a way back or a recording, and a plan's agents may be down.
+		const idleProbesPerS = 0.05
+		if !link.Watched {
+			link.SecondsToSee = 0
+		} else if link.Rate == 0 || link.ProbesPerS < idleProbesPerS {
+			link.SecondsToSee = planner.SecondsToSee(max(link.ProbesPerS, 1/api.WatchedFor.Seconds()))
+		}
 	}
 	return links
 }
@@ -210,11 +222,36 @@ func (l Lookup) Survey() *api.Survey {
 
 // Exposure says which of the places the query's flows run into, and what they lose. Unlike Paths it reads them all.
 func (l Lookup) Exposure(q api.Query, places []verdict.Place) *api.Exposure {
-	x := &api.Exposure{Flows: make([]int, len(places))}
-	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutExposure, Query: l.widened(q), Places: places}) {
+	q = l.widened(q)
+	x := &api.Exposure{Flows: make([]int, len(places)), Back: make([]int, len(places)), Prefix: q.Prefix, Sites: []string{}}
+	x.AtHop = q.Near.IsValid() || q.Far.IsValid()
+	var fresh []topo.IP
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutExposure, Query: q, Places: places}) {
 		x.Add(&f.Exposure)
+		fresh = append(fresh, f.Fresh...)
+	}
+	slices.Sort(x.Sites)
+	x.Sites = slices.Compact(x.Sites)
+	// A site or a link carries the traffic of only some of the prefixes.
+	if q.Prefix.IsValid() && q.Site == "" && !cmp.Or(q.Addr, q.Near, q.Far).IsValid() {
+		_, x.Unseen = l.Atlas.sight(fresh, q.Prefix).Count(q.Prefix)
 	}
 	return x
+}
+
+// AgentLoss returns the mean loss of each agent's flows.
+func (l Lookup) AgentLoss() map[string]float64 {
+	sums := map[string]api.AgentLoss{}
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutAgents}) {
+		for _, a := range f.Agents {
+			sums[a.Agent] = api.AgentLoss{Flows: sums[a.Agent].Flows + a.Flows, Loss: sums[a.Agent].Loss + a.Loss}
+		}
+	}
+	loss := make(map[string]float64, len(sums))
+	for name, sum := range sums {
+		loss[name] = sum.Loss / sum.Flows
+	}
+	return loss
 }
 
 // Uplinks measures each site's flows to destinations, by the network that they leave it through.

@@ -79,10 +79,13 @@ func (s *Shard) selected(q api.Query) iter.Seq[topo.FlowID] {
 		sets = append(sets, s.flowsAcross(q.Near, q.Far))
 		q.Near, q.Far = netip.Addr{}, netip.Addr{}
 	}
-	for _, addr := range []netip.Addr{q.Addr, q.Near, q.Far} {
+	for _, addr := range []netip.Addr{q.Near, q.Far} {
 		if addr.IsValid() {
-			sets = append(sets, s.topo.AddrFlows(s.topo.FindAddr(addr)))
+			sets = append(sets, s.flowsThrough(addr))
 		}
+	}
+	if q.Addr.IsValid() {
+		sets = append(sets, s.flowsAt(q.Addr))
 	}
 	if sets == nil {
 		return s.flowsTo(q.Prefix)
@@ -96,10 +99,43 @@ func (s *Shard) selected(q api.Query) iter.Seq[topo.FlowID] {
 	}
 }
 
+// flowsThrough takes every gateway that has the address.
+func (s *Shard) flowsThrough(addr netip.Addr) *roaring.Bitmap {
+	flows := roaring.New()
+	for _, id := range s.topo.FindAddrs(nil, addr) {
+		flows.Or(s.topo.AddrFlows(id))
+	}
+	return flows
+}
+
+// flowsAt returns the flows from an address, through it and to it.
+func (s *Shard) flowsAt(addr netip.Addr) *roaring.Bitmap {
+	flows := s.flowsThrough(addr)
+	for _, agent := range s.topo.AgentsAt(topo.IPOf(addr)) {
+		for id := range flowsIn(s.topo.AgentFlows(agent)) {
+			if s.topo.Flows[id].Tuple.Src == topo.IPOf(addr) {
+				flows.Add(uint32(id))
+			}
+		}
+	}
+	if dest := s.topo.FindDest(addr); dest != 0 {
+		flows.Or(s.topo.Union(s.topo.DestFlows(dest)))
+	}
+	return flows
+}
+
+// linksInto returns the links that end at the address, at whichever site.
+func (s *Shard) linksInto(addr netip.Addr) (links []topo.LinkID) {
+	for _, id := range s.topo.FindAddrs(nil, addr) {
+		links = append(links, s.topo.In(id)...)
+	}
+	return links
+}
+
 // flowsAcross takes near as any address of its router, as verdicts do.
 func (s *Shard) flowsAcross(near, far netip.Addr) *roaring.Bitmap {
 	flows, router := roaring.New(), s.chart.Router(near)
-	for _, id := range s.topo.In(s.topo.FindAddr(far)) {
+	for _, id := range s.linksInto(far) {
 		if from := s.topo.Links[id].Near; from != 0 && s.chart.Router(s.topo.Addr(from)) == router {
 			flows.Or(s.topo.Union(s.topo.LinkFlows(id)))
 		}

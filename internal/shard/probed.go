@@ -20,6 +20,10 @@ const recentEnough = 5 * time.Second
 // With one end unset, it takes any link at the other. So it does with both the same.
 func (s *Shard) lastProbed(near, far netip.Addr, live bool) (at clock.Time, exact bool) {
 	witnesses, exact := s.witnesses(near, far)
+	return s.newestThrough(witnesses, live), exact
+}
+
+func (s *Shard) newestThrough(witnesses iter.Seq[topo.FlowID], live bool) clock.Time {
 	var newest tally.Second
 	for id := range witnesses {
 		if live && s.topo.Flows[id].Recorded {
@@ -29,7 +33,7 @@ func (s *Shard) lastProbed(near, far netip.Addr, live bool) (at clock.Time, exac
 			break
 		}
 	}
-	return newest.Time(), exact
+	return newest.Time()
 }
 
 // lastThrough returns when one of the flow's probes last reached its end, if that is later than known.
@@ -55,10 +59,10 @@ func (s *Shard) lastThrough(id topo.FlowID, known tally.Second) tally.Second {
 // two routers may pass for one because their links end at the same address.
 func (s *Shard) witnesses(near, far netip.Addr) (flows iter.Seq[topo.FlowID], isExact bool) {
 	if near == far {
-		return s.selected(api.Query{Addr: near}), false
+		return flowsIn(s.flowsThrough(near)), false
 	}
 	var exact []*roaring.Bitmap
-	for _, id := range s.topo.In(s.topo.FindAddr(far)) {
+	for _, id := range s.linksInto(far) {
 		if from := s.topo.Links[id].Near; from != 0 && s.topo.Addr(from) == near {
 			exact = append(exact, s.topo.Union(s.topo.LinkFlows(id)))
 		}

@@ -6,6 +6,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/shard/topo"
 )
 
 // Topic is what a question is about.
@@ -13,7 +14,7 @@ type Topic uint8
 
 // The topics, each with the fields that it reads and those that it fills.
 const (
-	// AboutAddr asks whether Query.Addr is a router's, and AboutAny whether Query selects any flow: Found.
+	// AboutAddr asks whether Query.Addr is a router's or an agent's, and AboutAny whether Query selects any flow: Found.
 	AboutAddr Topic = iota
 	AboutAny
 	// AboutFlows asks for those that Query selects: Novel, Rest, Total and Sites.
@@ -23,7 +24,7 @@ const (
 	// AboutLinks asks for the counts of Links: Links. AboutMap asks for all: Links and Dests.
 	AboutLinks
 	AboutMap
-	// AboutExposure asks which of Places the flows of Query run into: Exposure.
+	// AboutExposure asks which of Places the flows of Query run into: Exposure and Fresh.
 	AboutExposure
 	// AboutUplinks reads Owners and fills Uplinks, and AboutReplies fills Answered.
 	AboutUplinks
@@ -32,6 +33,14 @@ const (
 	AboutProbed
 	// AboutEachProbed asks that of each of Links: Each.
 	AboutEachProbed
+	// AboutCrossing asks for the flows that meet Places, or if Back is set their links' other direction: Ends, Sites and Branches.
+	// AboutBeside asks for those that pass both ends of one of Branches: Ends and Sites. AboutBehind asks for those that end at Lasts: Ends.
+	// All three read Since.
+	AboutCrossing
+	AboutBeside
+	AboutBehind
+	// AboutAgents fills Agents.
+	AboutAgents
 )
 
 // Question is one step of a look-up. Every shard is asked it.
@@ -45,6 +54,12 @@ type Question struct {
 	Live bool
 	// Owners has the networks of the addresses that the operator's list gives to another.
 	Owners map[netip.Addr]uint32
+
+	Back     bool
+	Branches []Branch
+	Lasts    []topo.IP
+	// Since is when a fault began.
+	Since clock.Time
 }
 
 // Finding is one shard's part of the answer, as of its last cut.
@@ -64,6 +79,11 @@ type Finding struct {
 	Answered []netip.Addr
 	Probed   clock.Time
 	Each     []Crossing
+	// Fresh has the destinations of the flows that Exposure.Heard is about, some more than once.
+	Fresh    []topo.IP
+	Ends     []Ends
+	Branches []Branch
+	Agents   []api.AgentLoss
 }
 
 // Crossing is when a probe last crossed a link. It is Exact if just that link is known.
@@ -78,7 +98,7 @@ func (s *Shard) Answer(q *Question) *Finding {
 	f := new(Finding)
 	switch q.Topic {
 	case AboutAddr:
-		f.Found = s.topo.FindAddr(q.Query.Addr) != 0
+		f.Found = s.topo.FindAddr(q.Query.Addr) != 0 || len(s.topo.AgentsAt(topo.IPOf(q.Query.Addr))) > 0
 	case AboutAny:
 		f.Found = len(s.gather(s.selected(q.Query), 1)) > 0
 	case AboutFlows:
@@ -90,7 +110,15 @@ func (s *Shard) Answer(q *Question) *Finding {
 	case AboutMap:
 		s.survey(f)
 	case AboutExposure:
-		f.Exposure = *s.exposure(q.Query, q.Places)
+		s.exposure(f, q.Query, q.Places)
+	case AboutCrossing:
+		s.crossing(f, q.Places, q.Back, q.Since)
+	case AboutBeside:
+		s.beside(f, q.Branches, q.Since)
+	case AboutBehind:
+		s.endingAt(f, q.Lasts, q.Since)
+	case AboutAgents:
+		f.Agents = s.agentLoss()
 	case AboutUplinks:
 		f.Uplinks = s.uplinks(q.Owners)
 	case AboutReplies:

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -57,10 +58,11 @@ func (s *Shard) unlisted() map[topo.LinkID]int {
 }
 
 func (s *Shard) linkView(id topo.LinkID, counts *tally.LinkCounts, unlisted int) api.MapLink {
-	l := &s.topo.Links[id]
+	l, probed := &s.topo.Links[id], s.newestThrough(slices.Values(s.topo.LinkFlows(id)), s.planner.Fleet > 0)
 	return api.MapLink{
-		Link:  verdict.Link{Near: s.topo.Addr(l.Near), Far: s.topo.Addr(l.Far), HiddenHops: int(l.Hidden)},
-		Flows: len(s.topo.LinkFlows(id)) - unlisted, Key: uint32(s.chart.Name(s.chart.Key(id))),
+		Watched: s.tally.Now.Sub(probed) <= api.WatchedFor,
+		Link:    verdict.Link{Near: s.topo.Addr(l.Near), Far: s.topo.Addr(l.Far), HiddenHops: int(l.Hidden)},
+		Flows:   len(s.topo.LinkFlows(id)) - unlisted, Key: uint32(s.chart.Name(s.chart.Key(id))),
 		ProbesPerS: float64(counts.SentPerS), RoundTripLoss: float64(counts.LostPerS),
 		Sent: counts.Sent, Lost: counts.Lost, Joined: l.Joined, Left: l.Left,
 	}

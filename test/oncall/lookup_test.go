@@ -46,7 +46,8 @@ func (r *rig) agrees(prefix netip.Prefix, open []verdict.Verdict) (listed int, o
 			}
 		}
 		shown := slices.ContainsFunc(one.Incidents, func(o verdict.Verdict) bool { return o.ID == v.ID })
-		if sure && !shown || shown && !may {
+		// Those on another branch are checked against the true routes in TestEveryPrefixThatMayCrossAFaultShowsIt.
+		if traced := shown && !slices.Contains(one.Untraced, v.ID); sure && !traced || traced && !may {
 			return 0, false
 		}
 	}

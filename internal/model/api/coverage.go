@@ -12,10 +12,8 @@ import (
 
 const (
 	// SlowSeconds is the time to see a 3% loss beyond which a link is a blind spot.
-	SlowSeconds = 60
-	// idleProbesPerS is the measured rate below which a link is not watched, whatever is planned.
-	idleProbesPerS = 0.05
-	maxBlindSpots  = 50
+	SlowSeconds   = 60
+	maxBlindSpots = 50
 )
 
 // Coverage says how well the links that traces have shown are watched.
@@ -56,7 +54,7 @@ func (s *Survey) Coverage() Coverage {
 		}
 		band := slices.IndexFunc(c.Bands, func(b Band) bool { return l.SecondsToSee <= b.Seconds })
 		switch {
-		case l.SecondsToSee == 0 || l.ProbesPerS < idleProbesPerS:
+		case !l.Watched:
 			l.SecondsToSee = 0
 			c.Unwatched++
 			blind = append(blind, l)
@@ -96,6 +94,10 @@ func distinct(links []MapLink) []MapLink {
 			continue
 		}
 		m := &merged[i]
+		// It is listed under an address by which a look-up finds it as well watched.
+		if l.Watched && (!m.Watched || l.SecondsToSee < m.SecondsToSee) {
+			m.Link, m.Watch, m.Watched = l.Link, l.Watch, true
+		}
 		if rate := m.ProbesPerS + l.ProbesPerS; rate > 0 {
 			m.RoundTripLoss = (m.RoundTripLoss*m.ProbesPerS + l.RoundTripLoss*l.ProbesPerS) / rate
 			m.ProbesPerS = rate

@@ -101,6 +101,8 @@ func Readings(q Query) []Reading {
 		return []Reading{{q, false}, subnet(q.Addr, 1)}
 	case q.Far.IsValid() && slices.Contains(verdict.Mates(q.Far), q.Near):
 		return []Reading{{q, false}, with(Query{Far: q.Far}, false), with(Query{Far: q.Near}, false)}
+	case q.Near.IsValid() && q.Far.IsValid():
+		return []Reading{{q, false}, with(Query{Near: q.Far, Far: q.Near}, false)}
 	}
 	return []Reading{{q, false}}
 }

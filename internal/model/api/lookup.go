@@ -48,6 +48,8 @@ type MapLink struct {
 	ProbesPerS    float64 `json:"probes_per_s"`
 	RoundTripLoss float64 `json:"round_trip_loss"`
 	Watch
+	// Watched is set if a probe has got through it within WatchedFor. Only then has it a SecondsToSee.
+	Watched bool `json:"watched"`
 	// Joined and Left are when a route last moved onto the link, and off it.
 	Joined clock.Time `json:"route_joined,omitzero"`
 	Left   clock.Time `json:"route_left,omitzero"`
@@ -92,16 +94,31 @@ type Paths struct {
 	Flows []MapFlow          `json:"flows"`
 	Hops  map[netip.Addr]Hop `json:"hops"`
 	Links []MapLink          `json:"links"`
-	// Sites are those of all the flows that matched, not only of this page.
+	// Truncated is set if more flows matched than Total counts. What follows is about all of them, whichever page this is.
+	Truncated bool `json:"truncated,omitempty"`
+	Standing
+}
+
+// Standing is how all the traffic of a look-up fares.
+type Standing struct {
+	Health Health `json:"health"`
+	// Sites are those of the flows.
 	Sites []string `json:"sites"`
-	// Incidents lie on the way of any flow that matched, and Sent and Lost count two minutes of the flows' probes.
+	// Incidents lie on its way. Sent and Lost count two minutes of the flows' probes.
 	Incidents []verdict.Verdict `json:"incidents"`
 	Sent      uint64            `json:"sent"`
 	Lost      uint64            `json:"lost"`
+	// Untraced names those of Incidents that none of the flows crosses now: they lie on another ECMP branch, in the other direction, or on an earlier route.
+	Untraced []string `json:"incidents_untraced,omitempty"`
 	// RepliesMayCross names the open verdicts that lie on none of these ways out, but may on the ways back, which no trace shows.
 	RepliesMayCross []string `json:"replies_may_cross,omitempty"`
-	// SilentSince is set if all of Sites have sent nothing for some seconds.
+	// MayCross names the other open verdicts that may lie on its way, since it is not known all that they hurt.
+	MayCross []string `json:"may_cross,omitempty"`
+	// SilentSince is set if the agents that probe it have all sent nothing for some seconds.
 	SilentSince clock.Time `json:"silent_since,omitzero"`
+	// SitesUnseen and PrefixesUnseen are its parts that have no fresh evidence.
+	SitesUnseen    []string `json:"sites_unseen,omitempty"`
+	PrefixesUnseen int      `json:"prefixes_unseen,omitempty"`
 }
 
 // Surroundings is what the map adds to an open verdict's own evidence.
@@ -122,8 +139,11 @@ type LinkPage struct {
 	Stamp
 	Page
 	Links []MapLink `json:"links"`
-	// Incidents is set for an AS. They are at its routers, or hurt its prefixes.
+	// Incidents lie on any link that matched, in either direction. For an AS they are at its routers, or hurt its prefixes.
 	Incidents []verdict.Verdict `json:"incidents,omitempty"`
+	Health    Health            `json:"health"`
+	// Unwatched counts the links that matched and carry flows, but are not watched.
+	Unwatched int `json:"unwatched"`
 }
 
 // LimitPage is a page of the routers and targets that limit their replies.
@@ -149,14 +169,18 @@ type TargetCounts struct {
 	Answering int `json:"answering"`
 }
 
-// Find returns a page of the links that the query's addresses, prefix and AS number select.
+// selects reports whether the query's addresses, prefix and AS number all fit the link.
+func (q *Query) selects(l *MapLink) bool {
+	return (q.ASN == 0 || l.NearASN == q.ASN || l.FarASN == q.ASN) &&
+		(!q.Near.IsValid() || l.Near == q.Near) && (!q.Far.IsValid() || l.Far == q.Far) &&
+		(!q.Addr.IsValid() || l.Near == q.Addr || l.Far == q.Addr) && (!q.Prefix.IsValid() || q.Prefix.Contains(l.Far))
+}
+
+// Find returns a page of the links that the query selects.
 func (s *Survey) Find(q Query) ([]MapLink, Page) {
 	var found []int
 	for i := range s.Links {
-		l := &s.Links[i]
-		if (q.ASN == 0 || l.NearASN == q.ASN || l.FarASN == q.ASN) &&
-			(!q.Near.IsValid() || l.Near == q.Near) && (!q.Far.IsValid() || l.Far == q.Far) &&
-			(!q.Addr.IsValid() || l.Near == q.Addr || l.Far == q.Addr) && (!q.Prefix.IsValid() || q.Prefix.Contains(l.Far)) {
+		if q.selects(&s.Links[i]) {
 			found = append(found, i)
 		}
 	}
@@ -166,4 +190,20 @@ func (s *Survey) Find(q Query) ([]MapLink, Page) {
 		links[i] = s.Links[at]
 	}
 	return links, page
+}
+
+// Watching counts the links that the query selects and that carry flows. As in Coverage, a router's addresses make one link.
+func (s *Survey) Watching(q Query) (watched, unwatched int) {
+	seen := map[uint32]bool{}
+	for i := range s.Links {
+		if l := &s.Links[i]; l.Flows > 0 && q.selects(l) {
+			seen[l.Key] = seen[l.Key] || l.Watched
+		}
+	}
+	for _, is := range seen {
+		if is {
+			watched++
+		}
+	}
+	return watched, len(seen) - watched
 }

@@ -63,7 +63,7 @@ func TestPagesCoverAListOnce(t *testing.T) {
 
 func TestCoverageTrustsProbesOverPlans(t *testing.T) {
 	link := func(key uint32, flows int, measured, seconds float64) MapLink {
-		return MapLink{Key: key, Flows: flows, ProbesPerS: measured, Watch: Watch{SecondsToSee: seconds, Traffic: float64(key)}}
+		return MapLink{Key: key, Flows: flows, ProbesPerS: measured, Watched: measured > 0, Watch: Watch{SecondsToSee: seconds, Traffic: float64(key)}}
 	}
 	c := (&Survey{Links: []MapLink{
 		link(1, 1, 0, 4), link(1, 1, 300, 4), // two addresses of one router

@@ -2,9 +2,11 @@ package api
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"net/url"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -27,22 +29,30 @@ type Query struct {
 	Offset, Limit int
 }
 
-// ParseQuery reads a request's parameters. It refuses one that is not among those
-// allowed, since ignoring it would answer a different question.
+// ParseQuery reads the parameters of a paged look-up.
 func ParseQuery(values url.Values, allowed ...string) (Query, error) {
+	return ParseFilter(values, append(allowed, "offset", "limit")...)
+}
+
+// ParseFilter reads a request's parameters. It refuses one that is not among those allowed, or
+// is given twice, since ignoring it would answer a different question. Any that are no field of Query are the caller's to read.
+func ParseFilter(values url.Values, allowed ...string) (Query, error) {
 	q := Query{Limit: DefaultPageSize}
-	allowed = append(allowed, "offset", "limit")
-	for _, name := range allowed {
-		if text := values.Get(name); text != "" {
-			if err := q.set(name, text); err != nil {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		switch texts := values[name]; {
+		case len(allowed) == 0:
+			return q, fmt.Errorf("there is no %q parameter here, nor any other", name)
+		case !slices.Contains(allowed, name):
+			return q, fmt.Errorf("there is no %q parameter here; there are %s", name, strings.Join(allowed, ", "))
+		case len(texts) > 1:
+			return q, fmt.Errorf("the %s parameter is given more than once", name)
+		case texts[0] != "":
+			if err := q.set(name, texts[0]); err != nil {
 				return q, fmt.Errorf("the %s parameter: %w", name, err)
 			}
 		}
-		values.Del(name)
 	}
-	for name := range values {
-		return q, fmt.Errorf("there is no %q parameter here; there are %s", name, strings.Join(allowed, ", "))
-	}
+	q.Addr, q.Near, q.Far = q.Addr.Unmap(), q.Near.Unmap(), q.Far.Unmap()
 	return q, nil
 }
 
@@ -100,7 +110,7 @@ func parseASN(text string) (uint32, error) {
 // ParsePrefix reads a prefix, or an address as the prefix that holds only it.
 func ParsePrefix(text string) (netip.Prefix, error) {
 	if addr, err := netip.ParseAddr(text); err == nil {
-		return addr.Prefix(addr.BitLen())
+		return addr.Unmap().Prefix(addr.Unmap().BitLen())
 	}
 	prefix, err := netip.ParsePrefix(text)
 	if err != nil {

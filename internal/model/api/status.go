@@ -1,6 +1,7 @@
 package api
 
 import (
+	"hopscope/internal/model/affected"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
@@ -66,6 +67,9 @@ type Agent struct {
 	ClockOffsetMs float64 `json:"clock_offset_ms"`
 	// Blind says why it cannot measure, and is empty if it can.
 	Blind string `json:"blind,omitempty"`
+	// Loss is the mean round-trip loss of its flows over 30 s. It is absent if it sent nothing, or the shards did not say in time.
+	Loss  *float64   `json:"loss,omitempty"`
+	State AgentState `json:"state,omitempty"`
 }
 
 // History lists changes to verdicts, oldest first.
@@ -74,6 +78,10 @@ type History struct {
 	// Changes holds each verdict as it stood when it appeared, or changed its
 	// state or what it names.
 	Changes []verdict.Verdict `json:"changes"`
+	// Truncated is set once older changes may have been dropped.
+	Truncated bool `json:"truncated,omitempty"`
+	// MayCross names the other incidents that may have hurt the site or prefix asked for, since it is not known all that they hurt.
+	MayCross []string `json:"may_cross,omitempty"`
 }
 
 // Found is one verdict with its evidence.
@@ -81,6 +89,23 @@ type Found struct {
 	verdict.Verdict
 	// Dropped means that it has left the answer without clearing. It is given as it last stood.
 	Dropped bool `json:"dropped,omitempty"`
+	// Affected counts all that it has hurt, once the map has been surveyed for that.
+	Affected *Reach `json:"affected,omitempty"`
+}
+
+// Reach counts what an incident has hurt.
+type Reach struct {
+	affected.Summary
+	// Whole is false if it may have hurt more than the map shows, as on a way back.
+	Whole bool `json:"whole"`
+}
+
+// AffectedPage is a page of what an incident has hurt.
+type AffectedPage struct {
+	Watermark clock.Time `json:"watermark"`
+	Page
+	Reach
+	Rows []affected.Row `json:"rows"`
 }
 
 // HeaderAfter gives the Status.Commands that a command's sender last saw.

@@ -24,7 +24,7 @@ var advice = map[verdict.ReasonCode]string{
 	verdict.DeadEnd:      "Check that router's branches, and first any that has just been added or put back.",
 	verdict.Drained:      "Have the link's operator confirm a repair before routes move back onto it.",
 	verdict.Unwatched:    "Bring back the agents that Health shows as silent. Until then take the fault to be still there.",
-	verdict.Unprobed:     "See whether its targets were unlisted or forbidden, or its agents stopped. Take the fault to be still there: with no probes, this ends as unconfirmed in 10 minutes.",
+	verdict.Unprobed:     "See whether its targets were unlisted or forbidden, or its agents stopped. Take the fault to be still there: with no probes, this stops paging after 10 minutes, and stays listed.",
 	verdict.Unproven:     "Leave it a minute, as more probes are on their way. Until then take the fault to be still there.",
 	verdict.Refuted:      "Tell the network that you called that its link may be sound, and keep the ticket open. The search has started again.",
 	verdict.Rerouted:     "Look for a route change toward the affected prefixes, or back from them, at the time that it began.",
@@ -44,7 +44,11 @@ func Advice(v *verdict.Verdict) string {
 	if v.State != verdict.Undetermined {
 		return ""
 	}
-	return cmp.Or(advice[v.ReasonCode], adviceBySuspect(v))
+	next := cmp.Or(advice[v.ReasonCode], adviceBySuspect(v))
+	if v.Open() && v.Unconfirmed {
+		next += " It stays listed until probes show the place again, a day has passed, or you run: hopscope close " + v.ID
+	}
+	return next
 }
 
 // NextSteps gives an undetermined verdict's suspects and advice as sentences, since the advice speaks of the suspects.
@@ -52,7 +56,7 @@ func NextSteps(v *verdict.Verdict) (steps []string) {
 	if v.State != verdict.Undetermined {
 		return nil
 	}
-	if suspects := Suspects(v); suspects != "" {
+	if suspects := Suspects(v); suspects != "" && Kept(v) == v {
 		steps = append(steps, "Suspected: "+suspects+".")
 	}
 	return append(steps, "Next: "+Advice(v))

@@ -2,49 +2,62 @@ package report
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
 
-// SilentAfter is the longest that evidence may be missing before nothing is called healthy.
-const SilentAfter = 10 * time.Second
-
-// Silent reports whether an answer's evidence has stopped, though it is still served.
-func Silent(a verdict.Answer) bool { return silentSince(a.EvidenceThrough, a.Watermark) }
-
-func silentSince(through, now clock.Time) bool { return through != 0 && now.Sub(through) > SilentAfter }
-
-// Answer lists the verdicts, named ones first.
-func Answer(a verdict.Answer) string {
+// Answer lists the verdicts, named ones first, and says whether all is clear.
+func Answer(a api.Answer) string {
 	var w sheet
 	w.line("Watermark %s, %d results counted.", Stamp(a.Watermark), a.ResultsCounted)
-	if Silent(a) {
+	if stopped := a.Watermark.Sub(a.EvidenceThrough) > api.SilentAfter; a.EvidenceThrough != 0 && stopped {
 		w.line("No evidence since %s, so the network's state is unknown. This is how it stood.", Stamp(a.EvidenceThrough))
 	} else if a.EvidenceThrough != 0 {
 		w.line("Evidence through %s.", Stamp(a.EvidenceThrough))
 	}
-	if len(a.SitesBehind) > 0 {
-		w.line("Nothing recent from: %s. Links that only they watch are unknown.", strings.Join(a.SitesBehind, ", "))
+	if silent := slices.Concat(SilentSites(a.SitesBehind, a.SitesBlind), a.SitesQuiet); len(silent) > 0 {
+		w.line("Nothing recent from: %s. Links that only they watch are unknown.", strings.Join(silent, ", "))
 	}
-	for _, state := range []verdict.State{verdict.Named, verdict.Undetermined, verdict.Cleared} {
-		for i := range a.Verdicts {
-			if a.Verdicts[i].State == state {
-				w.line("%s", Verdict(&a.Verdicts[i]))
-				for _, step := range NextSteps(&a.Verdicts[i]) {
-					w.line("  %s", step)
-				}
-			}
+	for _, site := range a.SitesBlind {
+		w.line("The agents at %s cannot measure: %s. Links that only they watch are unknown.", site.Site, site.Why)
+	}
+	verdicts := slices.Clone(a.Verdicts)
+	slices.SortStableFunc(verdicts, func(x, y verdict.Verdict) int { return cmp.Compare(StageOf(&x), StageOf(&y)) })
+	for i := range verdicts {
+		w.line("%s", Verdict(&verdicts[i]))
+		for _, step := range NextSteps(&verdicts[i]) {
+			w.line("  %s", step)
 		}
 	}
-	if !Silent(a) && !slices.ContainsFunc(a.Verdicts, func(v verdict.Verdict) bool { return v.State != verdict.Cleared }) {
-		w.line("No open faults.")
+	switch a.Health {
+	case api.Healthy:
+		if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Open() }) {
+			w.line("No faults in the network. The destinations above fail beyond its last router.")
+		} else {
+			w.line("No open faults.")
+		}
+	case api.Partial:
+		w.line("No faults are seen, but a part has no fresh evidence. This is not an all clear.")
+	case api.AtRisk:
+		w.line("No fault is known to lie on it, but it may meet %s where no trace shows. This is not an all clear.", List(a.MayCross))
+	case api.Unconfirmed:
+		w.line("No harm is seen now, but a repair is unconfirmed. This is not an all clear.")
+	case api.Unknown:
+		w.line("There is no fresh evidence. This is not an all clear.")
+	case api.Faulty, api.Lossy:
 	}
 	return w.String()
+}
+
+// SilentSites returns the sites that are behind for another cause than being blind.
+func SilentSites(behind []string, blind []api.BlindSite) []string {
+	return slices.DeleteFunc(slices.Clone(behind), func(site string) bool {
+		return slices.ContainsFunc(blind, func(b api.BlindSite) bool { return b.Site == site })
+	})
 }
 
 // History lists the changes to verdicts.
@@ -54,6 +67,12 @@ func History(h api.History) string {
 		w.line("%s %s", Stamp(h.Changes[i].Watermark), Verdict(&h.Changes[i]))
 	}
 	w.line("%d changes up to %s.", len(h.Changes), Stamp(h.Watermark))
+	if h.Truncated {
+		w.line("The history is full, so older changes have been dropped.")
+	}
+	if len(h.MayCross) > 0 {
+		w.line("These may have hurt it too, since not all that they hurt is known: %s.", List(h.MayCross))
+	}
 	return w.String()
 }
 
@@ -71,6 +90,9 @@ func Status(s api.Status) string {
 	w.line("Agents\t%d", s.Agents)
 	w.line("Active sites\t%d", s.Sites)
 	w.line("Sites behind\t%s", cmp.Or(strings.Join(s.SitesBehind, ", "), "none"))
+	for _, site := range s.SitesBlind {
+		w.line("Cannot measure\t%s: %s", site.Site, site.Why)
+	}
 	w.line("Raw evidence since\t%s, on %s", Stamp(s.RawSince), s.Node)
 	if s.Expiring != "" {
 		w.line("Credentials\t%s", s.Expiring)
@@ -94,9 +116,29 @@ func Status(s api.Status) string {
 // Agents is a table of agents.
 func Agents(agents []api.Agent) string {
 	var w sheet
-	w.line("AGENT\tSITE\tNEWEST RESULT\tRESULTS\tCLOCK")
+	w.line("AGENT\tSITE\tNEWEST RESULT\tRESULTS\tCLOCK\tLOSS\tSTATE")
 	for _, a := range agents {
-		w.line("%s\t%s\t%s\t%d\t%+.0f ms", a.Name, a.Site, Stamp(a.Newest), a.Results, a.ClockOffsetMs)
+		w.line("%s\t%s\t%s\t%d\t%+.0f ms\t%s\t%s", a.Name, a.Site, Stamp(a.Newest), a.Results, a.ClockOffsetMs, AgentLoss(a), AgentState(a))
 	}
 	return w.aligned()
+}
+
+// AgentLoss gives an agent's recent loss.
+func AgentLoss(a api.Agent) string {
+	if a.Loss == nil {
+		return "unknown"
+	}
+	return fmt.Sprintf("%.1f%%", 100**a.Loss)
+}
+
+// AgentState says how much an agent's results are worth.
+func AgentState(a api.Agent) string {
+	switch a.State {
+	case api.AgentBlind:
+		return "cannot measure: " + a.Blind
+	case api.AgentLossy:
+		return fmt.Sprintf("loses %.0f%% of its probes", 100**a.Loss)
+	case api.AgentSilent, api.AgentReporting:
+	}
+	return string(a.State)
 }

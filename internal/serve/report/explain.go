@@ -34,19 +34,26 @@ func (s *sheet) aligned() string {
 	return trimmed.String()
 }
 
-// Ticket is Explain, after a warning if the verdict no longer stands.
+// Ticket is Explain with all that the verdict has hurt, after a warning if it no longer stands.
 func Ticket(found *api.Found) string {
+	text := explain(&found.Verdict, found.Affected)
 	if !found.Dropped {
-		return Explain(&found.Verdict)
+		return text
 	}
 	return "No longer followed, and not proven to be repaired. It was merged into another incident, or lost from sight.\n" +
-		"This is how it last stood.\n\n" + Explain(&found.Verdict)
+		"This is how it last stood.\n\n" + text
 }
 
 // Explain sets out a verdict's evidence for a reader who has never heard of Hopscope.
-func Explain(v *verdict.Verdict) string {
+func Explain(v *verdict.Verdict) string { return explain(v, nil) }
+
+func explain(v *verdict.Verdict, reach *api.Reach) string {
 	var s sheet
 	s.summary(v)
+	if reach != nil {
+		s.line("In all:\t%s", Reach(reach))
+	}
+	v = Kept(v)
 	if v.Evidence == nil {
 		s.line("\nThe cluster holds no detailed evidence for this verdict.")
 	} else {
@@ -60,17 +67,22 @@ func Explain(v *verdict.Verdict) string {
 }
 
 func (s *sheet) summary(v *verdict.Verdict) {
-	switch v.State {
-	case verdict.Named:
+	kept := Kept(v)
+	switch stage := StageOf(v); {
+	case stage == Named:
 		s.line("Subject: %s %s\n", Symptom(v), Place(v.Place))
-	case verdict.Cleared:
+	case stage == Cleared:
 		s.line("Subject: Over: %s %s\n", Symptom(v), Where(v))
-	case verdict.Undetermined:
+	case stage == Closed:
+		s.line("Subject: Closed: %s %s\n", Symptom(v), Where(kept))
+	case kept != v:
+		s.line("Subject: Repair not confirmed: %s %s\n", Symptom(v), Where(kept))
+	default:
 		s.line("Subject: Undetermined: %s. Do not send this as blame.\n", Symptom(v))
 	}
 	s.line("%s\n", Meaning(v))
-	s.line("Reference:\t%s (%s)", v.ID, v.State)
-	if v.Scope != "" {
+	s.line("Reference:\t%s (%s)", v.ID, State(v))
+	if kept.Scope != "" {
 		s.line("For:\t%s", Contact(v))
 	}
 	for _, note := range [][2]string{{"Note", Doubts(v)}, {"Next", Advice(v)}, {"Affects", Impact(v)}} {
@@ -78,14 +90,19 @@ func (s *sheet) summary(v *verdict.Verdict) {
 			s.line("%s:\t%s", note[0], note[1])
 		}
 	}
-	for _, addr := range v.Routers {
+	for _, addr := range kept.Routers {
 		s.line("Router:\t%s", addr)
 	}
-	for _, link := range v.Links {
+	for _, link := range kept.Links {
 		s.line("Link:\t%s", Link(link))
 	}
-	for _, place := range v.Candidates {
-		s.line("Suspected:\t%s", Place(place))
+	if kept == v {
+		for _, place := range v.Candidates {
+			s.line("Suspected:\t%s", Place(place))
+		}
+		if last := v.LastNamed; last != nil && v.State == verdict.Undetermined {
+			s.line("Last named:\t%s, until %s", Place(last.Place), Time(last.At))
+		}
 	}
 	s.times(v)
 	if e := v.Evidence; e != nil {
@@ -111,7 +128,10 @@ func sample[T any](known []T, count int) string {
 }
 
 func (s *sheet) times(v *verdict.Verdict) {
-	s.line("Since:\t%s", Time(v.Began()))
+	s.line("Since:\t%s", Began(v))
+	if v.Closed != nil {
+		s.line("Closed:\t%s", Time(v.Closed.At))
+	}
 	if lasted := Lasted(v); lasted != "" {
 		s.line("Ended:\t%s, after %s", Time(v.Ended), lasted)
 	}

@@ -69,7 +69,7 @@ func TestExplain(t *testing.T) {
 
 func TestPathsJoinsFlowsOnOnePath(t *testing.T) {
 	flow := api.MapFlow{FlowEvidence: crossing, Prefix: netip.MustParsePrefix("198.51.100.0/24"), Reached: true, RTTMs: 9}
-	expectLines(t, Paths(&api.Paths{
+	expectLines(t, Paths(api.Query{}, &api.Paths{
 		Page: api.Page{Total: 7}, Flows: []api.MapFlow{flow, flow}, Hops: map[netip.Addr]api.Hop{far: {ASN: 2, RepliesPerS: 100}},
 	}), "2 of 7 flows", "Flows: 2,", "3 * silent", "4 10.0.0.3 AS2; limits its replies (100 a second", "5 198.51.100.1 9.0 ms", "12 of 400 (3.0%)")
 }
@@ -88,13 +88,25 @@ func TestATicketDoesNotContradictItself(t *testing.T) {
 	expectLines(t, text, "- a fault on link 10.0.0.1 -> 10.0.0.2", "from ams")
 }
 
-func TestLossIsPutDownToAnIncidentThatHasJustCleared(t *testing.T) {
-	expectLines(t, Health(&api.Paths{Sent: 100, Lost: 20, Incidents: []verdict.Verdict{{State: verdict.Cleared}}}), "1 incident has just cleared", "20 of 100")
-}
+func TestADrainedLinkKeepsItsPlaceAndItsProvider(t *testing.T) {
+	place := verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{{Near: near, Far: far, HiddenHops: 1}}}
+	v := verdict.Verdict{
+		ID: "v-1", State: verdict.Undetermined, Loss: 0.05, Unconfirmed: true, Candidates: []verdict.Place{place},
+		LastNamed: &verdict.LastNamed{Place: place, ASNs: []uint32{7}, At: clock.FromSeconds(1799150400)}, Evidence: &verdict.Evidence{Flows: []verdict.FlowEvidence{crossing}},
+	}
+	v.Explain(verdict.Drained)
+	v.Reason = "in any words"
+	expectLines(t, Explain(&v), "Subject: Repair not confirmed: 5.0% loss on link 10.0.0.2", "For: AS7", "Link: 10.0.0.2", "until 2027-01-05 12:00:00 UTC",
+		"(undetermined, unconfirmed)", "hopscope close v-1", "10.0.0.3 <== named")
+	expectLines(t, Verdict(&v), "v-1 undetermined, unconfirmed: 5.0% loss, last named on link 10.0.0.2", "; AS7; in any words")
 
-func TestNoPathIsHealthyOnceEvidenceStops(t *testing.T) {
-	p := api.Paths{Stamp: api.Stamp{Watermark: clock.FromSeconds(110), EvidenceThrough: clock.FromSeconds(101)}, Sent: 100}
-	expectLines(t, Health(&p), "Healthy")
-	p.Watermark = clock.FromSeconds(112)
-	expectLines(t, Health(&p), "Unknown")
+	refuted := v
+	refuted.Explain(verdict.Refuted)
+	if text := Explain(&refuted); strings.Contains(text, "For:") || strings.Contains(text, "<==") {
+		t.Errorf("a name that was refuted still blames:\n%s", text)
+	}
+	v.Close(verdict.ClosedByHand, verdict.Closing{At: v.LastNamed.At.Add(time.Hour), By: "noc", Note: "card swapped"})
+	expectLines(t, Explain(&v), "Subject: Closed: 5.0% loss on link", "no repair was seen", "(noc: card swapped)", "Closed: 2027-01-05 13:00:00 UTC")
+	v.MergedInto = "v-9"
+	expectLines(t, Verdict(&v), "v-1 closed:", "part of the fault of v-9")
 }

@@ -62,7 +62,7 @@ func Network(asn uint32, name string) string {
 
 // Contact says whose fault it is to mend, or was.
 func Contact(v *verdict.Verdict) string {
-	switch {
+	switch v = Kept(v); {
 	case v.Scope == "":
 		return "no one yet"
 	case v.Scope == verdict.ScopeReturnPath:

@@ -1,22 +1,24 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
-	"hopscope/internal/model/verdict"
 )
 
 // Paths lists each distinct path from each site once, with the probes of its flows.
-func Paths(p *api.Paths) string {
+func Paths(q api.Query, p *api.Paths) string {
 	var s sheet
 	s.line("Watermark %s. %d of %s flows.", Time(p.Watermark), len(p.Flows), Total(p))
 	if len(p.SitesBehind) > 0 {
 		s.line("Nothing recent from: %s.", List(p.SitesBehind))
+	}
+	if shared := SharedGateway(q, p); shared != "" {
+		s.line("%s Pick one with --from.", shared)
 	}
 	s.line("%s", Health(p))
 	for i := range p.Incidents {
@@ -39,49 +41,92 @@ func Paths(p *api.Paths) string {
 	return s.aligned()
 }
 
-// healthyLoss is above the usual loss of a round trip, and below any that users notice.
-const healthyLoss = 0.01
-
-func openIncidents(p *api.Paths) (n int) {
-	for i := range p.Incidents {
-		if p.Incidents[i].State != verdict.Cleared {
-			n++
-		}
-	}
-	return n
-}
-
-// heard is how far the evidence on the paths goes.
-func heard(p *api.Paths) clock.Time {
-	if p.SilentSince != 0 {
-		return min(p.SilentSince, p.EvidenceThrough)
-	}
-	return p.EvidenceThrough
-}
-
-// Healthy reports whether the flows have been measured, lose little, and run into no open incident either way. One lost probe in a few proves nothing.
-func Healthy(p *api.Paths) bool {
-	return !silentSince(heard(p), p.Watermark) && openIncidents(p)+len(p.RepliesMayCross) == 0 && p.Sent > p.Lost && float64(p.Lost) <= max(healthyLoss*float64(p.Sent), 1)
-}
-
-// Health sums up all the flows that matched.
+// Health words how all the flows that matched fare.
 func Health(p *api.Paths) string {
 	loss := "Lost in the last two minutes: " + Share(p.Lost, p.Sent) + "."
-	switch open := openIncidents(p); {
-	case silentSince(heard(p), p.Watermark):
-		return "Unknown: there has been no evidence since " + Time(heard(p)) + ". " + loss
-	case open > 0:
-		return Plural(open, "open incident lies", "open incidents lie") + " on these paths. " + loss
-	case p.Sent == 0:
-		return "Not measured: nothing here has answered, or been probed in the last two minutes."
-	case Healthy(p):
-		return "Healthy. " + loss
-	case len(p.RepliesMayCross) > 0:
-		return "No open incident lies on the way out, but replies may cross " + List(p.RepliesMayCross) + ". " + loss
-	case len(p.Incidents) > 0:
-		return Plural(len(p.Incidents), "incident has", "incidents have") + " just cleared on these paths, and none is open. " + loss
+	var open, untraced []string
+	for i := range p.Incidents {
+		if v := &p.Incidents[i]; v.Open() && slices.Contains(p.Untraced, v.ID) {
+			untraced = append(untraced, v.ID)
+		} else if v.Open() {
+			open = append(open, v.ID)
+		}
 	}
-	return "No open incident lies on the way out, but probes are lost: replies may cross one, or the hosts may limit them. " + loss
+	switch p.Health {
+	case api.Healthy:
+		return "Healthy. " + loss
+	case api.Faulty:
+		if open == nil {
+			return "Touched by " + List(untraced) + ", though the flows that are probed do not cross it now: it lies on another branch, in the other direction, or on an earlier route. " + loss
+		}
+		return Plural(len(open)+len(untraced), "open incident lies", "open incidents lie") + " on these paths. " + loss
+	case api.Unconfirmed:
+		return "Not confirmed: nothing shows that " + List(slices.Concat(open, untraced)) + " has been repaired. " + loss
+	case api.AtRisk:
+		if len(p.RepliesMayCross) == 0 {
+			return "No open incident is known to lie on these paths, but they may meet " + List(p.MayCross) + " where no trace shows. " + loss
+		}
+		return "No open incident lies on the way out, but replies may cross " + List(slices.Concat(p.RepliesMayCross, p.MayCross)) + ". " + loss
+	case api.Lossy:
+		if len(p.Incidents) > 0 {
+			return Plural(len(p.Incidents), "incident has", "incidents have") + " just ended on these paths, and none is open. " + loss
+		}
+		return "No open incident lies on the way out, but probes are lost: replies may cross one, or the hosts may limit them. " + loss
+	case api.Partial:
+		return "Partly unknown: no fault is seen, but there is no fresh evidence " + unseen(p) + ". " + loss
+	case api.Unknown:
+	}
+	if p.Sent == 0 {
+		return "Not measured: nothing here has answered, or been probed in the last two minutes."
+	}
+	if heard := min(cmp.Or(p.SilentSince, p.EvidenceThrough), p.EvidenceThrough); p.SilentSince != 0 || p.Watermark.Sub(heard) > api.SilentAfter/2 {
+		return "Unknown: there has been no evidence since " + Time(heard) + ". " + loss
+	}
+	return "Unknown: there is no fresh evidence. " + loss
+}
+
+func unseen(p *api.Paths) string {
+	var parts []string
+	if len(p.SitesUnseen) > 0 {
+		parts = append(parts, "from "+List(p.SitesUnseen))
+	}
+	if p.PrefixesUnseen > 0 {
+		parts = append(parts, "for "+Plural(p.PrefixesUnseen, "listed prefix", "listed prefixes"))
+	}
+	return strings.Join(parts, ", or ")
+}
+
+// LinksHealth words how all the links that matched fare.
+func LinksHealth(page *api.LinkPage) string {
+	switch page.Health {
+	case api.Healthy:
+		return "No open incident lies on these links, and all that carry flows are watched."
+	case api.Partial:
+		return "Partly unknown: no open incident lies on these links, but " + Plural(page.Unwatched, "is", "are") + " not watched."
+	case api.Faulty:
+		return "An open incident lies here."
+	case api.Unconfirmed:
+		return "Not confirmed: nothing shows that a fault here has been repaired."
+	case api.Unknown, api.AtRisk, api.Lossy:
+	}
+	return "Unknown: nothing fresh watches these links."
+}
+
+// Reversed says that a link is shown in the other direction than was typed, or returns "".
+func Reversed(typed, shown api.Query) string {
+	if !typed.Near.IsValid() || shown.Far != typed.Near {
+		return ""
+	}
+	return fmt.Sprintf("No trace goes from %s to %s, so this is the other direction.\n", typed.Near, typed.Far)
+}
+
+// SharedGateway warns that a private address is several sites' first hop, or returns "".
+func SharedGateway(q api.Query, p *api.Paths) string {
+	addr := cmp.Or(q.Addr, q.Near)
+	if !addr.IsPrivate() || len(p.Sites) < 2 || !slices.ContainsFunc(p.Flows, func(f api.MapFlow) bool { return len(f.Path) > 0 && f.Path[0] == addr }) {
+		return ""
+	}
+	return fmt.Sprintf("%s is a private address, and may be another gateway at each of %s. This is about all of them.", addr, List(p.Sites))
 }
 
 // Asked says what a query selects.
@@ -103,7 +148,7 @@ func Asked(q api.Query) string {
 
 // Total counts the flows that matched.
 func Total(p *api.Paths) string {
-	if p.Total >= api.MaxLookupFlows {
+	if p.Truncated {
 		return fmt.Sprint("at least ", p.Total)
 	}
 	return fmt.Sprint(p.Total)
@@ -141,20 +186,21 @@ func HopNotes(addr netip.Addr, hop api.Hop) string {
 	return strings.Join(notes, "; ")
 }
 
-// Links is a table of links, under the incidents that mention what was asked for.
-func Links(q api.Query, page *api.LinkPage, verdicts []verdict.Verdict) string {
+// Links is a table of links, under the incidents on them.
+func Links(q api.Query, page *api.LinkPage) string {
 	var s sheet
 	s.line("Watermark %s. %d of %d links in %s.", Time(page.Watermark), len(page.Links), page.Total, Asked(q))
-	for i := range verdicts {
-		if Touches(page, &verdicts[i], q) {
-			s.line("  %s", Verdict(&verdicts[i]))
-		}
+	s.line("%s", LinksHealth(page))
+	for i := range page.Incidents {
+		s.line("  %s", Verdict(&page.Incidents[i]))
 	}
 	s.line("\nLINK\tFLOWS\tTRAFFIC\tLOST ANYWHERE ON THE ROUND TRIP")
 	for _, l := range page.Links {
 		loss := "unknown"
 		if l.ProbesPerS > 0 {
 			loss = fmt.Sprintf("%.2f%%", 100*l.RoundTripLoss)
+		} else if !l.Watched {
+			loss = "not watched"
 		}
 		s.line("%s\t%d\t%s\t%s", Link(l.Link), l.Flows, Traffic(l.Traffic), loss)
 	}

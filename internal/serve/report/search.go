@@ -18,7 +18,7 @@ var IncidentID = regexp.MustCompile(`\bv-\d+(\.\d+)*\b`)
 func Mentions(v *verdict.Verdict, q api.Query) bool {
 	switch {
 	case q.ASN != 0:
-		return slices.Contains(v.ASNs, q.ASN)
+		return slices.Contains(Kept(v).ASNs, q.ASN)
 	case IncidentID.FindString(q.Site) == q.Site && q.Site != "":
 		return v.ID == q.Site
 	case q.Site != "":
@@ -38,9 +38,4 @@ func Mentions(v *verdict.Verdict, q api.Query) bool {
 				return wanted.Contains(l.Far) || wanted.Contains(verdict.Mates(l.Far)[0]) || !q.Far.IsValid() && wanted.Contains(l.Near)
 			})
 	})
-}
-
-// Touches reports whether a verdict belongs beside a page of links.
-func Touches(page *api.LinkPage, v *verdict.Verdict, q api.Query) bool {
-	return Mentions(v, q) || slices.ContainsFunc(page.Incidents, func(other verdict.Verdict) bool { return other.ID == v.ID })
 }

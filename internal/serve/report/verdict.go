@@ -10,15 +10,17 @@ import (
 
 // Verdict describes a verdict in one line.
 func Verdict(v *verdict.Verdict) string {
-	text := fmt.Sprintf("%s %s: %s", v.ID, v.State, Symptom(v))
+	text, kept := fmt.Sprintf("%s %s: %s", v.ID, State(v), Symptom(v)), Kept(v)
 	if v.Scope != "" {
 		text += " " + Place(v.Place)
+	} else if v.LastNamed != nil {
+		text += ", last named " + Place(v.LastNamed.Place)
 	}
-	if len(v.ASNs) > 0 {
-		text += "; " + networks(v)
+	if len(kept.ASNs) > 0 {
+		text += "; " + networks(kept)
 	}
 	text += Unsure(v)
-	for _, part := range []string{v.Reason, Impact(v), course(v)} {
+	for _, part := range []string{Reason(v), Impact(v), course(v)} {
 		if part != "" {
 			text += "; " + part
 		}
@@ -42,7 +44,7 @@ func course(v *verdict.Verdict) string {
 
 // Outdated reports whether an open verdict's loss or delay was measured too long ago to pass for current.
 func Outdated(v *verdict.Verdict) bool {
-	return v.State != verdict.Cleared && v.Measured != 0 && v.Watermark.Sub(v.Measured) > OldAfter
+	return v.Open() && v.Measured != 0 && v.Watermark.Sub(v.Measured) > OldAfter
 }
 
 // Trouble says what is wrong, where, and how much it matters.
@@ -62,6 +64,13 @@ func Trouble(v *verdict.Verdict) string {
 
 // Symptom says what traffic suffers, and how much.
 func Symptom(v *verdict.Verdict) string {
+	if v.Only != 0 {
+		return symptom(v) + " (" + v.Only.Packets() + " only)"
+	}
+	return symptom(v)
+}
+
+func symptom(v *verdict.Verdict) string {
 	switch {
 	case v.Loss > 0:
 		return fmt.Sprintf("%.1f%% loss", 100*v.Loss)

@@ -5,12 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/verdict"
 )
 
 // Meaning says what a verdict does and does not claim.
 func Meaning(v *verdict.Verdict) string {
 	switch {
+	case StageOf(v) == Closed:
+		return "This is no longer followed, and no repair was seen: " + Reason(v) + "."
+	case v.KeepsPlace() && v.State == verdict.Undetermined:
+		return "The fault was named here until " + Time(v.LastNamed.At) + ". No repair has been seen: " + v.Reason + "."
+	case StageOf(v) == Unseen:
+		return "The harm had no name, and no repair has been seen: " + v.Reason + "."
 	case v.State == verdict.Undetermined:
 		return "Something is wrong, but the evidence names no culprit: " + v.Reason + "."
 	case v.State == verdict.Cleared:
@@ -41,6 +48,26 @@ func Impact(v *verdict.Verdict) string {
 	}
 	return fmt.Sprintf("%s of traffic, from %s to %s", Traffic(v.Impact.TrafficShare),
 		Plural(v.Impact.Sites, "site", "sites"), Plural(v.Impact.Prefixes, "prefix", "prefixes"))
+}
+
+// Reach counts all that an incident has hurt.
+func Reach(r *api.Reach) string {
+	text := fmt.Sprintf("traffic from %s to %s", Plural(len(r.Sites), "site", "sites"), Plural(r.Prefixes, "prefix", "prefixes"))
+	if r.Measured < r.Prefixes {
+		text += ", of which " + Count(r.Prefixes-r.Measured) + " by the map alone"
+	}
+	if !r.Whole {
+		text += "; there may be more that no trace shows"
+	}
+	return text
+}
+
+// Began gives the time at which a verdict's fault began.
+func Began(v *verdict.Verdict) string {
+	if v.SinceUnknown && v.Began() == v.Since {
+		return Time(v.Since) + " or earlier"
+	}
+	return Time(v.Began())
 }
 
 // Lasted says how long a cleared verdict's fault went on, or returns "".

@@ -4,25 +4,38 @@ import (
 	"context"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 
+	"hopscope/internal/engine"
+	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/verdict"
 )
 
-// linkFilter selects by either end of a link. An unset end matches any.
-type linkFilter struct {
-	near, far netip.Addr
+// verdictFilters are the parameters that select verdicts.
+var verdictFilters = []string{"near", "far", "site", "prefix", "asn"}
+
+// parameters refuses a query string that cannot be read whole, of which URL.Query would drop a part.
+func parameters(r *http.Request) (url.Values, error) {
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, api.Errorf(api.Invalid, "the parameters cannot be read: %v", err)
+	}
+	return values, nil
 }
 
-func parseLinkFilter(r *http.Request) (f linkFilter, err error) {
-	for name, end := range map[string]*netip.Addr{"near": &f.near, "far": &f.far} {
-		if err := end.UnmarshalText([]byte(r.FormValue(name))); err != nil {
-			return f, api.Errorf(api.Invalid, "the %s parameter is not an address: %v", name, err)
-		}
-		*end = end.Unmap()
+// parseFilter reads the request's parameters, which must all be among those allowed.
+func parseFilter(r *http.Request, allowed ...string) (api.Query, error) {
+	values, err := parameters(r)
+	if err != nil {
+		return api.Query{}, err
 	}
-	return f, nil
+	q, err := api.ParseFilter(values, allowed...)
+	if err != nil {
+		return q, api.Errorf(api.Invalid, "%v", err)
+	}
+	return q, nil
 }
 
 // routerOf gives one address for all those that may be one router's.
@@ -34,50 +47,121 @@ func (router routerOf) among(addrs []netip.Addr, addr netip.Addr) bool {
 	return addr.IsValid() && slices.ContainsFunc(addrs, func(other netip.Addr) bool { return router(other) == router(addr) })
 }
 
-// startsAt reports whether a link is listed under the address, or is numbered from it.
-func (router routerOf) startsAt(l verdict.Link, addr netip.Addr) bool {
-	if l.Near == addr {
-		return true
-	}
+// numberedFrom reports whether the address is the near router's own on the link.
+func (router routerOf) numberedFrom(l verdict.Link, addr netip.Addr) bool {
 	mates := verdict.Mates(l.Far)
 	// Of the two that it could be, one may be known for the near router's.
 	return slices.Contains(mates, addr) && (router(addr) == router(l.Near) || !router.among(mates, l.Near))
 }
 
-// keep returns the verdicts that name or suspect the link, or a router at its ends.
-func (f linkFilter) keep(verdicts []verdict.Verdict, router routerOf) []verdict.Verdict {
-	touches := func(p verdict.Place) bool {
-		return router.among(p.Routers, f.near) || router.among(p.Routers, f.far) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool {
-			return (!f.far.IsValid() || l.Far == f.far) && (!f.near.IsValid() || router(l.Near) == router(f.near) || router.startsAt(l, f.near))
-		})
+// joins reports whether a link is the one between two addresses, in either direction. An unset end matches any.
+// Far picks among parallel links, and near may be any address of its router.
+func (router routerOf) joins(l verdict.Link, near, far netip.Addr) bool {
+	fromNear := func(addr netip.Addr) bool { return router(l.Near) == router(addr) || router.numberedFrom(l, addr) }
+	switch {
+	case !near.IsValid():
+		return l.Far == far || router.numberedFrom(l, far)
+	case !far.IsValid():
+		return l.Far == near || fromNear(near)
 	}
-	return slices.DeleteFunc(append([]verdict.Verdict{}, verdicts...), func(v verdict.Verdict) bool {
-		return !touches(v.Place) && !slices.ContainsFunc(v.Candidates, touches)
+	return l.Far == far && fromNear(near) || l.Far == near && fromNear(far) || router(l.Far) == router(near) && router.numberedFrom(l, far)
+}
+
+// anyPlace reports whether a place that the verdict names, suspects or last named fits.
+func anyPlace(v *verdict.Verdict, fits func(*verdict.Place) bool) bool {
+	return fits(&v.Place) || v.LastNamed != nil && fits(&v.LastNamed.Place) ||
+		slices.ContainsFunc(v.Candidates, func(p verdict.Place) bool { return fits(&p) })
+}
+
+// onLink reports whether the verdict is on the link, or on a router at its ends.
+func (router routerOf) onLink(v *verdict.Verdict, near, far netip.Addr) bool {
+	return anyPlace(v, func(p *verdict.Place) bool {
+		return router.among(p.Routers, near) || router.among(p.Routers, far) ||
+			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return router.joins(l, near, far) })
 	})
 }
 
-func isOpen(v verdict.Verdict) bool { return v.State != verdict.Cleared }
-
-// freshOn returns those of the verdicts that the filter selects, unless the read is stale. A link
-// that is not watched still shows what is open on it, but never an all clear.
-func (v *View) freshOn(ctx context.Context, f linkFilter, verdicts []verdict.Verdict) ([]verdict.Verdict, error) {
-	if err := v.Fresh(); err != nil || f == (linkFilter{}) {
-		return verdicts, err
-	}
-	router := routerOf(itself)
-	hurt := func() bool { return slices.ContainsFunc(f.keep(v.Verdicts, router), isOpen) }
-	if len(f.keep(verdicts, itself)) < len(verdicts) {
-		switch atlas, err := v.Atlas(ctx); {
-		case err == nil:
-			router = atlas.Router
-		case !hurt():
-			return nil, err
-		}
-	}
-	if len(v.Answer(v.Now).SitesBehind) > 0 || !hurt() {
-		if err := v.FreshFor(ctx, f.near, f.far); err != nil {
-			return nil, err
-		}
-	}
-	return f.keep(verdicts, router), nil
+// atAddr reports whether the verdict is on the address's router, or on a link that is listed under the address or numbered from it.
+func (router routerOf) atAddr(v *verdict.Verdict, addr netip.Addr) bool {
+	return anyPlace(v, func(p *verdict.Place) bool {
+		return router.among(p.Routers, addr) ||
+			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return l.Near == addr || l.Far == addr || router.numberedFrom(l, addr) })
+	})
 }
+
+// inSubnet reports whether the verdict is on a router or link that has an address in the prefix.
+func inSubnet(v *verdict.Verdict, subnet netip.Prefix) bool {
+	return anyPlace(v, func(p *verdict.Place) bool {
+		return slices.ContainsFunc(p.Routers, subnet.Contains) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool {
+			return subnet.Contains(l.Near) || subnet.Contains(l.Far) || subnet.Contains(verdict.Mates(l.Far)[0])
+		})
+	})
+}
+
+// Matcher says which verdicts, open or past, a query is about.
+type Matcher struct {
+	view *View
+	// atlas is nil if it was not needed, or is out of reach.
+	atlas *engine.Atlas
+}
+
+// Matcher returns one for the query. With an error it still works, but knows only the addresses and networks that verdicts list.
+func (v *View) Matcher(ctx context.Context, q api.Query) (m Matcher, err error) {
+	if m.view = v; q.ASN != 0 || q.Addr.IsValid() || q.Near.IsValid() || q.Far.IsValid() {
+		m.atlas, err = v.Atlas(ctx)
+	}
+	return m, err
+}
+
+func (m Matcher) router() routerOf {
+	if m.atlas == nil {
+		return itself
+	}
+	return m.atlas.Router
+}
+
+// At reports whether the verdict lies at the query's addresses and in its network.
+func (m Matcher) At(v *verdict.Verdict, q api.Query) bool {
+	switch {
+	case (q.Near.IsValid() || q.Far.IsValid()) && !m.router().onLink(v, q.Near, q.Far), q.Addr.IsValid() && !m.router().atAddr(v, q.Addr):
+		return false
+	case q.ASN == 0, slices.Contains(v.ASNs, q.ASN), v.LastNamed != nil && slices.Contains(v.LastNamed.ASNs, q.ASN):
+		return true
+	}
+	return m.atlas != nil && m.atlas.Concerns(v, m.view.Affected[v.ID], q.ASN)
+}
+
+// Hurts reports whether the verdict is known to have hurt the site's traffic to the prefix. Either may be unset, for any.
+func (m Matcher) Hurts(v *verdict.Verdict, site string, prefix netip.Prefix) bool {
+	return site == "" && !prefix.IsValid() || affected.Concerns(v, m.view.Affected[v.ID], site, prefix)
+}
+
+// MayHurt reports whether the verdict may have hurt more of some sites' traffic than is known. No sites stands for all.
+func (m Matcher) MayHurt(v *verdict.Verdict, sites []string) bool {
+	record, e := m.view.Affected[v.ID], v.Evidence
+	switch {
+	case affected.AtHosts(v) && !affected.Untraceable(v):
+		return false
+	case !record.Covers(v) && v.Open(), record == nil:
+		return true
+	case record.Whole() && !affected.Untraceable(v):
+		return false
+	}
+	return len(sites) == 0 || e == nil || v.HurtsReplies(sites) ||
+		slices.ContainsFunc(sites, func(site string) bool { return slices.Contains(e.Sites, site) || slices.Contains(record.Sites, site) })
+}
+
+// mayHurtNow leaves out a verdict that no probe shows to go on: harm beyond what it is known for would get a verdict of its own.
+func (m Matcher) mayHurtNow(v *verdict.Verdict, sites []string) bool {
+	return v.Open() && !v.OutOfSight() && m.MayHurt(v, sites)
+}
+
+// sitesOf returns the query's site as a list.
+func sitesOf(q api.Query) []string {
+	if q.Site == "" {
+		return nil
+	}
+	return []string{q.Site}
+}
+
+func isOpen(v verdict.Verdict) bool { return v.Open() }

@@ -28,12 +28,13 @@ func TestAFaultShowsUnderEveryAddressOfItsRouter(t *testing.T) {
 		view.Verdicts = []verdict.Verdict{v}
 		return view
 	}
+	type linkFilter struct{ near, far netip.Addr }
 	count := func(v verdict.Verdict, f linkFilter) int {
-		found, err := view(v).freshOn(t.Context(), f, []verdict.Verdict{v})
+		found, err := view(v).Filtered(t.Context(), api.Query{Near: f.near, Far: f.far})
 		if err != nil {
 			return -1
 		}
-		return len(found)
+		return len(found.Verdicts)
 	}
 	eventually(t, "the link to show under another way in", func() bool { return count(link, linkFilter{addr("100.64.7.1"), addr("100.64.8.9")}) == 1 })
 	for _, read := range []struct {
@@ -44,6 +45,11 @@ func TestAFaultShowsUnderEveryAddressOfItsRouter(t *testing.T) {
 		{link, linkFilter{near: addr("100.64.7.1")}, 1},
 		{link, linkFilter{addr("100.64.8.8"), addr("100.64.8.9")}, 1},
 		{link, linkFilter{addr("100.64.1.1"), addr("100.64.7.1")}, 0},
+		{link, linkFilter{addr("100.64.8.9"), addr("100.64.6.1")}, 1},
+		{link, linkFilter{addr("100.64.8.9"), addr("100.64.7.1")}, 1},
+		{link, linkFilter{addr("100.64.8.9"), addr("100.64.8.8")}, 1},
+		{link, linkFilter{far: addr("100.64.8.8")}, 1},
+		{link, linkFilter{far: addr("100.64.6.1")}, 0},
 		{router, linkFilter{addr("100.64.1.1"), addr("100.64.7.1")}, 1},
 		{router, linkFilter{addr("100.64.2.1"), addr("100.64.8.8")}, 0},
 	} {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"time"
 
 	"hopscope/internal/ledger/state"
@@ -14,45 +13,66 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-// encodedAnswer saves encoding the same answer for every reader. At one
-// watermark sites only join the list of those behind, so its length identifies it.
+// encodedAnswer saves encoding the same answer for every reader.
 type encodedAnswer struct {
-	watermark clock.Time
-	behind    int
-	text      json.RawMessage
+	key  answerKey
+	text json.RawMessage
 }
 
-func (n *Node) encodeAnswer(a verdict.Answer) (json.RawMessage, error) {
-	if last := n.encoded.Load(); last != nil && last.watermark == a.Watermark && last.behind == len(a.SitesBehind) {
+// answerKey identifies an answer. At one watermark, sites only turn quiet and then fall behind, and verdicts are only closed by hand.
+type answerKey struct {
+	watermark           clock.Time
+	health              api.Health
+	quiet, behind, open int
+}
+
+func (n *Node) encodeAnswer(a api.Answer) (json.RawMessage, error) {
+	key := answerKey{watermark: a.Watermark, health: a.Health, quiet: len(a.SitesQuiet), behind: len(a.SitesBehind)}
+	for i := range a.Verdicts {
+		if a.Verdicts[i].Open() {
+			key.open++
+		}
+	}
+	if last := n.encoded.Load(); last != nil && last.key == key {
 		return last.text, nil
 	}
-	text, err := json.Marshal(a.Brief())
+	a.Answer = a.Brief()
+	text, err := json.Marshal(a)
 	if err != nil {
 		return nil, err
 	}
 	text = append(text, '\n')
-	n.encoded.Store(&encodedAnswer{a.Watermark, len(a.SitesBehind), text})
+	n.encoded.Store(&encodedAnswer{key, text})
 	return text, nil
 }
 
 func (n *Node) getVerdicts(r *http.Request, v *View) (any, error) {
-	f, err := parseLinkFilter(r)
+	q, err := parseFilter(r, verdictFilters...)
 	if err != nil {
 		return nil, err
 	}
-	answer := v.Answer(v.Now)
-	if answer.Verdicts, err = v.freshOn(r.Context(), f, answer.Verdicts); err != nil {
+	answer, err := v.Filtered(r.Context(), q)
+	if err != nil {
 		return nil, err
 	}
-	if f == (linkFilter{}) {
+	if q == (api.Query{Limit: q.Limit}) {
 		return n.encodeAnswer(answer)
 	}
-	return answer.Brief(), nil
+	answer.Answer = answer.Brief()
+	return answer, nil
 }
 
 func (n *Node) getVerdict(r *http.Request, v *View) (any, error) {
+	if _, err := parseFilter(r); err != nil {
+		return nil, err
+	}
 	found, err := v.FreshVerdict(r.PathValue("id"))
-	return api.Found{Verdict: found, Dropped: v.Dropped(&found)}, err
+	return v.Found(found), err
+}
+
+// Found adds to a verdict what the view knows of it.
+func (v *View) Found(found verdict.Verdict) api.Found {
+	return api.Found{Verdict: found, Dropped: v.Dropped(&found), Affected: v.Reach(&found)}
 }
 
 // FreshVerdict finds a verdict, current or past, unless the read must be refused.
@@ -67,35 +87,12 @@ func (v *View) FreshVerdict(id string) (verdict.Verdict, error) {
 	return found, nil
 }
 
-func (n *Node) getHistory(r *http.Request, v *View) (any, error) {
-	f, err := parseLinkFilter(r)
-	if err != nil {
+func (n *Node) getStatus(r *http.Request, v *View) (any, error) {
+	if _, err := parseFilter(r); err != nil {
 		return nil, err
 	}
-	changes, err := v.freshOn(r.Context(), f, v.Changes)
-	if err != nil {
-		return nil, err
-	}
-	var after clock.Time
-	if text := r.FormValue("after"); text != "" && after.UnmarshalText([]byte(text)) != nil {
-		return nil, api.Errorf(api.Invalid, "the after parameter must be an RFC 3339 time")
-	}
-	id := r.FormValue("id")
-	changes = slices.DeleteFunc(append([]verdict.Verdict{}, changes...), func(c verdict.Verdict) bool {
-		return c.Watermark <= after || id != "" && c.ID != id
-	})
-	return api.History{Watermark: v.Time, Changes: changes}, nil
+	return v.Status(), nil
 }
-
-func (n *Node) getAgents(*http.Request, *View) (any, error) { return n.Agents(), nil }
-
-// Agents describes every agent that has reported, as far as this node knows.
-func (n *Node) Agents() (list []api.Agent) {
-	n.inspect(func(s *state.State) { list = s.AgentList() })
-	return list
-}
-
-func (n *Node) getStatus(_ *http.Request, v *View) (any, error) { return v.Status(), nil }
 
 // Status describes the cluster.
 func (v *View) Status() api.Status {
@@ -103,7 +100,7 @@ func (v *View) Status() api.Status {
 	status := api.Status{
 		Watermark: v.Time, EvidenceThrough: v.EvidenceThrough(), ResultsCounted: v.Results,
 		ResultsAcknowledged: v.Acknowledged.Results, BatchesAcknowledged: v.Acknowledged.Batches,
-		Stale: v.Stale(v.Now), Sites: v.Sites, SitesBehind: v.Answer(v.Now).SitesBehind,
+		Stale: v.Stale(v.Now), Sites: v.Sites, SitesBehind: v.Answer(v.Now).SitesBehind, SitesBlind: v.Blind,
 	}
 	n.inspect(func(s *state.State) { status.Agents, status.Commands = s.AgentCount(), s.Commands })
 	n.describeMembers(&status)

@@ -113,14 +113,11 @@ func TestVerdictByIDByLinkInHistoryAndWatched(t *testing.T) {
 	}
 	c[0].announce(v)
 	expect("named")
-	for query, want := range map[string]int{"": 1, "?near=100.64.0.1&far=100.64.0.2": 1} {
+	for query, want := range map[string]int{"": 1, "?near=100.64.0.1&far=100.64.0.2": 1, "?near=100.64.0.2&far=100.64.0.1": 1} {
 		var answer verdict.Answer
 		if c.do(get(api.PathVerdicts+query), &answer); len(answer.Verdicts) != want || want == 1 && answer.Verdicts[0].Evidence != nil {
 			t.Errorf("%q: %+v", query, answer)
 		}
-	}
-	if reverse := (linkFilter{near: link.Far, far: link.Near}); len(reverse.keep([]verdict.Verdict{v}, itself)) > 0 {
-		t.Error("the verdict is given for the other direction too")
 	}
 	var one verdict.Verdict
 	if c.do(get(api.PathVerdicts+"/v-1"), &one); one.Evidence == nil || one.Evidence.PrefixCount != 7 {

@@ -9,6 +9,7 @@ import (
 
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
+	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
@@ -30,7 +31,9 @@ type View struct {
 	// Now is cluster time.
 	Now          clock.Time
 	Acknowledged state.Totals
-	node         *Node
+	// Affected holds what each incident has hurt, by id.
+	Affected map[string]*affected.Record
+	node     *Node
 }
 
 // Read returns a view that holds everything committed before the call, or an
@@ -45,7 +48,9 @@ func (n *Node) Read(ctx context.Context) (*View, error) {
 	// and a new cluster to commit its first watermark.
 	for {
 		v := &View{node: n}
-		n.inspect(func(s *state.State) { v.Record, v.Acknowledged = s.Record(), s.Acknowledged() })
+		n.inspect(func(s *state.State) {
+			v.Record, v.Acknowledged, v.Affected = s.Record(), s.Acknowledged(), s.AffectedRecords()
+		})
 		var timed bool
 		v.Now, timed = n.clocks.now()
 		switch {
@@ -100,14 +105,14 @@ func (v *View) FreshFor(ctx context.Context, near, far netip.Addr) error {
 		return err
 	}
 	probed, err := v.node.crossings.last(ctx, v, verdict.Link{Near: near, Far: far})
-	if err != nil || v.Now.Sub(probed) <= state.StaleAfter {
+	if err != nil || v.Now.Sub(probed) <= api.WatchedFor {
 		return err
 	}
 	place := fmt.Sprintf("the link from %v to %v", near, far)
 	if near == far || !near.IsValid() || !far.IsValid() {
 		place = cmp.Or(near, far).String()
 	}
-	why := fmt.Sprintf("%s is not watched: no probe was seen to cross it in the last %v", place, state.StaleAfter)
+	why := fmt.Sprintf("%s is not watched: no probe was seen to cross it in the last %v", place, api.WatchedFor)
 	if len(v.Answer(v.Now).SitesBehind) > 0 {
 		why += "; perhaps only sites that are behind can reach it"
 	}

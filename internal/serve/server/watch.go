@@ -1,43 +1,76 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"sync"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
 
-// watchHeartbeat is the longest wait for a line, so that a client can tell a calm
-// network from a dead node.
-const watchHeartbeat = time.Second
+const (
+	// watchSilence is the longest wait for a line, so that a client can tell a calm network from a dead node.
+	// It leaves some of the promised second for the way to the client.
+	watchSilence = 950 * time.Millisecond
+	// watchHeartbeat leaves the rest of that for the next read.
+	watchHeartbeat = 400 * time.Millisecond
+)
+
+var errSlowRead = api.Errorf(api.NoQuorum, "this node has not been able to confirm the answer for a second")
 
 // watch streams the answer whenever a verdict changes, and at each heartbeat.
-// Every line is a read of its own, so a refusal is a line too. The stream ends
-// when this node can no longer read, which sends the client to another.
+// Every line is a read of its own, so a refusal is a line too, and so is a read that takes too long.
+// The stream ends when this node can no longer read, which sends the client to another.
 func (n *Node) watch(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	if _, err := parseLinkFilter(r); err != nil {
+	if _, err := parseFilter(r, verdictFilters...); err != nil {
 		return err
 	}
 	view, err := n.ReadAs(r.Context(), caller)
 	if err != nil {
 		return err
 	}
-	setContentType(w, contentLines)
-	for ; err == nil; view, err = n.nextChange(r, caller, view) {
-		line, refused := n.getVerdicts(r, view)
-		if refused != nil {
-			line = asRefusal(refused)
-		}
-		if !writeLine(w, line) {
-			return nil
-		}
+	line := n.answerLine(r, view)
+	if refusal, refused := line.(*api.Error); refused && refusal.Code == api.Invalid {
+		return refusal
 	}
-	writeLine(w, asRefusal(err))
+	setContentType(w, contentLines)
+	for writeLine(w, line) && err == nil {
+		whileSilent(w, func() {
+			if view, err = n.nextChange(r, caller, view); err != nil {
+				line = asRefusal(err)
+			} else {
+				line = n.answerLine(r, view)
+			}
+		})
+	}
 	return nil
+}
+
+func (n *Node) answerLine(r *http.Request, view *View) any {
+	line, err := n.getVerdicts(r, view)
+	if err != nil {
+		return asRefusal(err)
+	}
+	return line
+}
+
+// whileSilent runs a read, and writes a refusal for each watchSilence that it takes.
+func whileSilent(w http.ResponseWriter, read func()) {
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	ctx, done := context.WithCancel(context.Background())
+	defer done()
+	writing.Go(func() {
+		for wait.Sleep(ctx, watchSilence) && writeLine(w, errSlowRead) {
+		}
+	})
+	read()
 }
 
 func writeLine(w http.ResponseWriter, line any) bool {
@@ -71,7 +104,7 @@ func (n *Node) sameClaims(last *View) bool {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	now := n.state.Record()
-	return len(now.Verdicts) == len(last.Verdicts) && newestChange(now.Changes) == newestChange(last.Changes)
+	return len(now.Verdicts) == len(last.Verdicts) && len(now.Changes) == len(last.Changes) && newestChange(now.Changes) == newestChange(last.Changes)
 }
 
 func newestChange(changes []verdict.Verdict) clock.Time {

@@ -6,35 +6,30 @@ import (
 	"slices"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/serve/report"
 	"hopscope/internal/serve/server"
 )
 
 type health struct {
 	api.Status
-	Silent int
-	Listed listing[agentRow]
+	// states counts the agents in each.
+	states map[api.AgentState]int
+	Listed listing[api.Agent]
 }
 
-type agentRow struct {
-	api.Agent
-	Silent bool
-}
+// Count returns how many agents are in the state.
+func (h health) Count(state api.AgentState) int { return h.states[state] }
 
 // showHealth works on stale evidence, which is when it is needed.
 func showHealth(p *page, r *http.Request, v *server.View) (err error) {
-	data, agents := health{Status: v.Status()}, p.agents
-	var silent, heard []agentRow
-	slices.SortStableFunc(agents, func(a, b api.Agent) int { return cmp.Compare(a.Site, b.Site) })
-	for _, a := range agents {
-		if v.Now.Sub(a.Newest) > report.SilentAfter {
-			silent = append(silent, agentRow{a, true})
-		} else {
-			heard = append(heard, agentRow{a, false})
-		}
+	data, agents := health{Status: v.Status(), states: map[api.AgentState]int{}}, v.Agents(r.Context())
+	rank := func(a api.Agent) int {
+		return slices.Index([]api.AgentState{api.AgentSilent, api.AgentBlind, api.AgentLossy, api.AgentReporting}, a.State)
 	}
-	data.Silent = len(silent)
-	data.Listed, err = list(r, append(silent, heard...), 100)
+	slices.SortStableFunc(agents, func(a, b api.Agent) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Site, b.Site)) })
+	for _, a := range agents {
+		data.states[a.State]++
+	}
+	data.Listed, err = list(r, agents, 100)
 	p.Template, p.Data = "health", data
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
@@ -25,7 +26,9 @@ var helpers = template.FuncMap{
 
 	"age": age, "hops": hops,
 	"count": report.Count, "plural": report.Plural, "traffic": report.Traffic, "impact": report.Impact, "advice": report.Advice, "doubts": report.Doubts,
-	"lasted": report.Lasted, "spell": report.Spell, "outdated": report.Outdated, "health": report.Health, "healthy": report.Healthy, "arrows": arrows, "host": isHost,
+	"lasted": report.Lasted, "spell": report.Spell, "outdated": report.Outdated, "health": report.Health, "linksHealth": report.LinksHealth, "arrows": arrows, "host": api.IsHost,
+	"state": report.State, "reason": report.Reason, "kept": report.Kept, "began": report.Began, "reach": report.Reach, "tone": tone,
+	"agentState": report.AgentState, "agentLoss": report.AgentLoss,
 	"percent": func(x float64) string { return fmt.Sprintf("%.2f%%", 100*x) },
 	"search": func(words ...any) string {
 		return "/lookup?q=" + url.QueryEscape(strings.TrimSpace(fmt.Sprintln(words...)))
@@ -34,6 +37,14 @@ var helpers = template.FuncMap{
 }
 
 var arrows = strings.NewReplacer(" -> ", " → ", " <-> ", " ↔ ").Replace
+
+// tone is the class that gives a verdict its colour.
+func tone(v *verdict.Verdict) string {
+	if report.StageOf(v) == report.Closed {
+		return "closed"
+	}
+	return string(v.State)
+}
 
 func age(then, now clock.Time) string {
 	if then == 0 {

@@ -2,7 +2,9 @@ package web
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -16,21 +18,51 @@ import (
 type pastIncident struct {
 	*verdict.Verdict
 	Placed *verdict.Verdict
-	Open   bool
+	Listed bool
 	found  bool
+}
+
+type history struct {
+	listing[*pastIncident]
+	// Unsure are other incidents that may have hurt the prefix. Truncated is set once old ones have been dropped.
+	Unsure    []string
+	Truncated bool
 }
 
 // showHistory works on stale evidence: the past does not go stale, and the frame says that the present is unknown.
 func showHistory(p *page, r *http.Request, v *server.View) (err error) {
-	p.Template = "history"
-	fits := mentioning(p.Search)
-	if q := api.GuessQuery(p.Search); q.ASN != 0 {
-		// While inference is out of reach, the networks that verdicts name must do.
-		if atlas, err := v.Atlas(r.Context()); err == nil {
-			fits = func(found *verdict.Verdict) bool { return atlas.Concerns(found, q.ASN) }
+	q, words, lasts := api.GuessQuery(p.Search), mentioning(p.Search), v.LastVersions()
+	// While inference is out of reach, the addresses and networks that verdicts list must do.
+	m, _ := v.Matcher(r.Context(), q)
+	prefix := q.Prefix
+	if q.Addr.IsValid() {
+		prefix = netip.PrefixFrom(q.Addr, q.Addr.BitLen())
+	}
+	hurt := map[string]bool{}
+	for id, last := range lasts {
+		switch record := v.Affected[id]; {
+		case prefix.IsValid():
+			hurt[id] = m.Hurts(last, "", prefix)
+		case q.ASN != 0:
+			hurt[id] = m.At(last, q)
+		case q.Site != "" && record != nil:
+			hurt[id] = slices.ContainsFunc(record.Sites, func(site string) bool { return strings.EqualFold(site, q.Site) })
 		}
 	}
-	p.Data, err = list(r, pastIncidents(v.Changes, v.Past, v.Verdicts, fits), 100)
+	found := pastIncidents(v.Changes, v.Past, v.Verdicts, func(version *verdict.Verdict) bool {
+		return hurt[version.ID] || words(version) || cmp.Or(q.Addr, q.Near).IsValid() && m.At(version, q)
+	})
+	data := history{Truncated: v.HistoryIsCut()}
+	for _, in := range found {
+		delete(lasts, in.ID)
+	}
+	for _, last := range slices.SortedFunc(maps.Values(lasts), func(a, b *verdict.Verdict) int { return cmp.Compare(b.Began(), a.Began()) }) {
+		if prefix.IsValid() && m.MayHurt(last, nil) {
+			data.Unsure = append(data.Unsure, last.ID)
+		}
+	}
+	data.listing, err = list(r, found, 100)
+	p.Template, p.Data = "history", data
 	return err
 }
 
@@ -58,7 +90,7 @@ func pastIncidents(changes, gone, listed []verdict.Verdict, fits func(*verdict.V
 			if v.Scope != "" || in.Placed.Scope == "" {
 				in.Placed = v
 			}
-			in.Verdict, in.Open = v, open == 1 && v.State != verdict.Cleared
+			in.Verdict, in.Listed = v, open == 1 && v.Open()
 			in.found = in.found || fitting[v.ID] || fits(v)
 		}
 	}

@@ -20,14 +20,21 @@ type incident struct {
 	*verdict.Verdict
 	// Dropped is set for a verdict that left the answer without clearing.
 	Dropped bool
-	Graph   *draw.Graph
-	Route   []draw.Stop
+	// Affected is nil if no record is kept of all that it hurt.
+	Affected *api.Reach
+	Graph    *draw.Graph
+	Route    []draw.Stop
 	// Partial is set if the graph has only the evidence's own flows.
 	Partial bool
 	// Chart has the verdict's own symptom, and Other the one that it is not about.
 	Chart, Other *draw.Chart
 	Moves        []move
 	Changes      []*verdict.Verdict
+}
+
+// Unseen reports whether the verdict is open with nothing to show how its place is.
+func (d *incident) Unseen() bool {
+	return report.StageOf(d.Verdict) == report.Unseen || d.Open() && d.State == verdict.Undetermined && d.KeepsPlace()
 }
 
 // move is a route changing onto or off a link.
@@ -39,7 +46,7 @@ type move struct {
 
 // findVerdict serves a fault that is over even on stale evidence.
 func findVerdict(v *server.View, id string) (verdict.Verdict, error) {
-	if found, ok := v.Verdict(id); ok && found.State == verdict.Cleared {
+	if found, ok := v.Verdict(id); ok && !found.Open() {
 		return found, nil
 	}
 	return v.FreshVerdict(id)
@@ -51,7 +58,7 @@ func showIncident(p *page, r *http.Request, v *server.View) error {
 		return err
 	}
 	listed := slices.ContainsFunc(v.Verdicts, func(other verdict.Verdict) bool { return other.ID == found.ID })
-	data := &incident{Verdict: &found, Dropped: v.Dropped(&found)}
+	data := &incident{Verdict: &found, Dropped: v.Dropped(&found), Affected: v.Reach(&found)}
 	for i := range v.Changes {
 		if v.Changes[i].ID == found.ID {
 			data.Changes = append(data.Changes, &v.Changes[i])
@@ -70,7 +77,7 @@ func showIncident(p *page, r *http.Request, v *server.View) error {
 			data.Graph.Crop() // The culprit must be in view at once.
 		}
 	}
-	p.Template, p.Title, p.Data = "incident", found.ID+" "+string(found.State)+": "+report.Symptom(&found), data
+	p.Template, p.Title, p.Data = "incident", found.ID+" "+report.State(&found)+": "+report.Symptom(&found), data
 	return nil
 }
 

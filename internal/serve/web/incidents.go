@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
@@ -22,7 +23,10 @@ type table struct {
 }
 
 type incidents struct {
-	Named, Undetermined, Cleared table
+	// Unseen ones are open, but nothing shows how their places are. Ended ones have just cleared or been closed.
+	Named, Undetermined, Unseen, Ended table
+	// Sick are the agents that lose many of their probes.
+	Sick []string
 	// Hosts are single destinations that fail, which is no fault of the network. A large fleet always has some.
 	Hosts     table
 	HostCount int
@@ -46,20 +50,28 @@ type call struct {
 	Worst *verdict.Verdict
 }
 
-func showIncidents(p *page, _ *http.Request, v *server.View) error {
+func showIncidents(p *page, r *http.Request, v *server.View) error {
 	if err := v.Fresh(); err != nil {
 		return err
 	}
-	p.listIncidents(v.Verdicts, v.Sites)
+	var sick []string
+	for _, a := range v.Agents(r.Context()) {
+		if a.State == api.AgentLossy {
+			sick = append(sick, a.Name)
+		}
+	}
+	p.listIncidents(v.Verdicts, v.Sites, sick)
 	return nil
 }
 
-func (p *page) listIncidents(verdicts []verdict.Verdict, sites int) {
-	inState := func(state verdict.State) table {
-		return newTable(p.Now, verdicts, func(v *verdict.Verdict) bool { return v.State == state && !isHost(v) })
+func (p *page) listIncidents(verdicts []verdict.Verdict, sites int, sick []string) {
+	at := func(stages ...report.Stage) table {
+		return newTable(p.Now, verdicts, func(v *verdict.Verdict) bool { return slices.Contains(stages, report.StageOf(v)) && !api.IsHost(v) })
 	}
-	data := incidents{Named: inState(verdict.Named), Undetermined: inState(verdict.Undetermined), Cleared: inState(verdict.Cleared), Sites: sites}
-	data.Hosts = newTable(p.Now, verdicts, func(v *verdict.Verdict) bool { return v.State != verdict.Cleared && isHost(v) })
+	data := incidents{
+		Named: at(report.Named), Undetermined: at(report.Undetermined), Unseen: at(report.Unseen), Ended: at(report.Closed, report.Cleared), Sites: sites, Sick: sick,
+	}
+	data.Hosts = newTable(p.Now, verdicts, func(v *verdict.Verdict) bool { return v.Open() && api.IsHost(v) })
 	data.HostCount = len(data.Hosts.Rows)
 	data.Hosts.Rows = data.Hosts.Rows[:min(data.HostCount, maxHosts)]
 	for _, v := range data.Undetermined.Rows {
@@ -73,10 +85,6 @@ func (p *page) listIncidents(verdicts []verdict.Verdict, sites int) {
 	if n := len(data.Named.Rows); n > 0 {
 		p.Title = fmt.Sprintf("(%d) Incidents", n)
 	}
-}
-
-func isHost(v *verdict.Verdict) bool {
-	return v.Scope == verdict.ScopeDestination && v.Graded() == verdict.Info
 }
 
 // newTable puts those that page first, and then the newest, an order that an update does not shuffle.

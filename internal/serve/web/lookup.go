@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"hopscope/internal/model/api"
@@ -18,9 +19,15 @@ const flowsPerPage = 32
 
 type results struct {
 	// Asked says how the text was understood. Unknown is set if it was not.
-	Asked    string
-	Unknown  bool
-	Verdicts table
+	Asked   string
+	Unknown bool
+	// Notes say where the answer is about more, or other, than was typed.
+	Notes []string
+	// Health is worded by Summary.
+	Health  api.Health
+	Summary string
+	// Verdicts touch it, and Nearby ones may.
+	Verdicts, Nearby table
 	// Paths is nil for an AS or a link's subnet, which have only Links.
 	Paths *api.Paths
 	Graph *draw.Graph
@@ -46,7 +53,8 @@ func showLookup(p *page, r *http.Request, v *server.View) error {
 		return v.Fresh()
 	}
 	q := api.GuessQuery(p.Search)
-	if known := api.SiteNamed(p.agents, strings.TrimSpace(p.Search)); site != "" || known != "" {
+	agents := v.Roster()
+	if known := api.SiteNamed(agents, strings.TrimSpace(p.Search)); site != "" || known != "" {
 		q = api.Query{Site: cmp.Or(site, known)}
 	} else if found, ok := v.Verdict(report.IncidentID.FindString(strings.ToLower(p.Search))); ok {
 		p.redirect = "/incidents/" + url.PathEscape(found.ID)
@@ -58,40 +66,41 @@ func showLookup(p *page, r *http.Request, v *server.View) error {
 		return err
 	}
 	data.Pager, data.Verdicts.Now = newPager(r, q, data.total), p.Now
-	data.Unknown = data.total.Total == 0 && q.Site != "" && site == "" && api.SiteNamed(p.agents, q.Site) == ""
+	data.Unknown = !data.Found() && q.Site != "" && site == "" && api.SiteNamed(agents, q.Site) == ""
 	p.Title, p.Data = p.Search, data
 	return nil
 }
 
+// Found reports whether anything matched. What is no longer traced may still have an incident.
+func (r results) Found() bool { return r.total.Total+len(r.Verdicts.Rows) > 0 }
+
 // search returns the results of the first reading that has any.
 func search(ctx context.Context, v *server.View, q api.Query) (data results, err error) {
 	for _, r := range api.Readings(q) {
-		if data, err = find(ctx, v, r); err != nil || data.total.Total > 0 || r.ASN != 0 {
-			data.Asked = report.Asked(r.Query)
+		if data, err = find(ctx, v, r); err != nil || data.Found() {
+			data.Asked, data.Notes = report.Asked(r.Query), append(data.Notes, report.Reversed(q, r.Query))
 			return data, err
 		}
 	}
-	// What is no longer traced may still have an incident.
-	data = results{Asked: report.Asked(q)}
-	if q.Site == "" {
-		data.Verdicts = newTable(v.Now, v.Verdicts, func(found *verdict.Verdict) bool { return report.Mentions(found, q) })
-	}
-	return data, nil
+	return results{Asked: report.Asked(q)}, nil
 }
 
 func find(ctx context.Context, v *server.View, r api.Reading) (results, error) {
+	all := func(*verdict.Verdict) bool { return true }
 	if r.Links {
 		links, err := v.Links(ctx, r.Query)
 		return results{
-			Links: links.Links, total: links.Page,
-			Verdicts: newTable(v.Now, v.Verdicts, func(found *verdict.Verdict) bool { return report.Touches(&links, found, r.Query) }),
+			Links: links.Links, total: links.Page, Verdicts: newTable(v.Now, links.Incidents, all), Health: links.Health, Summary: report.LinksHealth(&links),
 		}, err
 	}
 	paths, err := v.Paths(ctx, r.Query)
 	data := results{
-		Paths: &paths, total: paths.Page, Moves: moves(paths.Links, v.Now),
-		Verdicts: newTable(v.Now, paths.Incidents, func(*verdict.Verdict) bool { return true }),
+		Paths: &paths, total: paths.Page, Moves: moves(paths.Links, v.Now), Verdicts: newTable(v.Now, paths.Incidents, all),
+		Health: paths.Health, Summary: report.Health(&paths), Notes: []string{report.SharedGateway(r.Query, &paths)},
 	}
+	data.Nearby = newTable(v.Now, v.Verdicts, func(other *verdict.Verdict) bool {
+		return slices.Contains(paths.RepliesMayCross, other.ID) || slices.Contains(paths.MayCross, other.ID)
+	})
 	picture := draw.Picture{Hops: paths.Hops}
 	picture.Add(paths.Flows)
 	for _, v := range data.Verdicts.Rows {

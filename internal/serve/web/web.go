@@ -9,13 +9,10 @@ import (
 	"encoding/base64"
 	"errors"
 	"html/template"
-	"maps"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
-	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
@@ -58,29 +55,34 @@ type page struct {
 	// Through is how far the evidence goes. Silent is set once that is too long ago for an all clear, and Blind once reads are refused.
 	Now, Through  clock.Time
 	Silent, Blind bool
-	// SitesBehind have been silent for a minute, and SitesQuiet for some seconds.
-	SitesBehind, SitesQuiet []string
+	// Network has its health, and the sites that show nothing of it.
+	Network api.Answer
 
-	agents   []api.Agent
 	redirect string
 }
 
-// A page stops being green once the evidence is silentAfter old. With the wait for its next update that is within report.SilentAfter.
+// A page stops being green once the evidence is silentAfter old. With the wait for its next update that is within api.SilentAfter.
 const silentAfter = 6 * time.Second
 
-func (p *page) describe(v *server.View, agents []api.Agent) {
-	p.Now, p.Through, p.SitesBehind, p.agents = v.Now, v.EvidenceThrough(), v.Answer(v.Now).SitesBehind, agents
-	p.Blind = v.Fresh() != nil
+func (p *page) describe(v *server.View) {
+	p.Now, p.Through, p.Network, p.Blind = v.Now, v.EvidenceThrough(), v.Network(), v.Fresh() != nil
 	p.Silent = p.Blind || p.Now.Sub(p.Through) > silentAfter
-	newest := map[string]clock.Time{}
-	for _, a := range agents {
-		newest[a.Site] = max(newest[a.Site], a.Newest)
+}
+
+// SitesBehind returns those that have been silent for a minute.
+func (p *page) SitesBehind() []string {
+	return report.SilentSites(p.Network.SitesBehind, p.Network.SitesBlind)
+}
+
+// Tone is the class of a headline about something of the given health. Only this makes one green.
+func (p *page) Tone(h api.Health) string {
+	switch {
+	case h == api.Healthy && !p.Silent:
+		return "cleared"
+	case h == api.Faulty:
+		return "named"
 	}
-	for _, site := range slices.Sorted(maps.Keys(newest)) {
-		if age := p.Now.Sub(newest[site]); age > report.SilentAfter && age <= state.StaleAfter {
-			p.SitesQuiet = append(p.SitesQuiet, site)
-		}
-	}
+	return "undetermined"
 }
 
 // Aging reports whether an all clear must lapse early, should no update come.
@@ -101,6 +103,7 @@ func Mount(node *server.Node) {
 	}{
 		{"/{$}", "Incidents", true, showIncidents},
 		{"/incidents/{id}", "Incidents", true, showIncident},
+		{"/incidents/{id}/affected", "Incidents", false, showAffected},
 		{"/lookup", "Look up", false, showLookup},
 		{"/history", "History", false, showHistory},
 		{"/coverage", "Coverage", false, showCoverage},
@@ -110,7 +113,7 @@ func Mount(node *server.Node) {
 			p := &page{Tab: route.tab, Title: route.tab, Node: node.Addr(), Now: clock.Now(), Search: r.FormValue("q")}
 			view, err := node.ReadAs(r.Context(), caller)
 			if err == nil {
-				p.describe(view, node.Agents())
+				p.describe(view)
 				err = route.fill(p, r, view)
 			}
 			refusal, refused := errors.AsType[*api.Error](err)
@@ -136,7 +139,7 @@ func Mount(node *server.Node) {
 		}
 		found, err := findVerdict(view, r.PathValue("id"))
 		if err == nil {
-			send(w, http.StatusOK, "text/plain", []byte(report.Ticket(&api.Found{Verdict: found, Dropped: view.Dropped(&found)})))
+			send(w, http.StatusOK, "text/plain", []byte(report.Ticket(new(view.Found(found)))))
 		}
 		return err
 	})

@@ -221,7 +221,7 @@ func TestHistoryHasEachIncidentOnceAndCanBeSearched(t *testing.T) {
 			t.Errorf("%q found %q", search, got)
 		}
 	}
-	body := render(t, &page{Template: "history", Data: listing[*pastIncident]{Items: pastIncidents(changes, nil, changes[2:3], mentioning(""))}}).Body.String()
+	body := render(t, &page{Template: "history", Data: history{listing: listing[*pastIncident]{Items: pastIncidents(changes, nil, changes[2:3], mentioning(""))}}}).Body.String()
 	for _, text := range []string{">80 s", "still undetermined", "no longer followed"} {
 		if !strings.Contains(body, text) {
 			t.Errorf("the history lacks %q", text)
@@ -272,7 +272,7 @@ func TestManyIncidentsLeadWithWhomToCall(t *testing.T) {
 	for i := range 200 {
 		verdicts = append(verdicts, fault(i, p.Now))
 	}
-	p.listIncidents(verdicts, 240)
+	p.listIncidents(verdicts, 240, nil)
 	body := render(t, p).Body.String()
 	if rows, cards := strings.Count(body, `class="id"`), strings.Count(body, `class="call"`); rows != 200 || cards != maxCalls {
 		t.Errorf("%d rows and %d cards", rows, cards)

@@ -127,9 +127,14 @@ func (b *builder) add(f verdict.FlowEvidence) {
 			key = "beyond " + b.heads[addr].String()
 		}
 	}
+	// A marked destination stands apart from its neighbours behind the same router, which may be well.
+	ends := key
+	if slices.ContainsFunc(b.Places, func(p verdict.Place) bool { return marksEnd(p, f) }) {
+		ends = "marked " + key
+	}
 	chain := make([]*Node, len(f.Path)+2)
 	chain[0] = b.node("site "+f.Site, Site, f.Site)
-	chain[len(chain)-1] = b.node(key, Targets, f.Dst.Addr().String())
+	chain[len(chain)-1] = b.node(ends, Targets, f.Dst.Addr().String())
 	for i, addr := range slices.Backward(f.Path) {
 		if addr.IsValid() {
 			key = b.heads[addr].String()
@@ -164,10 +169,14 @@ func (b *builder) mark(place verdict.Place, f verdict.FlowEvidence, chain []*Nod
 			b.edge(chain[i], n).Marked = true
 		}
 	}
-	if slices.ContainsFunc(place.Prefixes, func(p netip.Prefix) bool { return p.Contains(f.Dst.Addr()) }) {
+	if marksEnd(place, f) {
 		chain[len(chain)-1].Marked = true
 		chain[0].Marked = chain[0].Marked || slices.Contains(place.Sites, f.Site)
 	}
+}
+
+func marksEnd(place verdict.Place, f verdict.FlowEvidence) bool {
+	return slices.ContainsFunc(place.Prefixes, func(p netip.Prefix) bool { return p.Contains(f.Dst.Addr()) })
 }
 
 func (b *builder) hop(key string, addr netip.Addr) *Node {

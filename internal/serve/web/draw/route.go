@@ -2,7 +2,6 @@ package draw
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -38,7 +37,7 @@ func (p *Picture) Route() []Stop {
 				s := &stops[i+1]
 				s.Marked, s.Into = s.Marked || named, s.Into || named && stops[i].Marked && len(place.Routers) == 0
 			}
-			if slices.ContainsFunc(place.Prefixes, func(p netip.Prefix) bool { return p.Contains(f.Dst.Addr()) }) {
+			if marksEnd(place, f) {
 				stops[len(stops)-1].Marked, stops[0].Marked = true, slices.Contains(place.Sites, f.Site)
 			}
 		}

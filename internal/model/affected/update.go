@@ -1,0 +1,137 @@
+package affected
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+)
+
+const (
+	// A name that changes within narrowsFor of the first is the same fault placed better, so what the wider place held is dropped.
+	narrowsFor = 30 * time.Second
+	// updateBytes keeps an update well within a log entry.
+	updateBytes = 1 << 20
+)
+
+// Places returns the places, named or suspected, through which traffic meets the verdict's fault.
+func Places(v *verdict.Verdict) []verdict.Place {
+	return slices.DeleteFunc(append([]verdict.Place{v.Place}, v.Candidates...), func(p verdict.Place) bool {
+		return len(p.Links)+len(p.Routers)+len(p.Sites)+len(p.Prefixes) == 0
+	})
+}
+
+// digest leaves out the ends of a place that is only ends, since those change with every sample.
+func digest(v *verdict.Verdict) uint64 {
+	sum := xxhash.New()
+	for _, p := range Places(v) {
+		fmt.Fprint(sum, p.Scope, p.Links, p.Routers)
+	}
+	return sum.Sum64()
+}
+
+// Covers reports whether the record has been surveyed for the verdict's present places.
+func (r *Record) Covers(v *verdict.Verdict) bool { return r != nil && r.Places == digest(v) }
+
+// AtHosts reports whether the verdict names or suspects only destinations. It lists those itself, so no survey adds any.
+func AtHosts(v *verdict.Verdict) bool {
+	places := Places(v)
+	return len(places) > 0 && !slices.ContainsFunc(places, func(p verdict.Place) bool { return p.Scope != verdict.ScopeDestination })
+}
+
+// Untraceable reports whether the verdict may hurt traffic that the map cannot point to: it lies on a way back,
+// or has no name, so that only a sample of the flows that suffer shows where it is.
+func Untraceable(v *verdict.Verdict) bool {
+	e := v.Evidence
+	traced := slices.ContainsFunc(Places(v), func(p verdict.Place) bool { return len(p.Links)+len(p.Routers) > 0 })
+	switch {
+	case e == nil:
+		return !traced && !AtHosts(v)
+	case AtHosts(v):
+		return e.PrefixCount > len(e.Prefixes) && len(e.Prefixes) > 1
+	case traced && (v.State != verdict.Undetermined || v.KeepsPlace()):
+		return e.BetweenSites || e.Echoed
+	}
+	return max(e.PrefixCount, len(e.Prefixes)) > 1
+}
+
+// Update is one step in the growth of a verdict's record. Its Blocks are added to those stored, and the rest replaces what was.
+type Update struct {
+	ID string
+	// After is the Revision of the record that it was made for. It applies to no other.
+	After uint64
+	// Afresh drops the stored blocks.
+	Afresh bool
+	Record
+}
+
+// Revision tells a record from its earlier versions. It is 0 for none.
+func (r *Record) Revision() uint64 {
+	if r == nil {
+		return 0
+	}
+	return r.Updates
+}
+
+// Updates returns the steps that bring a record up to a survey of the verdict, or none if that shows nothing new. It uses up found.
+func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) (updates []Update) {
+	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: Untraceable(v)}}
+	next.Afresh = old == nil || next.Named && !old.Covers(v) && (!old.Named || now.Sub(old.Began) < narrowsFor)
+	if next.Afresh {
+		old = nil
+	} else {
+		// What a name has shown outweighs the doubts from before it, and from a time without it.
+		switch {
+		case old.Named && !next.Named:
+			next.Partial = old.Partial
+		case old.Named == next.Named:
+			next.Partial = next.Partial || old.Partial
+		}
+		next.Named, next.Began = next.Named || old.Named, old.Began
+	}
+	blocks := found.absorb(old)
+	if old != nil && blocks == nil && old.Places == next.Places && old.Partial == next.Partial && old.Named == next.Named {
+		return nil
+	}
+	next.Summary = found.Summary()
+	for size := 0; len(blocks) > 0; blocks = blocks[1:] {
+		if size += len(blocks[0].Data); size > updateBytes && next.Blocks != nil {
+			// Until the last step the record covers no place, so nobody takes it for whole.
+			step := next
+			step.Places = 0
+			updates, size = append(updates, step), len(blocks[0].Data)
+			next.After, next.Afresh, next.Blocks = next.After+1, false, nil
+		}
+		next.Blocks = append(next.Blocks, blocks[0])
+	}
+	return append(updates, next)
+}
+
+// Apply returns the record after the update, or nil if the update was made for another version.
+func (u *Update) Apply(old *Record) *Record {
+	if u.After != old.Revision() {
+		return nil
+	}
+	next := u.Record
+	if next.Updates = u.After + 1; old != nil && !u.Afresh {
+		next.Blocks = slices.Concat(old.Blocks, u.Blocks)
+	}
+	return &next
+}
+
+// Concerns reports whether a verdict, with its record, is known to hurt the site's traffic to the prefix. Either may be unset, for any.
+func Concerns(v *verdict.Verdict, r *Record, site string, prefix netip.Prefix) bool {
+	places := v.Whereabouts()
+	if !r.Covers(v) {
+		places = v.Concerned()
+	}
+	return r.Holds(site, prefix) || slices.ContainsFunc(places, func(p verdict.Place) bool {
+		return len(p.Sites)+len(p.Prefixes) > 0 && (site == "" || slices.Contains(p.Sites, site)) &&
+			(!prefix.IsValid() || slices.ContainsFunc(p.Prefixes, prefix.Overlaps))
+	})
+}

@@ -1,0 +1,35 @@
+package web
+
+import (
+	"net/http"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/serve/server"
+)
+
+const rowsPerPage = 200
+
+type affectedRows struct {
+	ID string
+	api.AffectedPage
+	Pager pager
+}
+
+func showAffected(p *page, r *http.Request, v *server.View) error {
+	q, err := paging(r, rowsPerPage)
+	if err != nil {
+		return err
+	}
+	found, err := findVerdict(v, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	if guess := api.GuessQuery(p.Search); guess.Addr.IsValid() {
+		q.Prefix, err = api.ParsePrefix(guess.Addr.String())
+	} else {
+		q.Prefix, q.Site = guess.Prefix, guess.Site
+	}
+	rows := v.AffectedBy(&found, q)
+	p.Template, p.Title, p.Data = "affected", "What "+found.ID+" hurt", affectedRows{found.ID, rows, newPager(r, q, rows.Page)}
+	return err
+}
