@@ -19,6 +19,8 @@ func (s *State) Snapshot() func(io.Writer) error {
 		shared[name], bare.Digests = agent.Digests, nil
 		lean.Agents[name] = &bare
 	}
+	affected := s.Affected
+	lean.Affected = nil
 	var frozen bytes.Buffer
 	err := gob.NewEncoder(&frozen).Encode(&lean)
 	return func(w io.Writer) error {
@@ -29,6 +31,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		for name, agent := range whole.Agents {
 			agent.Digests = shared[name]
 		}
+		whole.Affected = affected
 		return gob.NewEncoder(w).Encode(&whole)
 	}
 }

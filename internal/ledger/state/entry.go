@@ -30,6 +30,7 @@ const (
 	kindTier
 	kindCommand
 	kindImportCharge
+	kindAffected
 )
 
 // ErrNewerEntry means that a later version of the program wrote an entry. A

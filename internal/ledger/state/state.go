@@ -8,6 +8,7 @@ package state
 import (
 	"time"
 
+	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -48,6 +49,8 @@ type data struct {
 	Changes    []verdict.Verdict
 	// Past holds the verdicts that have left the answer, oldest first.
 	Past []verdict.Verdict
+	// Affected holds what each incident has hurt, by id. It is replaced, never changed.
+	Affected map[string]*affected.Record
 
 	Settings map[api.Setting]Setting
 	// Uploads are those of earlier releases.
@@ -169,6 +172,8 @@ func (s *State) applyBody(entry []byte) (out Outcome) {
 		out.Work.Tier = body
 	case kindImportCharge:
 		out = s.applyImportCharge(body)
+	case kindAffected:
+		out = s.applyAffected(body)
 	case kindCommand:
 		out = s.applyCommand(body)
 	default:

@@ -222,7 +222,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// The jobs outlive ctx, to carry the node through handing over its leadership.
 	jobCtx, stopJobs := context.WithCancel(context.WithoutCancel(ctx))
 	var jobs sync.WaitGroup
-	for _, job := range []func(context.Context){n.hostShards, n.tick, n.noteTime, n.catchUp, n.saveCheckpoints, n.scrubSlowly, n.offerNetworks, n.doubtLists, n.warnOfExpiry, n.salvage} {
+	for _, job := range []func(context.Context){n.hostShards, n.tick, n.noteTime, n.catchUp, n.saveCheckpoints, n.scrubSlowly, n.offerNetworks, n.doubtLists, n.surveyIncidents, n.warnOfExpiry, n.salvage} {
 		jobs.Go(func() { job(jobCtx) })
 	}
 	n.log.Info("serving", "url", n.config.Credential.Scheme()+"://"+n.Addr(), "data", n.config.Ledger.Dir)
