@@ -28,8 +28,11 @@ type Orphan struct {
 	Incarnation uint64
 	Arrived     clock.Time
 	Probes      evidence.Probes
-	// Replies stands for Probes.RTTs in a sum.
+	// Replies stands for Probes.RTTs in a sum, which covers the Span before its time.
 	Replies uint32
+	Span    time.Duration
+	// Everywhere is set if every shard was given it, since its agent had stated no site yet.
+	Everywhere bool
 }
 
 // start is one incarnation of an agent.
@@ -50,7 +53,7 @@ func (s *Shard) Add(b *evidence.Batch, offset time.Duration, route Route) {
 	}
 	before := s.planner.Incarnation(b.ID.Agent)
 	s.tryPlanner(func() { s.planner.Observe(b, offset) })
-	s.topo.Retrace(func() { s.addLive(b, offset, before) })
+	s.topo.Retrace(func() { s.addLive(b, offset, route, before) })
 }
 
 // AddEncoded is Add for a batch as it is sent.
@@ -84,16 +87,21 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 	}
 	s.addTraces(b, &refs, offset)
 	s.addTraces(b, &guests, offset)
+	// Files may be imported in any order, but analyze sorts them.
+	add := s.tally.AddProbes
+	if s.tally.KeepRecorded {
+		add = s.tally.AddInOrder
+	}
 	for i := range b.Probes {
 		p := &b.Probes[i]
 		if id := refs.Get(p.Flow); id != 0 {
-			s.tally.AddProbes(s.topo.Flows[id].Agent, id, p, p.Time.Add(offset))
+			add(s.topo.Flows[id].Agent, id, p, p.Time.Add(offset))
 		}
 	}
 }
 
 // addLive is told which start of the agent took orders before the batch.
-func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, before uint64) {
+func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, route Route, before uint64) {
 	agent := s.topo.AddAgent(b.ID.Agent, SiteOf(b))
 	s.noteLateness(agent, b, offset)
 	s.noteNumber(agent, b)
@@ -113,17 +121,17 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, before uint64) 
 	for i := range b.Probes {
 		s.ids = append(s.ids, refs.Get(b.Probes[i].Flow))
 	}
-	room := -1
+	room, inOrder := -1, s.inOrder(agent, b.ID)
 	for i, id := range s.ids {
-		if p := &b.Probes[i]; id != 0 {
+		switch p := &b.Probes[i]; {
+		case id != 0 && inOrder:
+			s.tally.AddInOrder(agent, id, p, p.Time.Add(offset))
+		case id != 0:
 			s.tally.AddProbes(agent, id, p, p.Time.Add(offset))
-		} else if room = s.orphanRoom(room); len(s.Waiting) < maxOrphans && len(p.RTTs) <= room {
-			room -= len(p.RTTs)
-			o := Orphan{Agent: agent, Incarnation: b.ID.Incarnation, Probes: *p}
-			o.Probes.Time, o.Probes.RTTs = p.Time.Add(offset), slices.Clone(p.RTTs)
-			s.Waiting = append(s.Waiting, o)
-		} else {
-			s.sum(agent, b.ID.Incarnation, p, p.Time.Add(offset), 0)
+		default:
+			o := Orphan{Agent: agent, Incarnation: b.ID.Incarnation, Probes: *p, Everywhere: route == Everywhere}
+			o.Probes.Time = p.Time.Add(offset)
+			room = s.await(o, s.orphanRoom(room))
 		}
 	}
 	for _, ref := range b.Retired {
@@ -131,6 +139,17 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, before uint64) 
 			s.topo.RetireName(id, b.ID.Incarnation, ref)
 		}
 	}
+}
+
+// await has a result wait for its definition, whole if there is room for its replies. It returns the room that is left.
+func (s *Shard) await(o Orphan, room int) int {
+	if len(s.Waiting) >= maxOrphans || len(o.Probes.RTTs) > room {
+		s.sum(&o)
+		return room
+	}
+	o.Probes.RTTs = slices.Clone(o.Probes.RTTs)
+	s.Waiting = append(s.Waiting, o)
+	return room - len(o.Probes.RTTs)
 }
 
 // orphanRoom returns how many more replies may wait, unless that is known and not negative.
@@ -169,16 +188,22 @@ func (s *Shard) addTraces(b *evidence.Batch, refs *topo.Refs, offset time.Durati
 func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
 	s.summed = nil
 	sums := len(s.Sums)
-	overdue = s.settle(&s.Sums, now, func(id topo.FlowID, o *Orphan) { s.tally.AddSum(o.Agent, id, &o.Probes, o.Replies) },
-		func(i int, _ *Orphan) bool { return sums-i <= maxLateSums })
+	overdue = s.settle(&s.Sums, now, func(id topo.FlowID, o *Orphan) { s.tally.AddSum(o.Agent, id, &o.Probes, o.Replies, o.Span) },
+		func(i int, o *Orphan) bool {
+			if sums-i > maxLateSums {
+				s.giveUp(o)
+			}
+			return sums-i <= maxLateSums
+		})
 	return append(overdue, s.settle(&s.Waiting, now, func(id topo.FlowID, o *Orphan) { s.tally.AddProbes(o.Agent, id, &o.Probes, o.Probes.Time) },
 		func(_ int, o *Orphan) bool {
-			s.sum(o.Agent, o.Incarnation, &o.Probes, o.Probes.Time, o.Arrived)
+			s.sum(o)
 			return false
 		})...)
 }
 
 // settle asks stays about each that has waited for orphanWait, if its definition may be in a missing batch.
+// One that does not stay is for it to sum up or give up.
 func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID, *Orphan), stays func(i int, o *Orphan) bool) (overdue []start) {
 	waiting := *orphans
 	for i := len(waiting) - 1; i >= 0 && waiting[i].Arrived == 0; i-- {
@@ -195,7 +220,9 @@ func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID
 		}
 		waited, who := now.Sub(o.Arrived), start{s.topo.Agents[o.Agent].Name, o.Incarnation}
 		if waited > orphanWait {
-			if run := s.Shelf.Starts[who]; waited <= backlogWait && run.lacks() && stays(i, o) {
+			if run := s.Shelf.Starts[who]; waited > backlogWait || !run.lacks() {
+				s.giveUp(o)
+			} else if stays(i, o) {
 				kept = append(kept, *o)
 			}
 			continue

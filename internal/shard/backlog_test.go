@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
@@ -146,20 +145,25 @@ func TestNothingIsKeptForAnAgentThatIsBackOrLongGone(t *testing.T) {
 	}
 }
 
-// A flow's earlier path is shelved for a day. After that its backlog finds only the present one.
-func TestKnownABacklogAfterADayMissesThePathThatItTook(t *testing.T) {
-	returnsAfter := func(away time.Duration) error {
+// A flow's earlier path is shelved for a day. After that nothing tells which path its backlog took.
+func TestABacklogAfterADayIsUnplacedAndNotOnThePresentPath(t *testing.T) {
+	elsewhere := netip.MustParseAddr("100.64.2.1")
+	returnsAfter := func(away time.Duration) *absence {
 		a := newAbsence(t)
 		a.wait(away, 2*time.Minute, func() {})
 		moved := *a.first
 		moved.Traces = []evidence.Trace{{Time: a.now, Reached: true, Hops: slices.Clone(a.first.Traces[0].Hops)}}
-		moved.Traces[0].Hops[1].Addr = netip.MustParseAddr("100.64.2.1")
+		moved.Traces[0].Hops[1].Addr = elsewhere
 		a.Add(&moved, 0, 1)
 		a.backlog()
-		return a.miscount()
+		return a
 	}
-	if err := returnsAfter(3 * time.Hour); err != nil {
-		t.Fatal(err)
+	a := returnsAfter(3 * time.Hour)
+	if a.check(); a.tally.Unplaced > 0 {
+		t.Errorf("%d are unplaced after three hours", a.tally.Unplaced)
 	}
-	knownbug.Shows(t, returnsAfter(keepShelved+time.Hour))
+	a = returnsAfter(keepShelved + time.Hour)
+	if wrong := a.totals(elsewhere, 0, 0); wrong != nil || a.Cut(a.now).Unplaced != a.owed {
+		t.Errorf("%v; %d of %d are unplaced", wrong, a.tally.Unplaced, a.owed)
+	}
 }

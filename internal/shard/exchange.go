@@ -21,6 +21,8 @@ type Report struct {
 	Now clock.Time
 	// Results counts all that the shard has been given. A batch for several shards is counted by the first.
 	Results uint64
+	// Probes and Unplaced are as in tally.State.
+	Probes, Unplaced uint64
 	// Sites are its own, each with the time of its newest evidence.
 	Sites []topo.Site
 	// Flows counts those that are being probed, and Policed those across each policed place.

@@ -25,6 +25,8 @@ type Run struct {
 	First, Last, Missing uint64
 	// Heard is when a batch last came, Changed when Missing last did, and Doubted when a batch first came after that.
 	Heard, Changed, Doubted clock.Time
+	// Began is when the first came.
+	Began clock.Time
 	// Restated is the batch in which it last began to restate its paths, and Open counts those missing after that.
 	Restated, Open uint64
 	// Restating is set while the rest of those paths may be to come.
@@ -41,7 +43,7 @@ func (r Run) take(b *evidence.Batch, restates bool, now clock.Time) Run {
 	seq := b.ID.Seq
 	switch r.Heard = now; {
 	case r.Last == 0:
-		return Run{First: seq, Last: seq, Heard: now}
+		return Run{First: seq, Last: seq, Heard: now, Began: now}
 	case seq < r.First:
 		skipped := r.First - seq - 1
 		if r.First, r.Missing, r.Changed = seq, r.Missing+skipped, now; r.Restated == 0 {
@@ -108,12 +110,25 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) {
 	s.Shelf.Starts[who] = run
 }
 
-// lacksBatches reports whether batches about a flow may be missing, or were until lately. Only a live agent's numbers can rule that out,
-// and not for the end of an earlier start.
+// awaits reports whether a start's batches may have overtaken others that can still come. Numbers show that within
+// a start. The spool of an earlier one has no known end, and is awaited for as long as the agent is behind.
+func (s *Shard) awaits(agent topo.AgentID, run *Run) bool {
+	now := s.tally.Now
+	return run.lacks() && now.Sub(max(run.Began, run.Changed)) < lostAfter || s.behind(agent) && now.Sub(run.Began) < caughtUpAfter
+}
+
+// inOrder reports whether a batch has overtaken no other.
+func (s *Shard) inOrder(agent topo.AgentID, id evidence.BatchID) bool {
+	run := s.Shelf.Starts[start{id.Agent, id.Incarnation}]
+	return !s.awaits(agent, &run)
+}
+
+// lacksBatches reports whether batches about a flow may be missing, or were until lately. Only a live agent's numbers can rule that out.
 func (s *Shard) lacksBatches(id topo.FlowID) bool {
 	f := &s.topo.Flows[id]
 	run, known := s.Shelf.Starts[start{s.topo.Agents[f.Agent].Name, f.Incarnation}]
-	return !known || len(s.topo.Former[id]) > 0 || run.lacks() || s.tally.Now.Sub(run.Changed) <= lateAfter
+	return !known || s.awaits(f.Agent, &run) || s.tally.Now.Sub(run.Changed) <= lateAfter ||
+		len(s.topo.Former[id]) > 0 && s.tally.Now.Sub(run.Began) <= lateAfter
 }
 
 // noteMissing takes the agents whose batches are missing to be behind.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
@@ -94,15 +93,18 @@ func TestResultsThatOvertakeTheirDefinitionAllCount(t *testing.T) {
 	}
 }
 
-func TestResultsCountThoughTooManyFlowsAwaitTheirDefinitions(t *testing.T) {
-	a, wrong := overtake(t, maxOrphans+maxSums+1)
+func TestResultsAreUnplacedIfTooManyFlowsAwaitTheirDefinitions(t *testing.T) {
+	const others = maxOrphans + maxSums + 1
+	a, _ := overtake(t, others)
 	if len(a.Sums) != maxSums {
 		t.Errorf("%d sums wait", len(a.Sums))
 	}
 	if a.wait(2*orphanWait, orphanWait, func() {}); len(a.Sums) > 0 {
 		t.Errorf("%d sums wait for ever", len(a.Sums))
 	}
-	knownbug.Shows(t, wrong)
+	if wrong := a.totals(a.first.Traces[0].Hops[1].Addr, 0, 0); wrong != nil || a.tally.Unplaced != others+3*2*maxOrphans {
+		t.Errorf("%v; %d are unplaced", wrong, a.tally.Unplaced)
+	}
 }
 
 // definedLate sends a flow's results for a minute, and its definition in a batch of that number after a wait.
@@ -137,8 +139,8 @@ func TestResultsCountThoughTheirDefinitionIsLongInABacklog(t *testing.T) {
 func TestResultsDoNotWaitForEverForAMissingBatch(t *testing.T) {
 	a := newAbsence(t)
 	a.send(5, evidence.Batch{Probes: []evidence.Probes{{Flow: 1, Time: a.now, Sent: 1}}})
-	if a.wait(time.Hour, 30*time.Second, func() {}); len(a.Waiting)+len(a.Sums) > 0 {
-		t.Errorf("%d results and %d sums still wait", len(a.Waiting), len(a.Sums))
+	if a.wait(time.Hour, 30*time.Second, func() {}); len(a.Waiting)+len(a.Sums) > 0 || a.tally.Unplaced != 1 {
+		t.Errorf("%d results and %d sums still wait, and %d are unplaced", len(a.Waiting), len(a.Sums), a.tally.Unplaced)
 	}
 }
 

@@ -57,8 +57,9 @@ type Shard struct {
 	crash string
 	// mirrored is built from Mirrors when it is needed.
 	mirrored map[mirrorKey]mirrorRun
-	// summed is built from Sums likewise.
-	summed map[sumKey]int
+	// summed is built from Sums likewise, and shelved from the shelf.
+	summed  map[sumKey]int
+	shelved map[owned][]FlowName
 	// These are scratch space.
 	batch evidence.Batch
 	ids   []topo.FlowID
@@ -116,7 +117,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	overdue = append(overdue, s.markUnsure()...)
 	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)
 
-	r := &Report{Now: s.tally.Now, Results: s.Results, Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}
+	r := &Report{Now: s.tally.Now, Results: s.Results, Probes: s.tally.Probes, Unplaced: s.tally.Unplaced, Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}
 	r.Report, s.Mirrors, s.mirrored = s.desk.Report(), nil, nil
 	r.Flows, r.Policed, r.Errands, s.desk.Errands = s.desk.Rates.Flows, s.desk.Counted, s.desk.Errands, nil
 	for _, site := range s.topo.Sites[1:] {

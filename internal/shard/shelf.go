@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -96,17 +97,17 @@ func (s *Shard) noteLateness(agent topo.AgentID, b *evidence.Batch, offset time.
 // shelve is given each flow that is about to leave the map.
 func (s *Shard) shelve(id topo.FlowID) {
 	f := &s.topo.Flows[id]
-	name := FlowName{s.topo.Agents[f.Agent].Name, f.Incarnation, f.Ref}
-	if f.Guest || f.Loose || f.Traced == 0 || s.topo.Refs(f.Agent, f.Incarnation).Get(f.Ref) != id || len(s.Shelf.Flows) >= maxShelved {
+	agent, names := s.topo.Agents[f.Agent].Name, s.topo.Names(id)
+	if f.Guest || f.Loose || f.Recorded || f.Traced == 0 || len(s.Shelf.Flows)+len(names) > maxShelved {
 		return
 	}
 	if s.silent(f.Agent) {
-		s.setBehind(name.Agent)
-	} else if s.Shelf.Behind[name.Agent] == 0 {
+		s.setBehind(agent)
+	} else if s.Shelf.Behind[agent] == 0 {
 		return
 	}
 	kept := Shelved{
-		Tuple: f.Tuple, Retired: f.Retired, Answered: s.tally.Flows[id].Answered, Reached: f.Path.Reached,
+		Tuple: f.Tuple, Answered: s.tally.Flows[id].Answered, Reached: f.Path.Reached,
 		Traced: f.Traced, At: s.tally.Now, Scattered: f.Path.Scattered,
 		Since: f.Since, Delay: s.tally.Flows[id].Delay, Echoes: f.Path.Echoes(),
 	}
@@ -117,7 +118,33 @@ func (s *Shard) shelve(id topo.FlowID) {
 	if s.Shelf.Flows == nil {
 		s.Shelf.Flows = map[FlowName]Shelved{}
 	}
-	s.Shelf.Flows[name] = kept
+	for _, name := range names {
+		kept.Retired = name.Retired
+		s.Shelf.Flows[FlowName{agent, name.Incarnation, name.Ref}] = kept
+	}
+	s.shelved = nil
+}
+
+// owned is a flow's lasting name.
+type owned struct {
+	agent string
+	tuple topo.Tuple
+}
+
+// shelvedAs returns the names under which a flow may be on the shelf, the last traced first.
+func (s *Shard) shelvedAs(flow owned) []FlowName {
+	if s.shelved == nil {
+		s.shelved = make(map[owned][]FlowName, len(s.Shelf.Flows))
+		for name, f := range s.Shelf.Flows {
+			key := owned{name.Agent, f.Tuple}
+			s.shelved[key] = append(s.shelved[key], name)
+		}
+	}
+	names := s.shelved[flow]
+	slices.SortFunc(names, func(a, b FlowName) int {
+		return cmp.Or(cmp.Compare(s.Shelf.Flows[b].Traced, s.Shelf.Flows[a].Traced), cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(a.Ref, b.Ref))
+	})
+	return names
 }
 
 func (s *Shard) earlierPaths(id topo.FlowID) (paths []ShelvedPath) {
@@ -141,35 +168,40 @@ func (s *Shard) earlierPaths(id topo.FlowID) (paths []ShelvedPath) {
 	return paths
 }
 
-// unshelve puts back the flows that a batch names.
+// unshelve puts back the flows that a batch names, or defines again.
 func (s *Shard) unshelve(agent topo.AgentID, b *evidence.Batch) {
 	if len(s.Shelf.Flows) == 0 || s.Shelf.Behind[b.ID.Agent] == 0 {
 		return
 	}
 	before := len(s.Shelf.Flows)
+	named := func(ref evidence.Ref) { s.putBack(agent, FlowName{b.ID.Agent, b.ID.Incarnation, ref}) }
 	for i := range b.Flows {
-		s.putBack(agent, b.ID, b.Flows[i].Ref)
+		named(b.Flows[i].Ref)
 	}
 	for i := range b.Traces {
-		s.putBack(agent, b.ID, b.Traces[i].Flow)
+		named(b.Traces[i].Flow)
 	}
 	for i := range b.Probes {
-		s.putBack(agent, b.ID, b.Probes[i].Flow)
+		named(b.Probes[i].Flow)
 	}
 	// The paths may have changed since.
 	if len(s.Shelf.Flows) < before {
 		s.tryPlanner(func() { s.planner.Restate(b.ID.Agent, b.ID.Incarnation) })
 	}
+	for i := range b.Flows {
+		for _, name := range s.shelvedAs(owned{b.ID.Agent, topo.TupleOf(b.Flows[i].Flow)}) {
+			s.putBack(agent, name)
+		}
+	}
 }
 
-func (s *Shard) putBack(agent topo.AgentID, from evidence.BatchID, ref evidence.Ref) {
-	name := FlowName{from.Agent, from.Incarnation, ref}
+func (s *Shard) putBack(agent topo.AgentID, name FlowName) {
 	kept, found := s.Shelf.Flows[name]
 	if !found {
 		return
 	}
 	delete(s.Shelf.Flows, name)
-	id := s.topo.Recall(agent, topo.Name{Incarnation: from.Incarnation, Ref: ref, Retired: kept.Retired}, kept.Tuple)
+	id := s.topo.Recall(agent, topo.Name{Incarnation: name.Incarnation, Ref: name.Ref, Retired: kept.Retired}, kept.Tuple)
 	if id == 0 {
 		return
 	}
@@ -215,6 +247,7 @@ func (f *Shelved) trace() *evidence.Trace {
 // tidyShelf drops what is old, and all that is kept for agents that have caught up.
 func (s *Shard) tidyShelf() {
 	s.tidyStarts()
+	s.shelved = nil
 	maps.DeleteFunc(s.Shelf.Behind, func(agent string, at clock.Time) bool {
 		since := s.tally.Now.Sub(at)
 		return since > keepShelved || since > caughtUpAfter && !s.silent(s.topo.FindAgent(agent))

@@ -13,7 +13,7 @@ import (
 // That takes room for each flow, whatever its rate.
 const (
 	maxSums = 1 << 18
-	// sumSpan bounds the time that one sum covers, since all of it goes to one path.
+	// sumSpan bounds the time that one sum covers, since it is unplaced if its flow moved in that time.
 	sumSpan = clock.Time(16 * time.Second)
 )
 
@@ -29,8 +29,9 @@ func (o *Orphan) sumKey() sumKey {
 	return sumKey{o.Agent, o.Probes.Flow, o.Incarnation, o.Probes.Time / sumSpan, o.Probes.OneWay}
 }
 
-// sum takes a result that arrived at some cut, or 0 for the next.
-func (s *Shard) sum(agent topo.AgentID, incarnation uint64, p *evidence.Probes, at, arrived clock.Time) {
+// sum takes a result that has no room to wait whole.
+func (s *Shard) sum(r *Orphan) {
+	p := &r.Probes
 	if p.TTL != 0 {
 		return // No total counts these.
 	}
@@ -40,16 +41,28 @@ func (s *Shard) sum(agent topo.AgentID, incarnation uint64, p *evidence.Probes, 
 			s.summed[s.Sums[i].sumKey()] = i
 		}
 	}
-	empty := Orphan{Agent: agent, Incarnation: incarnation, Arrived: arrived, Probes: evidence.Probes{Flow: p.Flow, Time: at, OneWay: p.OneWay}}
+	empty := *r
+	empty.Probes = evidence.Probes{Flow: p.Flow, Time: p.Time, OneWay: p.OneWay}
 	i, found := s.summed[empty.sumKey()]
 	if !found || s.Sums[i].Probes.Sent > math.MaxUint32-p.Sent {
 		if i = len(s.Sums); i == maxSums {
+			s.giveUp(r)
 			return
 		}
 		s.Sums, s.summed[empty.sumKey()] = append(s.Sums, empty), i
 	}
 	o, replies := &s.Sums[i], min(uint32(len(p.RTTs)), p.Sent)
+	first := min(o.Probes.Time.Add(-o.Span), p.Time)
+	o.Probes.Time = max(o.Probes.Time, p.Time)
+	o.Span = o.Probes.Time.Sub(first)
 	o.Probes.Sent += p.Sent
 	o.Probes.Arrived += max(replies, min(p.Arrived, p.Sent))
 	o.Replies += replies
+}
+
+// giveUp counts a result whose flow was never defined as unplaced. Of the shards that were all given it, only its site's does.
+func (s *Shard) giveUp(o *Orphan) {
+	if site := s.topo.Agents[o.Agent].Site; o.Probes.TTL == 0 && (!o.Everywhere || site != 0 && s.owns(s.topo.Sites[site].Name)) {
+		s.tally.Unplace(o.Probes.Sent)
+	}
 }

@@ -92,7 +92,7 @@ func (t *Tally) advance(f *Flow, to Second) {
 	for s := max(f.Newest/Stretch+1, to/Stretch-Slices+1); s <= to/Stretch; s++ {
 		t.wipe(f, coarseSlot(s*Stretch))
 	}
-	f.Newest = to
+	f.Newest, f.NewestNanos = to, 0
 }
 
 // restart sets aside what was measured up to and including the given second.

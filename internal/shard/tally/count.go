@@ -2,9 +2,9 @@ package tally
 
 import (
 	"cmp"
-	"math"
 	"runtime"
 	"slices"
+	"time"
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
@@ -47,6 +47,13 @@ func (t *Tally) warm(results []Result) {
 
 func (t *Tally) countResult(r *Result, rtts []float32) {
 	when, ok := t.dated(r.At)
+	if r.TTL == 0 && r.Agent != 0 {
+		if sent := t.Queue.sent(r); ok {
+			t.Probes += uint64(sent)
+		} else {
+			t.Unplace(sent)
+		}
+	}
 	if !ok {
 		return
 	}
@@ -79,8 +86,9 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 			c.Slow++
 		}
 	}
-	t.count(f, at, c)
-	t.Seen[r.Agent].mark(at)
+	if t.count(f, at, c); at == f.Newest {
+		f.NewestNanos = max(f.NewestNanos, uint32(when-at.Time()))
+	}
 	recent := SecondOf(t.Now)-at <= recentWithin
 	if recent {
 		f.Unrated += uint32(c.Sent)
@@ -114,10 +122,5 @@ func (t *Tally) owe(r *Result, when clock.Time, c Cell) {
 			lost = w.Sent - w.Arrived
 		}
 	}
-	if SecondOf(when) <= Second(f.PastUntil) && t.payPast(r.Flow, when, sent, lost) {
-		return
-	}
-	if f.Sent, f.Lost = f.Sent+sent, f.Lost+lost; f.Sent > math.MaxInt32 {
-		t.pay(r.Flow, &t.m.Flows[r.Flow].Path)
-	}
+	t.place(r.Flow, Share{when.Add(-time.Duration(r.SpanMs) * time.Millisecond), when, sent, lost}, !r.InOrder)
 }

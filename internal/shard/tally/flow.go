@@ -44,9 +44,11 @@ type Flow struct {
 	Unrated uint32
 	// Active is the second in which it was last defined, traced or found retired, by the cluster's clock.
 	Active uint32
-	// PastUntil is the last second of its entry in State.Pasts, or 0.
+	// PastUntil is the last second in which it may have had another path than the present one.
 	PastUntil uint32
-	Delay     Delay
+	// NewestNanos is how far into Newest the latest result was.
+	NewestNanos uint32
+	Delay       Delay
 	// Tried counts its probes until one is Answered.
 	Tried    uint8
 	Answered bool
@@ -56,6 +58,8 @@ type Flow struct {
 	Peer, Echo bool
 	// Retired is set once it was found to be.
 	Retired bool
+	// Journaled is set while it has an entry in State.Journals.
+	Journaled bool
 }
 
 // deadAfter probes without a reply show that a flow never worked.

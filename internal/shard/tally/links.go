@@ -1,6 +1,10 @@
 package tally
 
-import "hopscope/internal/shard/topo"
+import (
+	"math"
+
+	"hopscope/internal/shard/topo"
+)
 
 // RecentSeconds is about how far back a link's recent rates reach.
 const RecentSeconds = 30
@@ -17,14 +21,22 @@ type LinkCounts struct {
 	SentPerS, LostPerS float32
 }
 
-// pay adds what the flow owes to the links of a path.
+// mostOwed keeps what a flow owes from overflowing.
+const mostOwed = math.MaxInt32
+
+// pay adds all that the flow owes to the links of a path.
 func (t *Tally) pay(id topo.FlowID, path *topo.Path) {
 	f := &t.Flows[id]
-	t.credit(path.Links(), f.Sent, f.Lost)
+	t.credit(id, path.Links(), f.Sent, f.Lost)
 	f.Sent, f.Lost = 0, 0
+	t.closeJournal(id)
 }
 
-func (t *Tally) credit(links []topo.LinkID, sent, lost uint32) {
+// credit counts a flow's probes on a path. With no links they are unplaced.
+func (t *Tally) credit(id topo.FlowID, links []topo.LinkID, sent, lost uint32) {
+	if len(links) == 0 {
+		t.Unplaced += t.own(id, sent)
+	}
 	for _, l := range links {
 		t.Links[l].Sent += uint64(sent)
 		t.Links[l].Lost += uint64(lost)
@@ -32,10 +44,26 @@ func (t *Tally) credit(links []topo.LinkID, sent, lost uint32) {
 }
 
 // debit takes back a credit.
-func (t *Tally) debit(links []topo.LinkID, sent, lost uint32) {
+func (t *Tally) debit(id topo.FlowID, links []topo.LinkID, sent, lost uint32) {
+	if len(links) == 0 {
+		t.Unplaced = less(t.Unplaced, t.own(id, sent))
+	}
 	for _, l := range links {
 		t.Links[l] = Link{less(t.Links[l].Sent, uint64(sent)), less(t.Links[l].Lost, uint64(lost))}
 	}
+}
+
+// own leaves out the probes of a reverse path, which are another flow's replies.
+func (t *Tally) own(id topo.FlowID, sent uint32) uint64 {
+	if t.Flows[id].Echo {
+		return 0
+	}
+	return uint64(sent)
+}
+
+// Unplace counts end-to-end probes that can be put down to no flow, or to no time.
+func (t *Tally) Unplace(sent uint32) {
+	t.Probes, t.Unplaced = t.Probes+uint64(sent), t.Unplaced+uint64(sent)
 }
 
 // lostOut leaves out what a mirror flow answers for.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"time"
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -21,6 +22,10 @@ type Result struct {
 	OneWay                 bool
 	// Sum marks one that counts only in the links' totals. It has no round trips.
 	Sum bool
+	// InOrder is set if no trace of its flow from well before it can still be on the way.
+	InOrder bool
+	// SpanMs is how long before At the first of a sum was measured.
+	SpanMs uint16
 	// Whole numbers its entry in Queue.Wholes from 1, if its counts were scaled down.
 	Whole uint32
 }
@@ -34,6 +39,14 @@ func (r *Result) timed() int {
 		return 0
 	}
 	return int(r.Replies)
+}
+
+// sent is a result's true count.
+func (q *Queue) sent(r *Result) uint32 {
+	if r.Whole != 0 {
+		return q.Wholes[r.Whole-1].Sent
+	}
+	return uint32(r.Sent)
 }
 
 // QueuedTrace is a trace that waits for the next cut. Its hops lie in Queue.Hops.
@@ -101,17 +114,29 @@ func (t *Tally) AddTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 	copy(t.Queue.Hops[n:], trace.Hops)
 }
 
-// AddProbes queues a result of the agent's flow.
+// AddProbes queues a result of the agent's flow, which may have overtaken a trace.
 func (t *Tally) AddProbes(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, at clock.Time) {
-	t.queueResult(agent, id, p, uint32(len(p.RTTs)), at, false)
+	t.queueResult(agent, id, p, uint32(len(p.RTTs)), at, order{})
 }
 
-// AddSum queues results that were added up, and so no longer tell when each was lost or how slow it was. Their time is the cluster's.
-func (t *Tally) AddSum(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32) {
-	t.queueResult(agent, id, p, replies, p.Time, true)
+// AddInOrder is AddProbes for a result that has overtaken none. It costs less.
+func (t *Tally) AddInOrder(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, at clock.Time) {
+	t.queueResult(agent, id, p, uint32(len(p.RTTs)), at, order{inOrder: true})
 }
 
-func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, at clock.Time, sum bool) {
+// AddSum queues results that were added up over the span before their time, which is the cluster's and under a minute.
+// They no longer tell when each was lost or how slow it was.
+func (t *Tally) AddSum(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, span time.Duration) {
+	t.queueResult(agent, id, p, replies, p.Time, order{sum: true, spanMs: uint16((span + time.Millisecond - 1) / time.Millisecond)})
+}
+
+// order holds the fields of a Result that say how it came.
+type order struct {
+	sum, inOrder bool
+	spanMs       uint16
+}
+
+func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, at clock.Time, o order) {
 	if p.Sent == 0 {
 		return
 	}
@@ -130,13 +155,17 @@ func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Prob
 	// Filled in place, since copying a struct just after writing its fields stalls the processor.
 	q.Results = append(q.Results, Result{})
 	r := &q.Results[len(q.Results)-1]
-	r.At, r.Flow, r.Agent, r.TTL, r.OneWay, r.Sum, r.Whole = at, id, agent, p.TTL, p.OneWay, sum, whole
+	r.At, r.Flow, r.Agent, r.TTL, r.OneWay, r.Whole = at, id, agent, p.TTL, p.OneWay, whole
+	r.Sum, r.InOrder, r.SpanMs = o.sum, o.inOrder, o.spanMs
 	r.Sent, r.Replies, r.Arrived = uint16(sent), uint16(replies), uint16(max(arrived, replies))
 	for _, rtt := range p.RTTs[:r.timed()] {
 		q.RTTs = append(q.RTTs, milliseconds(rtt))
 	}
 	// The replies of a one-way result count as probes of the mirror flow.
 	if p.OneWay && p.TTL == 0 && r.Arrived > 0 && t.m.Flows[id].Mirror != 0 {
-		q.Results = append(q.Results, Result{At: at, Flow: t.m.Flows[id].Mirror, Sent: r.Arrived, Replies: r.Replies, Arrived: r.Replies, OneWay: true, Sum: sum, Whole: whole + min(whole, 1)})
+		q.Results = append(q.Results, Result{
+			At: at, Flow: t.m.Flows[id].Mirror, Sent: r.Arrived, Replies: r.Replies, Arrived: r.Replies, OneWay: true,
+			Sum: o.sum, InOrder: o.inOrder, SpanMs: o.spanMs, Whole: whole + min(whole, 1),
+		})
 	}
 }

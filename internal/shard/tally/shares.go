@@ -2,34 +2,27 @@ package tally
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/shard/topo"
 )
 
-// mostShares bounds a list of shares. A flow's rings make up to 2*Slices.
+// A trace may come after results that were measured later, and must then take those from the old path.
+// A flow's rings tell their times well enough for the seconds that a trace takes. While a trace may be further behind,
+// as in a backlog or an import, the flow keeps a journal of them. No count is ever divided by estimate.
+
+// mostShares bounds a list of shares.
 const mostShares = 40
 
-// A Share is a part of a flow's totals that a late trace may yet give to another path.
+// A Share is some of a flow's results, all measured from From to To.
 type Share struct {
-	// Stretch numbers the stretch in which it was measured, and Seconds has a bit for each second of that.
-	Stretch    uint32
-	Seconds    uint8
+	From, To   clock.Time
 	Sent, Lost uint32
 }
 
-// Shares are in order of time. A list is replaced, never changed.
+// Shares are in no order.
 type Shares []Share
-
-func shareAt(at Second, sent, lost uint32) Share {
-	return Share{uint32(at / Stretch), 1 << (at % Stretch), sent, lost}
-}
-
-// later returns the bits of its stretch's seconds after at.
-func (s Share) later(at Second) uint8 {
-	return 0xff << min(max(at+1-Second(s.Stretch)*Stretch, 0), Stretch)
-}
 
 func (s Shares) sum() (sent, lost uint32) {
 	for _, share := range s {
@@ -38,109 +31,55 @@ func (s Shares) sum() (sent, lost uint32) {
 	return sent, lost
 }
 
-// with joins two lists, and keeps the newest. A backlog comes oldest first, so its traces are soonest past the rest.
-func (s Shares) with(more ...Share) Shares {
-	order := func(a, b Share) int {
-		return cmp.Or(cmp.Compare(a.Stretch, b.Stretch), cmp.Compare(a.Seconds, b.Seconds))
-	}
-	all := slices.Concat(s, more)
-	slices.SortStableFunc(all, order)
-	joined := all[:0]
-	for _, share := range all {
-		if n := len(joined) - 1; n >= 0 && order(joined[n], share) == 0 {
-			joined[n].Sent, joined[n].Lost = joined[n].Sent+share.Sent, joined[n].Lost+share.Lost
-		} else {
-			joined = append(joined, share)
-		}
-	}
-	return joined[max(0, len(joined)-mostShares):]
-}
-
-// split divides the shares at the end of a second.
-// Of one with seconds on both sides, the later part gets probes by its number of seconds, and loses as many as what follows it.
-func (s Shares) split(at Second) (before, after Shares) {
-	for i, share := range s {
-		part := Share{Stretch: share.Stretch, Seconds: share.Seconds & share.later(at)}
-		part.Sent = scaled(share.Sent, uint32(bits.OnesCount8(part.Seconds)), uint32(bits.OnesCount8(share.Seconds)))
-		switch part.Sent {
-		case 0:
+// split returns new lists of the shares that are before a time, those that may lie on both sides of it, and the rest.
+func (s Shares) split(at clock.Time) (before, across, after Shares) {
+	for _, share := range s {
+		switch {
+		case share.To < at:
 			before = append(before, share)
-		case share.Sent:
-			after = append(after, share)
+		case share.From < at:
+			across = append(across, share)
 		default:
-			sent, lost := s[min(i+1, len(s)-1):].sum()
-			rest := share.Sent - part.Sent
-			part.Lost = min(max(scaled(part.Sent, lost, sent), less(share.Lost, rest)), share.Lost)
-			before = append(before, Share{share.Stretch, share.Seconds &^ part.Seconds, rest, share.Lost - part.Lost})
-			after = append(after, part)
+			after = append(after, share)
 		}
 	}
-	return before, after
+	return before, across, after
 }
 
-// scaled rounds n*part/whole.
-func scaled(n, part, whole uint32) uint32 {
-	return uint32((uint64(n)*uint64(part) + uint64(whole/2)) / uint64(max(whole, 1)))
+// condense joins neighbours in place until n are left. A missing trace most likely lies where results are missing too,
+// so it closes the narrowest gaps first, and among like ones the oldest that makes no long share.
+func (s Shares) condense(n int) Shares {
+	const gapWeight = 64
+	if len(s) <= n {
+		return s
+	}
+	slices.SortStableFunc(s, func(a, b Share) int { return cmp.Compare(a.From, b.From) })
+	cost := func(i int) clock.Time { return s[i].From - s[i-1].To + (s[i].To-s[i-1].From)/gapWeight }
+	for len(s) > n {
+		best := 1
+		for i := 2; i < len(s); i++ {
+			if cost(i) < cost(best) {
+				best = i
+			}
+		}
+		a, b := s[best-1], s[best]
+		s[best-1] = Share{a.From, max(a.To, b.To), a.Sent + b.Sent, a.Lost + b.Lost}
+		s = slices.Delete(s, best, best+1)
+	}
+	return s
 }
 
 // less subtracts, but not below zero.
 func less[T uint32 | uint64](a, b T) T { return a - min(a, b) }
 
-// Seen tells which seconds an agent's results have been counted for, which the flows' stretches do not.
-// Each entry is a stretch's number, and then a bit for each second.
-type Seen [Slices]uint64
-
-func (s *Seen) mark(at Second) {
-	stretch := uint64(at) / Stretch
-	entry := &s[stretch%Slices]
-	if *entry = max(*entry, stretch<<Stretch); *entry>>Stretch == stretch {
-		*entry |= 1 << (uint64(at) % Stretch)
-	}
-}
-
-// among returns those of a share's seconds that were seen, or all if none is known to be.
-func (s *Seen) among(share Share) uint8 {
-	if entry := s[share.Stretch%Slices]; entry>>Stretch == uint64(share.Stretch) {
-		return cmp.Or(uint8(entry)&share.Seconds, share.Seconds)
-	}
-	return share.Seconds
-}
-
-// ringShares lays out a flow's counts as finely as its rings hold them. They lack the seconds of those that have left.
-func (t *Tally) ringShares(id topo.FlowID, left Shares) (shares Shares) {
-	f := &t.Flows[id]
-	counts := func(slot uint) (sent, lost uint32) {
-		c := f.cell(slot, t.Spills)
-		return uint32(c.Sent), uint32(t.lostOut(id, c))
-	}
-	for start := max(f.Newest/Stretch-Slices+1, 0) * Stretch; start <= f.Newest; start += Stretch {
-		rest := Share{Stretch: uint32(start / Stretch)}
-		rest.Sent, rest.Lost = counts(coarseSlot(start))
-		for at := max(start, f.Newest-Slices+1); at < start+Stretch && at <= f.Newest; at++ {
-			if sent, lost := counts(fineSlot(at)); sent > 0 {
-				shares, rest.Sent, rest.Lost = append(shares, shareAt(at, sent, lost)), less(rest.Sent, sent), less(rest.Lost, lost)
-			}
-		}
-		if rest.Seconds = rest.later(f.From-1) &^ rest.later(f.Newest-Slices); rest.Sent > 0 && rest.Seconds != 0 {
-			rest.Seconds, rest.Lost = t.Seen[t.m.Flows[id].Agent].among(rest), min(rest.Lost, rest.Sent)
-			for _, gone := range left {
-				if gone.Stretch == rest.Stretch {
-					rest.Seconds = cmp.Or(rest.Seconds&^gone.Seconds, rest.Seconds)
-				}
-			}
-			shares = append(shares, rest)
-		}
-	}
-	return shares
-}
-
-// owedShares tells when the results were measured that a flow has yet to pay for, as far back as that is known.
+// owedShares tells when the results were measured that a flow has yet to pay for. Any that it leaves out are older.
 func (t *Tally) owedShares(id topo.FlowID) Shares {
-	p := t.Pasts[id]
-	_, shares := t.ringShares(id, p.Owed).split(SecondOf(p.Until))
-	shares = p.Owed.with(shares...)
-	// The rings also hold what was paid, or never owed. That is the oldest.
 	f := &t.Flows[id]
+	if f.Journaled {
+		return t.Journals[id]
+	}
+	_, _, shares := t.ringShares(id).split(t.Pasts[id].Until)
+	// The rings also hold what was paid, or never owed. That is the oldest.
 	replies, lost := less(f.Sent, f.Lost), f.Lost
 	for i := range slices.Backward(shares) {
 		s := &shares[i]
@@ -148,4 +87,51 @@ func (t *Tally) owedShares(id topo.FlowID) Shares {
 		s.Sent, s.Lost, replies, lost = r+l, l, replies-r, lost-l
 	}
 	return slices.DeleteFunc(shares, func(s Share) bool { return s.Sent == 0 })
+}
+
+// ringShares lays out a flow's counts in order of time, as finely as its rings hold them.
+func (t *Tally) ringShares(id topo.FlowID) (shares Shares) {
+	f := &t.Flows[id]
+	share := func(from, until Second, slot uint) Share {
+		c := f.cell(slot, t.Spills)
+		last := min(until.Time()-1, f.Newest.Time()+clock.Time(f.NewestNanos))
+		return Share{max(from, f.From).Time(), last, uint32(c.Sent), uint32(t.lostOut(id, c))}
+	}
+	fine := f.Newest - Slices + 1
+	for start := max(f.Newest/Stretch-Slices+1, 0) * Stretch; start <= f.Newest; start += Stretch {
+		rest, first := share(start, min(start+Stretch, fine), coarseSlot(start)), len(shares)
+		for at := max(start, fine); at < start+Stretch && at <= f.Newest; at++ {
+			if s := share(at, at+1, fineSlot(at)); s.Sent > 0 {
+				shares, rest.Sent, rest.Lost = append(shares, s), less(rest.Sent, s.Sent), less(rest.Lost, s.Lost)
+			}
+		}
+		if rest.Lost = min(rest.Lost, rest.Sent); rest.Sent > 0 && rest.From <= rest.To {
+			shares = slices.Insert(shares, first, rest)
+		}
+	}
+	return shares
+}
+
+// setJournal has the flow keep the times of its results from now on. It must have been given all that is known of those that it owes.
+func (t *Tally) setJournal(id topo.FlowID, owed Shares) {
+	if t.Journals == nil {
+		t.Journals = map[topo.FlowID]Shares{}
+	}
+	t.Journals[id], t.Flows[id].Journaled = owed, true
+}
+
+// journal notes a result that is about to be added to what the flow owes.
+func (t *Tally) journal(id topo.FlowID, s Share) {
+	owed := t.owedShares(id)
+	if len(owed) >= mostShares {
+		owed = owed.condense(mostShares * 3 / 4)
+	}
+	t.setJournal(id, append(owed, s))
+}
+
+func (t *Tally) closeJournal(id topo.FlowID) {
+	if f := &t.Flows[id]; f.Journaled {
+		f.Journaled = false
+		delete(t.Journals, id)
+	}
 }

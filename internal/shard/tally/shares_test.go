@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/evidence"
 )
 
@@ -94,9 +93,10 @@ func (o outage) endEveryWay(t *testing.T) {
 	}
 }
 
-// After 16 s, a flow's counts are kept only by stretches. One with results from both sides of a trace is divided by estimate.
-func TestKnownAStretchAroundALateTraceIsDividedByEstimate(t *testing.T) {
-	knownbug.Shows(t, outage{from: 27, to: 30, moves: map[int]byte{28: 2}, wait: 25, pace: 100, probes: uneven}.run())
+func TestAStretchAroundALateTraceIsDividedExactly(t *testing.T) {
+	if err := (outage{from: 27, to: 30, moves: map[int]byte{28: 2}, wait: 25, pace: 100, probes: uneven}).run(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAFlowKeepsFewShares(t *testing.T) {

@@ -31,8 +31,11 @@ type State struct {
 	Pasts map[topo.FlowID]Past
 	// Sighted holds the traces that moved nothing, of flows whose earlier traces may be missing.
 	Sighted map[topo.FlowID]Sightings
-	// Seen has an entry for each agent.
-	Seen  []Seen
+	// Journals holds the times of the results that a flow owes, while it is Journaled.
+	Journals map[topo.FlowID]Shares
+	// Probes counts all end-to-end probes, and Unplaced those that are missing from some link of their path, since that is not known.
+	Probes, Unplaced uint64
+
 	Queue Queue
 	Sweep int
 	// Detour is as in the solver's last orders.
@@ -44,7 +47,10 @@ func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
-	c.Pasts, c.Sighted, c.Seen = maps.Clone(s.Pasts), maps.Clone(s.Sighted), slices.Clone(s.Seen)
+	c.Pasts, c.Sighted, c.Journals = maps.Clone(s.Pasts), maps.Clone(s.Sighted), maps.Clone(s.Journals)
+	for id, journal := range c.Journals {
+		c.Journals[id] = slices.Clone(journal)
+	}
 	return c
 }
 
@@ -78,7 +84,6 @@ func New(m *topo.Map, s State) *Tally {
 func (t *Tally) Grow() {
 	t.Flows = flat.Grow(t.m.Space, t.Flows, len(t.m.Flows))
 	t.Links = flat.Grow(t.m.Space, t.Links, len(t.m.Links))
-	t.Seen = append(t.Seen, make([]Seen, max(0, len(t.m.Agents)-len(t.Seen)))...)
 }
 
 // Cut counts the queued evidence and moves the clock to now.

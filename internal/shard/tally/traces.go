@@ -30,6 +30,10 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 	if first {
 		if !t.Usable(id) {
 			f.Sent, f.Lost = 0, 0
+			t.closeJournal(id)
+		}
+		if !flow.Loose {
+			t.begin(id, at)
 		}
 		return
 	}
@@ -53,7 +57,7 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 		if t.Grow(); change == topo.Moved {
 			t.leave(id, &before, since, at)
 		} else {
-			t.pay(id, &before)
+			t.fillHole(id, &before, since, at)
 		}
 	}
 	switch change {
