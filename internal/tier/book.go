@@ -94,6 +94,9 @@ type Line struct {
 	Partial    []byte
 	PartialSum uint32
 
+	// Probes and Unplaced are from its last output. Forfeit counts the probes that it held whenever it had to start afresh.
+	Probes, Unplaced, Forfeit uint64
+
 	// Cores is what one copy lately kept busy.
 	Cores float64
 	// Usual and Slowest are about the mean and the most work that one of its last outputs took.
@@ -214,7 +217,10 @@ func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
 func (b *Book) begin(it *Item, birth *Birth) {
 	b.Generation, b.Cuts = birth.Generation, 0
 	for i := range b.Shards {
-		b.Shards[i].Seq, b.Shards[i].Lineage, b.Shards[i].Partial = 0, 0, nil
+		line := &b.Shards[i]
+		if line.Seq, line.Lineage, line.Partial = 0, 0, nil; !birth.Keeps.Has(ID(i)) {
+			line.Probes, line.Unplaced, line.Forfeit = 0, 0, line.Forfeit+line.Probes
+		}
 	}
 	it.Birth, it.For, it.Settled = birth, everyShard, birth.Overruled|everyShard&^birth.Keeps
 }
@@ -230,6 +236,7 @@ func (b *Book) Describe() (shards []api.Shard) {
 	for _, id := range All() {
 		line := &b.Shards[id]
 		s := api.Shard{ID: id.String(), Nodes: []string{}, Watermark: line.Cut, Cores: line.Cores, Moves: line.Moves, Differed: line.Differed}
+		s.Unplaced = line.Unplaced + line.Forfeit
 		for _, h := range line.Hosts {
 			if s.Nodes = append(s.Nodes, h.Addr); h.Leaving {
 				s.Leaving = append(s.Leaving, h.Addr)

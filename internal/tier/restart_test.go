@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/shard"
 )
 
 func simWithLinks(t *testing.T) *sim {
@@ -88,6 +90,26 @@ func TestASiteShardWhoseOnlyCoreIsLostKeepsItsTotalsAndTheWatermark(t *testing.T
 		wrong = fmt.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
 	}
 	knownbug.Shows(t, wrong)
+}
+
+func TestTheTotalsOfASiteShardThatStartsAfreshAreCountedAsUnplaced(t *testing.T) {
+	t.Parallel()
+	s := simWithLinks(t)
+	lost, _ := s.Book.PlanOf(slices.Min(slices.Collect(maps.Keys(s.Book.Router.Agents))), 1)
+	var busiest uint64
+	for _, l := range s.anyCopy(lost).Answer(&shard.Question{Topic: shard.AboutMap}).Links {
+		busiest = max(busiest, l.Sent)
+	}
+	held, before := s.Book.Shards[lost].Probes, s.Book.Describe()[lost].Unplaced
+	s.crash(lost)
+	for id, described := range s.Book.Describe() {
+		if want := map[ID]uint64{lost: held}[ID(id)]; described.Unplaced != want {
+			t.Errorf("%s has %d unplaced, not %d", described.ID, described.Unplaced, want)
+		}
+	}
+	if before != 0 || busiest == 0 || held < busiest {
+		t.Errorf("it held %d probes, %d on one link and %d unplaced", held, busiest, before)
+	}
 }
 
 func TestOfTwoCopiesThatDifferTheSoundOneIsKept(t *testing.T) {
