@@ -56,6 +56,7 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 			crash, r.Report.Crash = errors.New(r.Report.Crash), ""
 		}
 		o.Schema, o.Data = reports.encode(r)
+		o.Probes, o.Unplaced = r.Report.Probes, r.Report.Unplaced
 		return []Offer{{Output: o}}, crash
 	}
 	return nil, nil

@@ -24,6 +24,8 @@ type Output struct {
 	Cut        clock.Time
 	// Data is a record, compressed. Its types, which are far larger than a quiet shard's report, are in Schema.
 	Schema, Data []byte
+	// Probes and Unplaced repeat those of a site shard's report, for the book.
+	Probes, Unplaced uint64
 	// Busy is what the copy spent on it. It is no function of the log, and only placement uses it.
 	Busy time.Duration
 

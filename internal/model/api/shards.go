@@ -16,6 +16,8 @@ type Shard struct {
 	Watermark clock.Time `json:"watermark"`
 	// Cores is what one copy lately kept busy.
 	Cores float64 `json:"cores"`
+	// Unplaced is its part of Status.ResultsUnplaced.
+	Unplaced uint64 `json:"results_unplaced,omitempty"`
 	// Moves counts the copies that have been placed, and Differed those that were found to differ from the log.
 	Moves    uint64 `json:"moves"`
 	Differed uint64 `json:"differed,omitempty"`

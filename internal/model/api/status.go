@@ -15,6 +15,8 @@ type Status struct {
 	// ResultsAcknowledged also has the results saved after the watermark.
 	ResultsAcknowledged uint64 `json:"results_acknowledged"`
 	BatchesAcknowledged uint64 `json:"batches_acknowledged"`
+	// ResultsUnplaced counts the end-to-end probes that some link's totals lack, since the path that they took is not known.
+	ResultsUnplaced uint64 `json:"results_unplaced"`
 	// Stale says why verdicts are refused, and is empty if they are served.
 	Stale       string   `json:"stale,omitempty"`
 	Sites       int      `json:"sites"`

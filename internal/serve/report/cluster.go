@@ -87,6 +87,9 @@ func Status(s api.Status) string {
 	w.line("Watermark\t%s", Stamp(s.Watermark))
 	w.line("Evidence through\t%s", Stamp(s.EvidenceThrough))
 	w.line("Results\t%d counted, %d acknowledged", s.ResultsCounted, s.ResultsAcknowledged)
+	if s.ResultsUnplaced > 0 {
+		w.line("Unplaced\t%d probes took an unknown path, so links' totals lack them", s.ResultsUnplaced)
+	}
 	w.line("Agents\t%d", s.Agents)
 	w.line("Active sites\t%d", s.Sites)
 	w.line("Sites behind\t%s", cmp.Or(strings.Join(s.SitesBehind, ", "), "none"))

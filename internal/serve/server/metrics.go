@@ -115,6 +115,7 @@ func (n *Node) addNodeMetrics(add promauto.Factory) {
 		}
 		return count
 	})
+	gauge("results_unplaced", "Probes that links' totals lack, since their path is not known.", func() float64 { return float64(unplaced(n.host.Shards())) })
 	gauge("shards_down", "Shards with no copy running. The watermark waits for them.", func() (count float64) {
 		for _, s := range n.host.Shards() {
 			count += oneIf(len(s.Loading) == len(s.Nodes))

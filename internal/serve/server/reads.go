@@ -105,6 +105,7 @@ func (v *View) Status() api.Status {
 	n.inspect(func(s *state.State) { status.Agents, status.Commands = s.AgentCount(), s.Commands })
 	n.describeMembers(&status)
 	status.Shards = n.host.Shards()
+	status.ResultsUnplaced = unplaced(status.Shards)
 	return status
 }
 
