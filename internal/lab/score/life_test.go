@@ -184,3 +184,13 @@ func TestASickTargetsVerdictIsNotAboutAFaultOnTheWayToIt(t *testing.T) {
 		t.Error(report.Problems())
 	}
 }
+
+func TestAClaimIsNotReadInAnOutage(t *testing.T) {
+	judge := judgeOf(t, lossy("ab1", "a"))
+	judge.Outages = []Outage{{190, 300}}
+	for goneS, blame := range map[float64]int{300.25: 0, 305: 1} {
+		if report := judge.Score([]verdict.Line{at(110, naming("v-1", onAB1)), at(goneS)}); report.Summary().FalseBlame != blame {
+			t.Errorf("gone at %g s: %v", goneS, report.Problems())
+		}
+	}
+}

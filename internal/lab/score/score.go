@@ -177,7 +177,7 @@ func (j *Judge) judge(c *Claim, faults []Fault, endS float64) {
 	var covered []int
 	for i := range j.view.Scenario.Events {
 		e := &j.view.Scenario.Events[i]
-		window := span{e.AtS, end(e) + graceS}
+		window := span{e.AtS, j.nextRead(end(e) + graceS)}
 		if symptom(e) != c.Verdict.Symptom || !slices.ContainsFunc(c.reads, window.meets) {
 			continue
 		}
@@ -204,6 +204,16 @@ func (j *Judge) judge(c *Claim, faults []Fault, endS float64) {
 		e := &j.view.Scenario.Events[i]
 		faults[i].credit(c, span{e.AtS, min(end(e), max(endS, e.AtS))})
 	}
+}
+
+// nextRead returns the first time from atS on at which a claim could have been withdrawn. That takes a second after an outage.
+func (j *Judge) nextRead(atS float64) float64 {
+	for _, o := range j.Outages {
+		if o.FromS <= atS {
+			atS = max(atS, o.ToS+1)
+		}
+	}
+	return atS
 }
 
 func (f *Fault) credit(c *Claim, active span) {

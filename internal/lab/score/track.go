@@ -97,6 +97,9 @@ func (j *Judge) track(history []verdict.Line) *tracker {
 			}
 			next := version{listed[tr], read, before.about, before.tie}
 			if next.open() {
+				if !before.open() {
+					next.about, next.tie = nil, untied
+				}
 				t.tieUp(&next)
 			}
 			if next.Verdict != nil || before.open() {
