@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"slices"
 	"testing"
 
 	"hopscope/internal/lab/scenario"
@@ -9,7 +8,7 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-// rollout is what a fleet did in the 20 s after second 50, with one link dead and another slow.
+// rollout is what a fleet did in the 20 s after second 50, with a link that has had some loss since second 25.
 type rollout struct {
 	newFlows, tracedHops int
 	// before and after are the open verdicts, and changes counts the lines of history between them.
@@ -17,13 +16,13 @@ type rollout struct {
 	changes       int
 }
 
-func rollOut(t *testing.T, restarts, keeps bool) (r rollout) {
+func rollOut(t *testing.T, loss float64, restarts, keeps bool) (r rollout) {
 	const at = 50
 	sc, err := scenario.Load("../../scenarios/diamonds.json")
 	if err != nil {
 		t.Fatal(err)
 	}
-	sc.DurationS, sc.Events = at+20, []scenario.Event{{AtS: 25, Kind: scenario.LinkLoss, Link: "in-w3", From: "in", Loss: 1}}
+	sc.DurationS, sc.Events = at+20, []scenario.Event{{AtS: 25, Kind: scenario.LinkLoss, Link: "in-w3", From: "in", Loss: loss}}
 	known, now := map[evidence.Flow]bool{}, 0.0
 	v := Virtual{Scenario: sc, Cores: 1, KeepsFlows: func(float64, int) bool { return keeps }}
 	if restarts {
@@ -59,13 +58,20 @@ func rollOut(t *testing.T, restarts, keeps bool) (r rollout) {
 	return r
 }
 
-func TestRestartingTheFleetChangesNoVerdictAndMapsNothingAnew(t *testing.T) {
+func TestRestartingTheFleetChangesNoVerdict(t *testing.T) {
 	t.Parallel()
-	steady, kept, lost := rollOut(t, false, false), rollOut(t, true, true), rollOut(t, true, false)
-	named := slices.ContainsFunc(kept.before, func(v verdict.Verdict) bool { return v.State == verdict.Named })
-	if !named || kept.changes > 0 {
-		t.Errorf("after %d changes, %+v has become %+v", kept.changes, kept.before, kept.after)
+	for _, loss := range []float64{0.1, 1} {
+		r := rollOut(t, loss, true, true)
+		// A trace cannot show which branch is dead, so that verdict need have no name.
+		if len(r.before) != 1 || loss < 1 && r.before[0].State != verdict.Named || r.changes > 0 {
+			t.Errorf("with loss %v, after %d changes, %+v has become %+v", loss, r.changes, r.before, r.after)
+		}
 	}
+}
+
+func TestRestartingTheFleetMapsNothingAnew(t *testing.T) {
+	t.Parallel()
+	steady, kept, lost := rollOut(t, 1, false, false), rollOut(t, 1, true, true), rollOut(t, 1, true, false)
 	if kept.newFlows > steady.newFlows+lost.newFlows/50 || kept.tracedHops > steady.tracedHops+lost.tracedHops/10 {
 		t.Errorf("it made %d flows and traced %d hops; %d and %d with no restart, and %d and %d with no file",
 			kept.newFlows, kept.tracedHops, steady.newFlows, steady.tracedHops, lost.newFlows, lost.tracedHops)
