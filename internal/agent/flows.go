@@ -221,6 +221,7 @@ func (c *Core) useful(path graph.Path) bool {
 // one that others make redundant.
 func (c *Core) reviewFlows() {
 	const deadFor, spareAfter = 10 * time.Minute, 2 * time.Minute
+	c.dropUnlisted()
 	c.holdPins()
 	crowded := c.flows.probed >= c.maxFlows()
 	for i := len(c.flows.list) - 1; i >= 0; i-- {

@@ -77,7 +77,7 @@ func (c *Core) targetFor(key evidence.Flow) *target {
 		return nil
 	}
 	suits := func(t *target) bool {
-		return t.role == watched && t.alive && t.host.Addr == key.Dst && t.src == key.Src && int(t.method) == by
+		return t.role == watched && t.alive && !t.dropped && t.host.Addr == key.Dst && t.src == key.Src && int(t.method) == by
 	}
 	if at := slices.IndexFunc(c.targets.list, suits); at >= 0 {
 		return c.targets.list[at]
@@ -98,6 +98,28 @@ func (c *Core) unlistedTarget(key evidence.Flow) *target {
 	t.queued = true // It never leaves this state, so it is never served.
 	c.newDest(t)
 	return t
+}
+
+// dropUnlisted ends all work on the unlisted targets that are forbidden, or whose source the host has lost.
+func (c *Core) dropUnlisted() {
+	unlisted := map[*target]bool{}
+	var lapsed []*target
+	review := func(t *target) {
+		if t.unlisted && !unlisted[t] {
+			if unlisted[t] = true; !c.mayProbe(t.host.Addr) || !c.sendsFrom(t.src) {
+				lapsed = append(lapsed, t)
+			}
+		}
+	}
+	for _, f := range c.flows.list {
+		review(f.target)
+	}
+	for j := range c.tracer.urgent.All() {
+		review(j.flow.target)
+	}
+	for _, t := range lapsed {
+		c.dropTarget(t)
+	}
 }
 
 // sendsFrom reports whether the host has an address.

@@ -134,6 +134,21 @@ func TestAPinnedFlowOutlastsItsTargetAndARestart(t *testing.T) {
 	w.runUntil(110)
 }
 
+func TestThePinnedFlowThatIsBeingTracedStopsOnceItIsForbidden(t *testing.T) {
+	w := newWorld(t, distant(7))
+	cfg := w.config(0)
+	pin := evidence.Flow{Src: cfg.Addrs[0], Dst: cfg.Targets[0].First(), SrcPort: FirstPort, DstPort: 443, Proto: evidence.TCP}
+	cfg.Targets = nil
+	a := w.add(NewCore(cfg, w.now))
+	a.Apply(w.now, plan.Update{Focus: &plan.Focus{Version: 1, Pins: []evidence.Flow{pin}}})
+	w.timeUntil(func() bool { return a.Sent() > 0 })
+	a.Apply(w.now, plan.Update{Assignment: &plan.Assignment{Version: 1, Forbidden: []netip.Prefix{netip.PrefixFrom(pin.Dst, 32)}}})
+	sent := a.Sent()
+	if w.runFor(5); a.Sent() > sent || len(a.defs) > 0 {
+		t.Errorf("it sent %d more probes, and holds %v", a.Sent()-sent, a.defs)
+	}
+}
+
 type swallower struct{ Uplink }
 
 func (swallower) Submit(*evidence.Batch) error { return nil }

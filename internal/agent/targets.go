@@ -157,6 +157,7 @@ func (c *Core) chooseTargets() {
 			c.dropTarget(t)
 		}
 	}
+	c.dropUnlisted()
 	// A target keeps its flows to a host that has gone silent, while it seeks another.
 	for _, f := range slices.Clone(c.flows.list) {
 		if f.target.role == watched && !c.mayProbe(f.key.Dst) {
