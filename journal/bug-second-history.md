@@ -55,3 +55,17 @@ later batch from it (`TestAStrayRetirementHoldsUnlessTheSiteHasReportedSince`).
 An independent check (model-run) found the reverse: salvaged evidence brought back a site that the cluster had retired. Such a batch is now marked, and does not. The same test covers it.
 
 Another such check found that the mark also hid a site that was retired in both histories and came back in the lost one. Its batches now go unmarked if that history has the site, and the cluster's last retirement of it (`TestASiteThatCameBackInAStrayLogIsListed`).
+
+## Later: the command line is a witness for any size
+
+"Its disks and commands equal those of an ordinary restart" is true only if the commands are old too. Only a cluster of one waited for the peers that its command had gained. Now any node does,
+until its log knows them as voters (`TestARolledBackMajorityWaitsForTheVotersThatItsCommandsList`, which restarts twice). With `--peers` listing every voter, as the manual asks, the row is fixed (way 1).
+
+| also considered | why not |
+| --- | --- |
+| Knowing a restored file by its inode or birth time | It misses a restored volume, and would stop every cluster whose directories were merely copied. |
+| Adding a voter only while all are up | The stale voter would then know of the change. But a removed voter that is started again is just as stale, and a cluster with a dead voter could not grow. |
+| Agents that say how far the log had come | One lying agent could then stop the cluster. |
+
+**Left (way 3).** Old disks *and* old commands on a whole past membership, with every later voter silent. Each of those nodes then reads the same disk, flags and messages as at a restart before the growth, where it must serve.
+Four of five voters are lost in that test, and two of them silently. `TestARolledBackMajorityServesNoOldHistory` still shows it.

@@ -19,3 +19,11 @@ To refuse the disputed shard's outputs would make it look lost, which moves copi
 
 **Left.** What is said before the slower copy has reached the difference is committed (`TestKnownASpoiltCopyIsBelievedUntilItsTwinHasCaughtUp`).
 Only waiting for both copies at every cut would end that, and then one death would stop the watermark. A fault that the checkpoint holds still wins.
+
+## Why what is left is a limit (way 3)
+
+The promises cover nodes that die, pause, are cut off or lose their disks. A copy that computes wrongly, through bad memory, is none of these, and finding it at all is a bonus.
+While its twin is silent, the log holds the same entries whether the copy that speaks is sound or spoilt. A silent twin may be paused for good, and then the watermark must move within 5 s.
+So any rule that keeps that promise believes one copy for as long as its twin is silent. A fault in the checkpoint is a fault in two of the three witnesses, which no vote of three survives.
+
+Holding each new name until all 17 twins have agreed, for a second or two at most, would narrow the window and not close it. It would also put the slowest of 34 copies on the path to every verdict.
