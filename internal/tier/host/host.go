@@ -40,6 +40,8 @@ type Config struct {
 	Settings func() tier.Settings
 	// Current reports that the node has caught up with the log since it started.
 	Current func() bool
+	// Behind reports that the log is reaching the node late, and that a checkpoint can wait for it.
+	Behind func() bool
 	// Solved is told what each cut took the solver, and Failed of each fault in inference.
 	Solved func(time.Duration)
 	Failed func()

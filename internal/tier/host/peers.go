@@ -58,13 +58,10 @@ func (h *Host) Handler() http.Handler {
 func (h *Host) cluster() string { return strconv.FormatUint(h.ledger.Status().Cluster, 10) }
 
 func writeBytes(w http.ResponseWriter, body []byte) {
-	announce(w, len(body))
-	_, _ = w.Write(body) // It fails only if the caller has gone.
-}
-
-func announce(w http.ResponseWriter, size int) {
-	w.Header().Set("Content-Length", strconv.Itoa(size))
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(applyWait + time.Duration(size/slowestRate)*time.Second)) // As in writeBytes.
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	// These fail only if the caller has gone.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(applyWait + time.Duration(len(body)/slowestRate)*time.Second))
+	_, _ = w.Write(body)
 }
 
 func (h *Host) call(ctx context.Context, addr, path string, body []byte, read func(*http.Response) error) error {

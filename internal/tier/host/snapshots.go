@@ -123,7 +123,7 @@ func (h *Host) serveSnapshot(w http.ResponseWriter, r *http.Request, id tier.ID)
 		writeBytes(w, s.packed)
 		return nil
 	}
-	announce(w, len(s.packed))
+	w.Header().Set("Content-Length", strconv.Itoa(len(s.packed)))
 	_ = scavenger.Send(r.Context(), w, h.ConnOf(r), s.packed) // It fails only if the caller has gone.
 	return nil
 }
@@ -191,10 +191,29 @@ func (h *Host) fetchSnapshotFrom(ctx context.Context, p priority, addr string, i
 		}
 		if err == nil {
 			body.Reader, s.packed = r.Body, make([]byte, max(0, r.ContentLength))
+			if p == background {
+				body.Reader = &yielding{r.Body, ctx, h.Behind}
+			}
 			_, err = io.ReadFull(&body, s.packed)
 		}
 		return err
 	})
+}
+
+// yielding reads next to nothing while the node is behind the log. On a link that the log nearly fills, even the smallest window takes too much.
+type yielding struct {
+	io.Reader
+	ctx    context.Context
+	behind func() bool
+}
+
+func (y *yielding) Read(into []byte) (int, error) {
+	// A trickle keeps either end from giving up.
+	const longestPause, trickle = 500 * time.Millisecond, 16 << 10
+	for began := time.Now(); y.behind() && time.Since(began) < longestPause && wait.Sleep(y.ctx, 20*time.Millisecond); {
+		into = into[:min(len(into), trickle)]
+	}
+	return y.Reader.Read(into)
 }
 
 type progress struct {
