@@ -2,43 +2,151 @@ package agent
 
 import (
 	"net/netip"
+	"slices"
+	"time"
 
+	"hopscope/internal/agent/graph"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
 
-// A firewall answers in the target's name. It gives itself away when probes of another
-// method go on from the same router to more routers, where the target seemed to be.
+// A firewall answers in the target's name, and always from nearer than the target is. So an answer is
+// challenged if it is a target's first, or comes from nearer than any that has passed a challenge.
+// Only echo replies are spared, since middleboxes do not give those for others.
 
 const (
 	// No branch to one host is farPast hops longer than another.
 	farPast = 4
 	// A firewall that seems to be siteWall hops away, or fewer, is taken to stand before every target.
 	siteWall = 4
+	// A firewall's answers are challenged again after wallProofLasts, and it is forgotten after wallLasts without one.
+	wallProofLasts, wallLasts = 30 * time.Second, 2 * time.Minute
 )
 
-// challenge tests whether the answer that ended a target's first trace was the target's own.
+// identity tells a target's answers from those given in its name. Reply TTLs are 0 if unknown.
+type identity struct {
+	// vouched is the reply TTL of its nearest answer that has passed a challenge.
+	vouched uint8
+	// pings says that it has answered a ping.
+	pings bool
+	// wall is the reply TTL of a firewall that has begun to refuse its flows. Such refusals are losses.
+	wall                 uint8
+	wallProved, wallSeen clock.Time
+	// doubtedAt is when an answer last had a flow traced again.
+	doubtedAt clock.Time
+}
+
+// distance is how many routers a reply has passed, if it began with a usual TTL.
+func distance(replyTTL uint8) int {
+	if replyTTL > 128 {
+		return 255 - int(replyTTL)
+	}
+	return (128 - int(replyTTL)) % 64
+}
+
+func (id *identity) isNearer(replyTTL uint8) bool {
+	return id.vouched != 0 && distance(replyTTL) < distance(id.vouched)
+}
+
+func (id *identity) isWall(now clock.Time, replyTTL uint8) bool {
+	return id.wall != 0 && distance(replyTTL) == distance(id.wall) && now.Sub(id.wallSeen) < wallLasts
+}
+
+// vouch takes an answer that is known to be the target's.
+func (id *identity) vouch(replyTTL uint8, pings bool) {
+	if id.vouched == 0 || id.isNearer(replyTTL) {
+		id.vouched = replyTTL
+	}
+	if id.pings = id.pings || pings; distance(replyTTL) == distance(id.wall) {
+		id.wall = 0
+	}
+}
+
+// vet turns a known firewall's answer into a refusal, and has a flow traced whose answer may be a new one's.
+func (c *Core) vet(p *probe, r *reply) {
+	const doubtEvery = 2 * time.Second
+	f, id := p.flow, &p.flow.target.identity
+	switch {
+	case r.ttl == id.vouched || !r.arrived || p.purpose == challenging:
+	case f.key.Proto == evidence.ICMP && !r.byError:
+		id.vouch(r.ttl, true)
+	case id.isWall(c.now, r.ttl):
+		id.wallSeen = c.now
+		if retraced := p.purpose == mapping && f.job != nil && f.job.kind == retrace; !retraced || c.now.Sub(id.wallProved) < wallProofLasts {
+			r.arrived, r.refused, r.byError = false, true, false
+		}
+	case p.purpose == endToEnd && id.isNearer(r.ttl) && c.now.Sub(id.doubtedAt) > doubtEvery:
+		id.doubtedAt = c.now
+		c.queueRepair(repair{flow: f})
+	}
+}
+
+// challenge tests whether the answer that ended a trace was the target's own, by probes of two other methods.
 type challenge struct {
 	round  uint8
 	asked  clock.Time
-	rivals [2]*flow
-	// Each rival has met a router at these TTLs, one bit each. before is the one that it met just before the end.
-	routers [2]uint64
-	before  [2]netip.Addr
-	// upheld says that the target has answered a rival from the same distance.
+	rivals [2]rival
+	// upheld says that the target has answered the ping from the same TTL.
 	upheld bool
 }
 
-// runChallenge reports whether j's challenge is over. One ping ends most.
+// rival is a challenge's flow. The first is a ping.
+type rival struct {
+	flow *flow
+	// routers has a bit for each TTL, from the trace's end on, at which it met a router.
+	routers uint64
+	// before is the router that it met just before the end.
+	before netip.Addr
+	// These are the TTLs of that router's reply, of another's refusal, and of an answer in the target's name.
+	beforeTTL, refusedTTL, answerTTL uint8
+	echoed                           bool
+}
+
+func (j *job) answerTTL() uint8 { return j.hops[j.end].replyTTL }
+
+// isFirst reports whether j is the first trace to reach its target since that was found.
+func (j *job) isFirst() bool { return j.kind == first && j.flow.target.length == 0 }
+
+// shortened reports whether j's flow, or its target's last if it is new, used to go further.
+func (j *job) shortened() bool {
+	if j.flow.path.Reached() {
+		return j.end < len(j.flow.path)-1
+	}
+	return j.end < j.flow.target.length
+}
+
+// cutShort reports whether j has shortened at a router that used to lead on to others. A new route has a new last hop.
+func (j *job) cutShort() bool {
+	return j.shortened() && (j.hops[j.end-1].node == nil || j.lastRouterHas(func(e *graph.Edge) bool { return !e.Far.End }))
+}
+
+// lastRouterHas reports whether the router before j's end has such a link onward.
+func (j *job) lastRouterHas(such func(*graph.Edge) bool) bool {
+	near := j.hops[j.end-1].node
+	return near != nil && slices.ContainsFunc(slices.Collect(near.Out), such)
+}
+
+func (j *job) needsChallenge() bool {
+	t := j.flow.target
+	switch {
+	case j.end == 0 || j.answerTTL() == 0 || t.role != watched || j.flow.key.Proto == evidence.ICMP && !j.byError:
+		return false
+	case j.challenge.round > 0 || j.isFirst():
+		return true
+	}
+	return j.answerTTL() != t.vouched && (t.vouched == 0 || t.isNearer(j.answerTTL()) || j.shortened())
+}
+
+// runChallenge reports whether j's challenge is over, if it needs one. One ping ends most.
 func (c *Core) runChallenge(j *job) bool {
 	const lastRound = 2
 	ch := &j.challenge
-	if ch.upheld || j.walled() || c.knownWall(j.flow.target, j.hops[j.end].replyTTL) {
+	if !j.needsChallenge() || ch.upheld || j.isFirst() && (j.passed() || c.knownWall(j.flow.target, j.answerTTL())) {
 		return true
 	}
 	if wait := c.patience(j) - c.now.Sub(ch.asked); wait > 0 {
 		// A firewall's round trip says nothing of the routers past it.
-		if ch.round == lastRound || ch.routers[0] == 0 {
+		if ch.round == lastRound || ch.rivals[0].routers == 0 {
 			c.sleep(j, wait)
 			return false
 		}
@@ -52,19 +160,11 @@ func (c *Core) runChallenge(j *job) bool {
 		return false
 	}
 	if ch.round == 0 {
-		other := listenMethod
-		if j.flow.key.DstPort == methods[listenMethod].port {
-			other = datagramMethod
-		}
-		for i, m := range [...]uint8{echoMethod, other} {
-			ch.rivals[i] = c.newFlowBy(j.flow.target, m)
-			ch.rivals[i].job = j
-		}
-		c.askRival(j, 0, j.end)
+		c.startChallenge(j)
 	} else {
 		for i := range ch.rivals {
 			for _, ttl := range [...]int{j.end - 1, j.end, j.end + 1, j.end + farPast} {
-				if ttl >= j.end || ttl > 1 && ch.routers[0] != 0 {
+				if ttl >= j.end || ttl > 0 && (i == 0 || ch.rivals[0].routers != 0) {
 					c.askRival(j, i, ttl)
 				}
 			}
@@ -75,9 +175,22 @@ func (c *Core) runChallenge(j *job) bool {
 	return false
 }
 
+func (c *Core) startChallenge(j *job) {
+	other := listenMethod
+	if j.flow.key.DstPort == methods[listenMethod].port {
+		other = datagramMethod
+	}
+	for i, m := range [...]uint8{echoMethod, other} {
+		f := c.newFlowBy(j.flow.target, m)
+		f.key.Src, f.key.Dst = j.flow.key.Src, j.flow.key.Dst // a search may have moved on
+		j.challenge.rivals[i].flow, f.job = f, j
+	}
+	c.askRival(j, 0, j.end)
+}
+
 func (c *Core) askRival(j *job, rival, ttl int) {
 	c.spendOnMapping()
-	c.launch(j.challenge.rivals[rival], uint8(ttl), challenging)
+	c.launch(j.challenge.rivals[rival].flow, uint8(ttl), challenging)
 }
 
 func (c *Core) settleChallenge(p *probe, r *reply) {
@@ -85,37 +198,83 @@ func (c *Core) settleChallenge(p *probe, r *reply) {
 		c.noteRouterReply(c.graph.Host(r.from), p, r)
 	}
 	j, ttl := p.flow.job, int(p.ttl)
-	ch := &j.challenge
-	for i, rival := range ch.rivals {
-		switch {
-		case rival != p.flow || j.flow.job != j || r.refused:
+	for i := range j.challenge.rivals {
+		switch v := &j.challenge.rivals[i]; {
+		case v.flow != p.flow || j.flow.job != j:
 			continue
+		case r.refused:
+			v.refusedTTL = r.ttl
 		case r.arrived:
-			ch.upheld = ch.upheld || i == 0 && ttl == j.end && !r.byError
+			v.answerTTL, v.echoed = r.ttl, v.echoed || i == 0 && !r.byError
+			j.challenge.upheld = j.challenge.upheld || i == 0 && ttl == j.end && !r.byError
 		case ttl < j.end:
-			ch.before[i] = r.from
+			v.before, v.beforeTTL = r.from, r.ttl
 		case r.from != p.flow.key.Dst:
-			ch.routers[i] |= 1 << ttl
+			v.routers |= 1 << ttl
 		}
-		c.tracer.jobs.Set(j.slot, 0)
+		c.tracer.rosterOf(j).Set(j.slot, 0)
 	}
+}
+
+// sameWay reports whether a rival met the router at which j's trace seemed to end.
+func (j *job) sameWay(v *rival) bool { return j.end <= 2 || meets(j.hops[j.end-1].node, v.before) }
+
+// passed reports whether a rival has met routers where the target seemed to be.
+func (j *job) passed() bool {
+	return slices.ContainsFunc(j.challenge.rivals[:], func(v rival) bool {
+		return v.routers>>(j.end+farPast) != 0 || v.routers != 0 && j.sameWay(&v)
+	})
+}
+
+// fromLastRouter reports whether the answer came from no further away than the router before it.
+func (j *job) fromLastRouter() bool {
+	last, ping := &j.hops[j.end-1], &j.challenge.rivals[0]
+	ttl := last.replyTTL
+	if ttl == 0 && j.sameWay(ping) {
+		ttl = ping.beforeTTL
+	}
+	return j.end > 1 && ttl != 0 && distance(ttl) == distance(j.answerTTL())
 }
 
 // walled reports whether j's challenge has shown that its trace ended at a middlebox.
-func (j *job) walled() bool {
-	for i, routers := range j.challenge.routers {
-		sameWay := j.end <= 2 || meets(j.hops[j.end-1].node, j.challenge.before[i])
-		if routers>>(j.end+farPast) != 0 || routers != 0 && sameWay {
-			return true
+func (j *job) walled(now clock.Time) bool {
+	t, ch, away := j.flow.target, &j.challenge, distance(j.answerTTL())
+	ping, fromLast := &ch.rivals[0], j.fromLastRouter()
+	// A route may have gained a branch that is one hop shorter, which the rivals did not take.
+	slack := 0
+	if !j.isFirst() && !fromLast {
+		slack = 1
+	}
+	asNear := func(v rival) bool {
+		return (v.echoed || v.routers != 0 && v.answerTTL != 0) && distance(v.answerTTL) <= away+slack
+	}
+	refusal := !j.accepted
+	switch {
+	case slices.ContainsFunc(ch.rivals[:], asNear):
+		return false
+	case t.isWall(now, j.answerTTL()):
+		return true
+	case ch.upheld:
+		return false
+	case j.passed() && (j.isFirst() || refusal || fromLast):
+		return true
+	case refusal && ping.refusedTTL != 0 && distance(ping.refusedTTL) == away:
+		return true // one box refuses both
+	case ping.echoed:
+		return fromLast && j.cutShort()
+	}
+	// Any one of these signs may come from a change of route or of the target. Two do not.
+	signs := 0
+	for _, sign := range [...]bool{
+		fromLast,
+		j.cutShort() || t.length == 0 && !j.flow.path.Reached() && (t.isNearer(j.answerTTL()) || refusal && fromLast),
+		t.pings || t.listens && refusal,
+	} {
+		if sign {
+			signs++
 		}
 	}
-	return false
-}
-
-// needsChallenge spares pings, which middleboxes do not answer for others.
-func (j *job) needsChallenge() bool {
-	t := j.flow.target
-	return j.kind == first && j.end != 0 && t.role == watched && t.length == 0 && j.flow.key.Proto != evidence.ICMP
+	return signs >= 2
 }
 
 // knownWall reports whether an answer to t's method looks like those of the site's firewall.
@@ -123,11 +282,52 @@ func (c *Core) knownWall(t *target, replyTTL uint8) bool {
 	return t.role == watched && replyTTL != 0 && c.targets.walls[t.method] == replyTTL
 }
 
+// concludeChallenge acts on j's challenge, and reports whether j still has a path to give.
+// A firewall that only closes one port is gone round. Any other is a fault like a silent drop.
+func (c *Core) concludeChallenge(j *job) bool {
+	t, ttl := j.flow.target, j.answerTTL()
+	current := j.flow.usesMethod(t.method)
+	switch {
+	case !j.walled(c.now) && (!j.isFirst() || !c.knownWall(t, ttl)):
+		// A firewall answers at any TTL, so a trace that has not asked the hop before may have passed one.
+		if ping := &j.challenge.rivals[0]; t.vouched == 0 || j.hops[j.end-1].probed() || ping.echoed && distance(ping.answerTTL) <= distance(ttl) {
+			t.vouch(ttl, ping.echoed)
+		}
+		return true
+	case c.surveying && t.rounds > 0: // It traces a silent target as far as it can.
+	case j.isFirst():
+		if current {
+			c.passWall(j)
+		}
+		return false
+	case current && j.closesOnePort():
+		c.passWall(j)
+		return false
+	}
+	t.wall, t.wallProved, t.wallSeen = ttl, c.now, c.now
+	j.hops[j.end] = hop{state: silent}
+	j.top, j.end = j.end, 0
+	return true
+}
+
+func (f *flow) usesMethod(method uint8) bool {
+	m := methods[method]
+	return f.key.Proto == m.proto && (m.proto == evidence.ICMP || f.key.DstPort == m.port)
+}
+
+// closesOnePort reports whether a rival got through the very box that answered, and not by another branch.
+func (j *job) closesOnePort() bool {
+	forks := j.lastRouterHas(func(e *graph.Edge) bool { return e.Fan.Width > 1 })
+	return slices.ContainsFunc(j.challenge.rivals[:], func(v rival) bool {
+		return v.routers != 0 && j.sameWay(&v) && (!forks || j.fromLastRouter())
+	})
+}
+
 // passWall moves t on from a method that a middlebox answers.
 func (c *Core) passWall(j *job) {
 	t, method := j.flow.target, j.flow.target.method
-	if j.walled() && j.end <= siteWall && c.targets.walls[method] == 0 {
-		c.targets.walls[method] = j.hops[j.end].replyTTL
+	if j.passed() && j.end <= siteWall && c.targets.walls[method] == 0 {
+		c.targets.walls[method] = j.answerTTL()
 		// Their challenges may have met routers with no replies to spare.
 		for _, other := range c.targets.list {
 			if other != t && other.role == watched && other.alive && other.method == method && other.length == j.end {
@@ -137,11 +337,16 @@ func (c *Core) passWall(j *job) {
 		}
 	}
 	for i := len(t.flows) - 1; i >= 0; i-- {
-		if f := t.flows[i]; f.key.Proto == j.flow.key.Proto && f.key.DstPort == j.flow.key.DstPort {
+		if f := t.flows[i]; f.usesMethod(method) && !f.dead() {
 			c.retire(f)
 		}
+	}
+	if len(t.flows) > 0 {
+		// They are dead, and a search that the firewall answered would end them.
+		t.wall, t.wallProved, t.wallSeen = j.answerTTL(), c.now, c.now
 	}
 	t.alive, t.length, t.rtt = false, 0, 0
 	t.walled |= 1 << method
 	c.searchOn(t)
+	c.queueTarget(t)
 }

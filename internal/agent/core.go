@@ -86,6 +86,8 @@ type Core struct {
 	tracer   tracer
 	finder   finder
 	keeper   keeper
+	turns    turns
+	nat      [2]natTest
 	inflight inflight
 	outcomes outcomes
 	account  Account
@@ -145,6 +147,8 @@ func (c *Core) Tick(now clock.Time, send Send) {
 	}
 	c.sendWitnesses()
 	c.runOrderedJobs()
+	c.testOverlaps()
+	c.sendDeferred()
 	c.probeFocus(elapsed)
 	c.runMapping(elapsed)
 	if c.surveying {
@@ -219,6 +223,7 @@ func (c *Core) runMapping(elapsed time.Duration) {
 	if !c.surveying {
 		c.checkPaths(elapsed)
 	}
+	c.runNATTests()
 	c.runJobs(&c.tracer.jobs)
 	c.runInterviews()
 	c.startRepairs()

@@ -77,7 +77,7 @@ func (c *Core) mendNext() {
 	for n := 0; n < looks && c.tracer.hasRoom() && c.canMap(); n++ {
 		k.mendCursor = (k.mendCursor + 1) % len(c.flows.list)
 		f := c.flows.list[k.mendCursor]
-		if c.now < f.mendAt || f.job != nil || f.repairing || f.dead() {
+		if c.now < f.mendAt || f.job != nil || f.repairing || f.dead() || c.scatteredFrom(f) != 0 {
 			continue
 		}
 		if wait := c.mendWait(f); wait > 0 {
@@ -132,6 +132,9 @@ func (c *Core) checkHop(f *flow, n *graph.Node, interval, slack time.Duration) b
 	if n.End || n.Erratic() || f.doubted || f.retired || h.Allowance.Wait(c.now, interval, slack) > 0 || h.Ration.Wait(c.now, 0) > 0 {
 		return false
 	}
+	if !c.clearToSend(f, n.TTL) {
+		return false
+	}
 	h.Allowance.Charge(c.now, interval)
 	if h.Ration.Ask(c.now) {
 		c.launch(f, n.TTL, check)
@@ -158,13 +161,13 @@ func (c *Core) settleCheck(p *probe, r *reply) {
 	if n == nil || n.Erratic() || r.refused || p.sent < f.movedAt || f.doubted && f.job != nil && p.sent < f.job.started {
 		return
 	}
-	seen := hop{state: measured, rtt: r.rtt, replyTTL: r.ttl}
-	if !r.arrived {
-		seen.node = c.nodeOf(r, ttl, nil)
-		c.noteRouterReply(seen.node.Host, p, r)
-		c.noteAsked(seen.node.Host, 1, true)
+	if f.doubted = true; r.arrived {
+		c.queueRepair(repair{flow: f}) // only a trace's own answer is challenged
+		return
 	}
-	f.doubted = true
+	seen := hop{state: measured, rtt: r.rtt, replyTTL: r.ttl, node: c.nodeOf(r, ttl, nil)}
+	c.noteRouterReply(seen.node.Host, p, r)
+	c.noteAsked(seen.node.Host, 1, true)
 	c.queueRepair(repair{f, ttl, seen})
 }
 

@@ -157,7 +157,7 @@ func (c *Core) giveUp(h *hop, ttl int) {
 
 // ask sends a hop's probe if the budget and its allowance permit.
 func (c *Core) ask(j *job, ttl int) {
-	if !c.affords(j) {
+	if !c.affords(j) || c.awaitsTurn(j.flow, uint8(ttl)) {
 		c.sleep(j, 0)
 		return
 	}
@@ -230,7 +230,7 @@ func (c *Core) settleHop(p *probe, r *reply) {
 		c.tracer.levels[ttl].answered++
 	}
 	node := c.heardFrom(j, ttl, r)
-	j.byError = j.byError || r.byError
+	j.byError, j.accepted = j.byError || r.byError, j.accepted || r.accepted
 	h.state, h.rtt, h.replyTTL = measured, r.rtt, r.ttl
 	if ttl != 0 && ttl == j.test.ttl && r.arrived {
 		j.test.left, j.test.flips = 0, j.test.flips+2 // a shorter branch ends here

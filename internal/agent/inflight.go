@@ -24,6 +24,9 @@ const (
 	witness
 	// identifying probes are those of alias tests.
 	identifying
+	// pairing and natTesting probes test what a gateway does to TCP flows.
+	pairing
+	natTesting
 )
 
 type fate uint8
@@ -162,6 +165,9 @@ func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
 	c.self.noteSend(f.key.Dst, left)
 	if f.target.unsendable = !left; !left {
 		return false
+	}
+	if f.key.Proto == evidence.TCP {
+		c.noteLaunch(&p)
 	}
 	if stamped {
 		f.oneWay.sent++

@@ -102,8 +102,8 @@ type course struct {
 	fan       *graph.Fan
 	test      steadinessTest
 	challenge challenge
-	// byError says that the destination has answered with an ICMP error.
-	byError bool
+	// byError says that the destination has answered with an ICMP error, and accepted with a SYN-ACK.
+	byError, accepted bool
 }
 
 const (
@@ -168,7 +168,7 @@ func (c *Core) runJobs(roster *pace.Roster[*job]) {
 		j.wake = c.now.Add(time.Second)
 		switch f := j.flow; {
 		case f.job != j || f.retired || f.target.dropped:
-		case c.trace(j):
+		case c.trace(j) && c.runChallenge(j):
 			c.finish(j)
 		case c.now.Sub(j.started) < jobLasts || c.surveying:
 			roster.Set(j.slot, j.wake)
@@ -250,11 +250,11 @@ func (c *Core) finish(j *job) {
 		c.searchOn(j.flow.target)
 		return
 	}
-	if j.needsChallenge() && (j.walled() || c.knownWall(j.flow.target, j.hops[j.end].replyTTL)) {
-		c.passWall(j)
+	if j.needsChallenge() && !c.concludeChallenge(j) {
 		return
 	}
 	c.trimSilentEnd(j)
+	c.forgetScattered(j)
 	path := c.beforeLoop(j, c.path(j))
 	if j.kind != spot { // it has heard nothing further on, so its silence may be loss
 		c.noteUnheard(j, path)
@@ -275,4 +275,5 @@ func (c *Core) finish(j *job) {
 		c.learn(j, path)
 		c.finishNewFlow(j, path)
 	}
+	c.considerNATTest(j.flow, path)
 }

@@ -98,7 +98,7 @@ func (c *Core) sendWitnesses() {
 			return false
 		case !in.holds(e.number) || !in.at(e.number).mayBeLate():
 			return true
-		case !c.canSend():
+		case !c.canSend() || c.busy(in.at(e.number).flow, 0):
 			return false
 		}
 		c.sendWitness(in.at(e.number))

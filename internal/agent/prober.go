@@ -50,13 +50,17 @@ func (c *Core) probeFocus(elapsed time.Duration) {
 		if !ok {
 			return
 		}
-		switch s.flow.wantedAt = c.now; {
-		case s.ttl == 0:
-			c.probeEnds([]*flow{s.flow}, focusPriority)
-		case s.flow.path.At(int(s.ttl)) != nil:
-			n := s.flow.path[s.ttl]
-			c.checkHop(s.flow, n, c.orderedInterval(n.Host), urgentHopSlack/2)
-		}
+		s.flow.wantedAt = c.now
+		c.probeStream(s, focusPriority)
+	}
+}
+
+// probeStream sends one probe of s, if it may have one.
+func (c *Core) probeStream(s stream, p priority) {
+	if s.ttl == 0 {
+		c.probeEnds([]*flow{s.flow}, p)
+	} else if n := s.flow.path.At(int(s.ttl)); n != nil && c.deferUnlessClear(s, p) {
+		c.checkHop(s.flow, n, c.orderedInterval(n.Host), urgentHopSlack/2)
 	}
 }
 
@@ -120,6 +124,9 @@ func (c *Core) probeEnds(flows []*flow, p priority) {
 		}
 		// Traces, witnesses and then orders get the last of a ration.
 		if !free || !c.canSend() || flows[i].rationed() && hosts[i].Ration.Wait(c.now, int(tracePriority-p)) > 0 {
+			continue
+		}
+		if !c.deferUnlessClear(stream{flows[i], 0}, p) {
 			continue
 		}
 		why := endToEnd

@@ -19,7 +19,9 @@ type reply struct {
 	refused bool
 	// byError says that it arrived and got an ICMP error, which hosts ration.
 	byError bool
-	flags   evidence.HopFlags
+	// accepted says that it arrived at an open port.
+	accepted bool
+	flags    evidence.HopFlags
 	// These are from a quoted timestamp option.
 	firstListed netip.Addr
 	stamped     int
@@ -91,9 +93,12 @@ func (c *Core) matchGathered() {
 		if asked == nil {
 			continue
 		}
-		r := reply{from: h.flow.Src, rtt: max(0, h.at.Sub(asked.sent)), ttl: h.ttl, arrived: true}
+		r := reply{from: h.flow.Src, rtt: max(0, h.at.Sub(asked.sent)), ttl: h.ttl, arrived: true, accepted: h.tcpFlags&packet.SYN != 0}
 		if h.flow.Proto != evidence.TCP || c.heedListener(asked, &r, h.tcpFlags, h.ack) {
 			c.settle(asked, &r)
+		}
+		if h.flow.Proto == evidence.TCP && h.flow.Label != 0 && r.arrived {
+			c.noteLabel(asked.flow, h.flow.Label, h.tcpFlags)
 		}
 	}
 }
@@ -152,7 +157,9 @@ func (c *Core) matchError(p *packet.Packet, r *reply) *probe {
 	if asked == nil {
 		return nil
 	}
-	r.arrived = p.Kind == packet.PortUnreachable && q.Kind == packet.Datagram || p.Kind != packet.TimeExceeded && r.from == asked.flow.key.Dst
+	// A host may refuse a datagram from another of its addresses, but only a challenge tells that from a firewall.
+	closed := p.Kind == packet.PortUnreachable && q.Kind == packet.Datagram && asked.flow.target.role == watched
+	r.arrived = closed || p.Kind != packet.TimeExceeded && r.from == asked.flow.key.Dst
 	r.refused, r.byError = !r.arrived && p.Kind != packet.TimeExceeded, r.arrived
 	if q.Flow.Src != asked.flow.key.Src {
 		r.flags |= evidence.Translated
@@ -173,6 +180,8 @@ func (c *Core) matchError(p *packet.Packet, r *reply) *probe {
 // settle gives a probe its one outcome.
 func (c *Core) settle(p *probe, r *reply) {
 	c.inflight.heard = max(c.inflight.heard, p.sent)
+	p.flow.noteReturn(p)
+	c.vet(p, r)
 	c.hearPadded(p.flow, p, r)
 	if t := p.flow.target; r.byError && t.role == watched && p.fate == awaited {
 		t.host.Ration.Answered(p.sent)
@@ -188,6 +197,7 @@ func (c *Core) settle(p *probe, r *reply) {
 	case p.purpose == endToEnd:
 		p.fate, p.rtt, p.flow.heard = answered, r.rtt, max(p.flow.heard, p.sent)
 		if p.excuse == 0 {
+			p.rtt = c.reportedRTT(p.flow, r.rtt)
 			c.watchReply(p.flow, r)
 		}
 	case p.purpose == witness, p.purpose == sounding:
@@ -195,6 +205,12 @@ func (c *Core) settle(p *probe, r *reply) {
 	case p.purpose == identifying:
 		p.fate = answered
 		c.settleInterview(p, r)
+	case p.purpose == pairing:
+		p.fate = answered
+		c.settleOverlapTest(p)
+	case p.purpose == natTesting:
+		p.fate = answered
+		c.settleNATTest(p, r)
 	case p.purpose == challenging:
 		p.fate = answered
 		c.settleChallenge(p, r)

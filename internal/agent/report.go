@@ -141,12 +141,15 @@ func (c *Core) reportFlow(f *flow) {
 // reportTrace reports path as j found it. With no job, every hop is remembered.
 func (c *Core) reportTrace(f *flow, path graph.Path, j *job, at clock.Time) {
 	trace := evidence.Trace{Flow: f.ref, Time: at, Hops: make([]evidence.Hop, 0, len(path)), Reached: path.Reached()}
+	scattered := c.scatteredFrom(f)
 	for ttl := 1; ttl < len(path); ttl++ {
 		out := evidence.Hop{TTL: uint8(ttl), Flags: evidence.Inferred}
 		if j != nil && j.hops[ttl].probed() {
 			out = evidence.Hop{TTL: uint8(ttl), RTT: j.hops[ttl].rtt, ReplyTTL: j.hops[ttl].replyTTL}
 		}
 		switch n := path[ttl]; {
+		case n == nil && scattered != 0 && ttl >= scattered:
+			out.Flags |= evidence.PerPacket
 		case n == nil:
 		case n.Steadiness == graph.PerPacket && out.ReplyTTL != 0:
 			out.Addr, out.Flags = n.Host.Addr, evidence.PerPacket

@@ -39,9 +39,6 @@ func (c *Core) startRepairs() {
 		}
 		if r.ttl != 0 && f.doubted {
 			j.inferBelow, j.hops[r.ttl], j.start = r.ttl, r.seen, max(j.start, r.ttl)
-			if r.seen.node == nil {
-				j.end = r.ttl
-			}
 			if before := f.path.Before(r.ttl); c.now.Sub(f.movedAt) < time.Minute {
 				before.Tested = false // flows do not move this often
 			}
@@ -107,12 +104,7 @@ func (c *Core) finishRetrace(j *job, path graph.Path) {
 	f.suspects = 0
 	c.reportTrace(f, path[:found], j, j.started)
 	if t := f.target; path.Reached() && f.key.Dst == t.host.Addr && t.alive {
-		if t.role == watched && fork != 0 && len(path) <= siteWall+1 && len(path) < t.length {
-			t.searchAgain() // a firewall may have begun to answer for it
-			c.queueTarget(t)
-		} else {
-			t.noteLength(path)
-		}
+		t.noteLength(path)
 	}
 	f.inferred = j.inferred(path)
 	c.setPath(f, path)

@@ -46,7 +46,20 @@ type search struct {
 	listens bool
 	// unsendable says that the host refused to send its last probe.
 	unsendable bool
-	blind      blindness
+	// scattered has a bit for each method that is answered, but whose flows do not keep to one path.
+	// lastResort says that one of those is used all the same.
+	scattered  uint8
+	lastResort bool
+	overlap    overlap
+	lasting
+	blind blindness
+}
+
+// lasting is what a new search for the same target keeps.
+type lasting struct {
+	identity
+	// relabels says that it gives each TCP reply another IPv6 flow label.
+	relabels bool
 }
 
 // nextAddress aims t at its next candidate, and reports whether there is one.
@@ -81,7 +94,7 @@ func (t *target) round() int {
 // searchOn moves to the next method or address, after one got no answer.
 func (c *Core) searchOn(t *target) {
 	if t.role == watched {
-		if t.method++; int(t.method) < len(methods) && !t.rationed {
+		if t.method++; int(t.method) < len(methods) && !t.rationed && !t.lastResort {
 			return
 		}
 		if usable := t.refused &^ t.walled; usable != 0 {
@@ -89,7 +102,12 @@ func (c *Core) searchOn(t *target) {
 			t.refused &^= 1 << t.method
 			return
 		}
-		t.method, t.rationed = resetMethod, false
+		if usable := t.scattered &^ t.walled; usable != 0 {
+			t.method, t.rationed, t.lastResort = uint8(bits.TrailingZeros8(usable)), false, true
+			t.scattered &^= 1 << t.method
+			return
+		}
+		t.method, t.rationed, t.lastResort = resetMethod, false, false
 		if c.surveying {
 			// It traces a silent target as far as any method goes.
 			t.method = uint8(min(bits.TrailingZeros8(^t.walled), int(echoMethod)))
@@ -123,6 +141,10 @@ func (c *Core) settlesFor(j *job) bool {
 		return false
 	}
 	t.walled &^= 1 << t.method
+	if !j.byError && !t.lastResort && j.flow.key.Proto == evidence.TCP && c.scattersTCP(t) {
+		t.scattered |= 1 << t.method
+		return false
+	}
 	if j.byError && t.role == watched && !t.rationed {
 		if t.refused == 0 && t.method == datagramMethod {
 			t.rationed = true
@@ -142,6 +164,9 @@ func (c *Core) found(t *target, rtt time.Duration) {
 			c.retire(f)
 		}
 	}
+	if len(t.flows) == 0 {
+		t.vouched, t.pings = 0, false // it may be another host
+	}
 }
 
 // reviewSilence starts the search again for a target that has stopped answering.
@@ -158,5 +183,5 @@ func (c *Core) reviewSilence(t *target) {
 }
 
 func (t *target) searchAgain() {
-	t.search, t.length, t.retryAt = search{candidate: t.candidate, again: t.again}, 0, 0
+	t.search, t.length, t.retryAt = search{candidate: t.candidate, again: t.again, lasting: t.lasting}, 0, 0
 }

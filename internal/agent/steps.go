@@ -29,7 +29,7 @@ func (c *Core) step(j *job) bool {
 	if j.kind == scout && c.extendScout(j) || j.suspectFurther() {
 		return c.step(j)
 	}
-	return !j.needsChallenge() || c.runChallenge(j)
+	return true
 }
 
 // insist asks a survey's holes again after a rest, and reports whether they are settled. A survey has no

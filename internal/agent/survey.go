@@ -50,7 +50,8 @@ func NewSurvey(cfg Config, now clock.Time) *Survey {
 func (s *Survey) Done() bool { return s.mapped() && s.identifier.satisfied }
 
 func (c *Core) mapped() bool {
-	return c.tracer.jobs.Len() == 0 && c.finder.needy.Len() == 0 && c.finder.idle >= len(c.graph.Fans)
+	testing := c.nat[0].flow != nil || c.nat[1].flow != nil
+	return !testing && c.tracer.jobs.Len() == 0 && c.finder.needy.Len() == 0 && c.finder.idle >= len(c.graph.Fans)
 }
 
 // identifyDoubted tests the aliases that the graph leaves in doubt, once every fan is closed.

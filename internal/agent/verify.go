@@ -66,13 +66,13 @@ func (j *job) suspectFurther() (more bool) {
 	return more
 }
 
-// fallenSilent returns the known hops that ignored a retrace while routes are moving, unless
+// fallenSilent returns the known hops that a retrace did not hear while routes are moving, unless
 // the next hop is the same as before. A move onto a silent router contradicts no address.
 func (c *Core) fallenSilent(j *job, found graph.Path) (suspects uint64) {
 	old := j.flow.path
 	for ttl := 1; ttl < len(found)-1 && c.unsettled(); ttl++ {
-		next := found[ttl+1]
-		if vouched := next.Solid() && next == old.At(ttl+1); j.hops[ttl].state == silent && old.At(ttl) != nil && !vouched {
+		next, unheard := found[ttl+1], j.hops[ttl].state == silent || j.hops[ttl].state == skipped
+		if vouched := next.Solid() && next == old.At(ttl+1); unheard && old.At(ttl) != nil && !vouched {
 			suspects |= 1 << ttl
 		}
 	}

@@ -53,6 +53,8 @@ type bucket struct {
 type trouble struct {
 	// interval is the learnt time between answers, or 0.
 	interval time.Duration
+	// exact says that the interval has lost its margin since the limit was last met.
+	exact bool
 	// The limit was last met at met, and is kept to for firm.
 	met   clock.Time
 	firm  time.Duration
@@ -210,9 +212,15 @@ func (b *bucket) drained(at clock.Time) bool {
 	return b.interval() != 0 && b.feared.Sub(at) > (burst-2)*b.interval()
 }
 
-// checkOverflow drops a limit that the answers have passed.
+// checkOverflow drops a limit that the answers have passed. One that was learnt has a margin,
+// which is given up first: to learn it again would cost many misses.
 func (b *bucket) checkOverflow(at clock.Time) {
-	if b.given.Sub(at) > (burst+1)*b.interval() {
+	switch t := b.trouble; {
+	case b.given.Sub(at) <= (burst+1)*b.interval():
+	case t != nil && t.interval != 0 && !t.exact:
+		t.interval, t.exact = t.interval*8/9, true
+		b.given = at.Add(burst * t.interval)
+	default:
 		*b = bucket{generous: b.generous || b.interval() <= linuxInterval}
 	}
 }
