@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -46,24 +47,42 @@ type rig struct {
 }
 
 func startRig(t *testing.T, o netns.Options, sc *scenario.Scenario, serverEnv ...string) *rig {
-	r, dir, addr := &rig{Lab: linux(t, o, sc), t: t, sc: sc}, t.TempDir(), must(proc.FreeAddrs(1))[0]
+	r := &rig{Lab: linux(t, o, sc), t: t, sc: sc}
+	r.startCluster(1, serverEnv...)
+	return r
+}
+
+// startCluster starts the nodes and the agents. The scenario's time runs from then.
+func (r *rig) startCluster(nodes int, serverEnv ...string) {
+	t, dir, addrs := r.t, r.t.TempDir(), must(proc.FreeAddrs(nodes))
 	serve := func(cmd *exec.Cmd) error {
 		cmd.Env = append(os.Environ(), serverEnv...)
 		return cmd.Start()
 	}
-	r.start(serve, "server", "--data", filepath.Join(dir, "server"), "--listen", addr)
-	cluster := must(client.New([]string{addr}, nil))
-	t.Cleanup(cluster.Close)
-	must(0, lab.Publish(t.Context(), cluster, sc))
-	for i, a := range sc.Agents() {
-		relay := must(r.Agent(i).Relay(addr))
-		t.Cleanup(func() { _ = relay.Close() })
-		r.agents = append(r.agents, r.start(r.Agent(i).Start,
-			"agent", "--server", addr, "--site", a.Site, "--name", a.Name, "--data", filepath.Join(dir, a.Name)))
+	all := strings.Join(addrs, ",")
+	for i, addr := range addrs {
+		args := []string{"server", "--data", filepath.Join(dir, fmt.Sprint("server", i)), "--listen", addr}
+		if nodes > 1 {
+			args = append(args, "--peers", all)
+		}
+		r.start(serve, args...)
 	}
-	r.watcher = lab.Watcher{Scenario: sc, Client: cluster, Start: clock.Now(), Log: slog.New(slog.DiscardHandler)}
-	return r
+	cluster := must(client.New(addrs, nil))
+	t.Cleanup(cluster.Close)
+	must(0, lab.Publish(t.Context(), cluster, r.sc))
+	for i, a := range r.sc.Agents() {
+		for _, addr := range addrs {
+			relay := must(r.Agent(i).Relay(addr))
+			t.Cleanup(func() { _ = relay.Close() })
+		}
+		r.agents = append(r.agents, r.start(r.Agent(i).Start,
+			"agent", "--server", all, "--site", a.Site, "--name", a.Name, "--data", filepath.Join(dir, a.Name)))
+	}
+	r.watcher = lab.Watcher{Scenario: r.sc, Client: cluster, Start: clock.Now(), Log: slog.New(slog.DiscardHandler)}
 }
+
+// logOf returns what a process of the rig has logged.
+func logOf(cmd *exec.Cmd) string { return string(must(os.ReadFile(cmd.Stderr.(*os.File).Name()))) }
 
 func (r *rig) start(start func(*exec.Cmd) error, args ...string) *exec.Cmd {
 	cmd, log := exec.Command(program, args...), must(os.CreateTemp(r.t.TempDir(), ""))
