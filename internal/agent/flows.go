@@ -51,6 +51,7 @@ type flow struct {
 	halfOpen uint32
 	// sentAt is when that SYN left, and balkedAt when one last got a bare ACK.
 	sentAt, balkedAt clock.Time
+	inTransit
 
 	// These say which queues the flow is in. ordered has a bit for each TTL that an order waits for.
 	repairing, rechecking bool

@@ -182,7 +182,7 @@ func (c *Core) unpad(h *hostReply) {
 	acknowledges := func(added uint16) bool {
 		seq := h.ack - 1 - uint32(added)
 		p := c.inflight.find(uint16(seq), func(f *flow) bool { return c.isOwnSYN(h.flow.Mirror(), seq, &f.key) })
-		return p != nil && (p.padded == added || added == 0 && h.tcpFlags&packet.SYN != 0)
+		return p != nil && p.fate != answered && (p.padded == added || added == 0 && h.tcpFlags&packet.SYN != 0)
 	}
 	if h.flow.Proto != evidence.TCP || len(c.paddings) == 0 || acknowledges(0) {
 		return

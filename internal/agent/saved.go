@@ -23,7 +23,7 @@ func (c *Core) Save() *flowfile.State {
 	a := &c.orders.assignment
 	s := &flowfile.State{
 		Agent: c.cfg.Name, Site: c.cfg.Site, Saved: c.now,
-		Assigned: a.Targets, Peers: a.Peers, Fleet: a.Fleet, Pins: c.orders.focus.Pins,
+		Assigned: a.Targets, Peers: a.Peers, Fleet: a.Fleet, Pins: c.orders.focus.Pins, NATForks: [2]uint8{c.nat[0].fork, c.nat[1].fork},
 	}
 	places := map[*graph.Node]uint32{}
 	add := func(t *target, kind flowfile.Kind) {
@@ -31,6 +31,10 @@ func (c *Core) Save() *flowfile.State {
 			Kind: kind, Prefix: t.key.prefix, Addr: t.key.addr, Host: t.host.Addr, Src: t.src,
 			Method: t.method, Candidate: t.candidate, Rounds: t.rounds, Alive: t.alive, Rationed: t.rationed, Listens: t.listens,
 			Length: t.length, RTT: t.rtt, NextPort: t.port,
+			Relabels: t.relabels, LastResort: t.lastResort, Vouched: t.vouched, Pings: t.pings,
+		}
+		if t.isWall(c.now, t.wall) {
+			saved.Wall = t.wall
 		}
 		for _, f := range t.flows {
 			saved.Flows = append(saved.Flows, saveFlow(f, s, places))
@@ -92,6 +96,9 @@ func (c *Core) Restore(s *flowfile.State) int {
 	}
 	a := &c.orders.assignment
 	a.Targets, a.Peers, a.Fleet, c.orders.focus.Pins = s.Assigned, s.Peers, s.Fleet, s.Pins
+	if age <= trustedFor {
+		c.nat[0].fork, c.nat[1].fork = s.NATForks[0], s.NATForks[1]
+	}
 	targets := make([]*target, len(s.Targets))
 	c.targets.list, c.targets.byKey = nil, map[targetKey]*target{}
 	c.finder.needy, c.coldUntil = pace.Queue[*target]{}, 0
@@ -132,6 +139,8 @@ func (c *Core) restoreTarget(saved *flowfile.Target) *target {
 		length: saved.Length, rtt: saved.RTT, port: saved.NextPort,
 		search: search{method: saved.Method, candidate: saved.Candidate, rounds: saved.Rounds, alive: saved.Alive, rationed: saved.Rationed, listens: saved.Listens},
 	}
+	t.relabels, t.lastResort = saved.Relabels, saved.LastResort
+	t.identity = identity{vouched: saved.Vouched, pings: saved.Pings, wall: saved.Wall, wallSeen: c.now}
 	switch t.queued = t.unlisted; {
 	case saved.Kind == flowfile.Caller:
 		t.role = mirrored

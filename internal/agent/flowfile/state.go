@@ -23,6 +23,9 @@ type State struct {
 	Fleet    []netip.Addr
 	Pins     []evidence.Flow
 
+	// NATForks has, for IPv4 and IPv6, the TTL from which a NAT that draws ports scatters TCP flows, or 0.
+	NATForks [2]uint8
+
 	Hops    []Hop
 	Targets []Target
 }
@@ -65,6 +68,11 @@ type Target struct {
 	Method                   uint8
 	Candidate, Rounds        int
 	Alive, Rationed, Listens bool
+	// Relabels and LastResort say that TCP to it is scattered by flow labels, and that it is used all the same.
+	Relabels, LastResort bool
+	// Vouched and Wall are the reply TTLs of its own answers and of a firewall's in its name. Pings says that it answers those.
+	Vouched, Wall uint8
+	Pings         bool
 	// Length is its distance in hops, and NextPort is where the choice of source ports goes on.
 	Length   int
 	RTT      time.Duration
