@@ -6,6 +6,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/shard/tally"
 	"hopscope/internal/shard/topo"
 )
 
@@ -88,14 +89,14 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 	s.addTraces(b, &refs, offset)
 	s.addTraces(b, &guests, offset)
 	// Files may be imported in any order, but analyze sorts them.
-	add := s.tally.AddProbes
+	order := tally.Overtaking
 	if s.tally.KeepRecorded {
-		add = s.tally.AddInOrder
+		order = tally.InOrder
 	}
 	for i := range b.Probes {
 		p := &b.Probes[i]
 		if id := refs.Get(p.Flow); id != 0 {
-			add(s.topo.Flows[id].Agent, id, p, p.Time.Add(offset))
+			s.tally.AddOrdered(s.topo.Flows[id].Agent, id, p, p.Time.Add(offset), order)
 		}
 	}
 }
@@ -104,7 +105,7 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, route Route, before uint64) {
 	agent := s.topo.AddAgent(b.ID.Agent, SiteOf(b))
 	s.noteLateness(agent, b, offset)
-	s.noteNumber(agent, b)
+	order := s.noteNumber(agent, b)
 	s.unshelve(agent, b)
 	for i := range b.Flows {
 		s.topo.Define(agent, b.ID.Incarnation, &b.Flows[i])
@@ -121,14 +122,11 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, route Route, be
 	for i := range b.Probes {
 		s.ids = append(s.ids, refs.Get(b.Probes[i].Flow))
 	}
-	room, inOrder := -1, s.inOrder(agent, b.ID)
+	room := -1
 	for i, id := range s.ids {
-		switch p := &b.Probes[i]; {
-		case id != 0 && inOrder:
-			s.tally.AddInOrder(agent, id, p, p.Time.Add(offset))
-		case id != 0:
-			s.tally.AddProbes(agent, id, p, p.Time.Add(offset))
-		default:
+		if p := &b.Probes[i]; id != 0 {
+			s.tally.AddOrdered(agent, id, p, p.Time.Add(offset), order)
+		} else {
 			o := Orphan{Agent: agent, Incarnation: b.ID.Incarnation, Probes: *p, Everywhere: route == Everywhere}
 			o.Probes.Time = p.Time.Add(offset)
 			room = s.await(o, s.orphanRoom(room))

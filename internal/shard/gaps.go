@@ -7,6 +7,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/shard/tally"
 	"hopscope/internal/shard/topo"
 )
 
@@ -25,6 +26,8 @@ type Run struct {
 	First, Last, Missing uint64
 	// Heard is when a batch last came, Changed when Missing last did, and Doubted when a batch first came after that.
 	Heard, Changed, Doubted clock.Time
+	// Filled is the last batch that came after a later one.
+	Filled uint64
 	// Began is when the first came.
 	Began clock.Time
 	// Restated is the batch in which it last began to restate its paths, and Open counts those missing after that.
@@ -95,19 +98,34 @@ func (r *Run) mayLackPaths(now clock.Time) bool {
 	return r.Open > 0 && waited > restateAfter && waited <= restateAfter+doubtFor
 }
 
-// noteNumber must come before the batch's flows are defined.
-func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) {
+// noteNumber must come before the batch's flows are defined. It returns what the batch may have overtaken.
+func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) tally.Order {
 	refs := s.topo.Refs(agent, b.ID.Incarnation)
 	restates := len(b.Traces) > 0 && slices.ContainsFunc(b.Flows, func(f evidence.FlowDef) bool { return refs.Get(f.Ref) != 0 })
 	who := start{b.ID.Agent, b.ID.Incarnation}
-	run := s.Shelf.Starts[who].take(b, restates, s.tally.Now)
+	before := s.Shelf.Starts[who]
+	run := before.take(b, restates, s.tally.Now)
 	if run.mayLackPaths(s.tally.Now) {
 		s.tryPlanner(func() { s.planner.Restate(b.ID.Agent, b.ID.Incarnation) })
 	}
 	if s.Shelf.Starts == nil {
 		s.Shelf.Starts = map[start]Run{}
 	}
-	s.Shelf.Starts[who] = run
+	seq := b.ID.Seq
+	if seq < run.Last {
+		run.Filled = seq
+	}
+	switch s.Shelf.Starts[who] = run; {
+	case seq < run.Last && seq == before.Filled+1:
+		return tally.Backlog
+	case seq < run.Last:
+		return tally.Overtaking
+	case !s.awaits(agent, &run):
+		return tally.InOrder
+	case seq == before.Last+1:
+		return tally.Ahead
+	}
+	return tally.Overtaking
 }
 
 // awaits reports whether a start's batches may have overtaken others that can still come. Numbers show that within
@@ -115,12 +133,6 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) {
 func (s *Shard) awaits(agent topo.AgentID, run *Run) bool {
 	now := s.tally.Now
 	return run.lacks() && now.Sub(max(run.Began, run.Changed)) < lostAfter || s.behind(agent) && now.Sub(run.Began) < caughtUpAfter
-}
-
-// inOrder reports whether a batch has overtaken no other.
-func (s *Shard) inOrder(agent topo.AgentID, id evidence.BatchID) bool {
-	run := s.Shelf.Starts[start{id.Agent, id.Incarnation}]
-	return !s.awaits(agent, &run)
 }
 
 // lacksBatches reports whether batches about a flow may be missing, or were until lately. Only a live agent's numbers can rule that out.

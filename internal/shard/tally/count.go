@@ -122,5 +122,5 @@ func (t *Tally) owe(r *Result, when clock.Time, c Cell) {
 			lost = w.Sent - w.Arrived
 		}
 	}
-	t.place(r.Flow, Share{when.Add(-time.Duration(r.SpanMs) * time.Millisecond), when, sent, lost}, !r.InOrder)
+	t.place(r.Flow, Share{when.Add(-time.Duration(r.SpanMs) * time.Millisecond), when, sent, lost}, r.Order)
 }

@@ -62,5 +62,8 @@ type Flow struct {
 	Journaled bool
 }
 
+// newest is the time of the latest result in its rings.
+func (f *Flow) newest() clock.Time { return f.Newest.Time() + clock.Time(f.NewestNanos) }
+
 // deadAfter probes without a reply show that a flow never worked.
 const deadAfter = 8

@@ -45,7 +45,7 @@ func TestInOrderOnlyASecondThatATraceDividesIsUnplaced(t *testing.T) {
 		f := newFork()
 		f.trace(10, 1)
 		for _, ms := range c.probesMs {
-			f.AddInOrder(f.m.Flows[f.flow].Agent, f.flow, &evidence.Probes{Sent: 10, RTTs: make([]time.Duration, 9)}, start.Add(time.Duration(ms)*time.Millisecond))
+			f.AddOrdered(f.m.Flows[f.flow].Agent, f.flow, &evidence.Probes{Sent: 10, RTTs: make([]time.Duration, 9)}, start.Add(time.Duration(ms)*time.Millisecond), InOrder)
 		}
 		f.Cut(second(14))
 		f.trace(12, 2)

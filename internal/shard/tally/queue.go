@@ -21,9 +21,8 @@ type Result struct {
 	TTL                    uint8
 	OneWay                 bool
 	// Sum marks one that counts only in the links' totals. It has no round trips.
-	Sum bool
-	// InOrder is set if no trace of its flow from well before it can still be on the way.
-	InOrder bool
+	Sum   bool
+	Order Order
 	// SpanMs is how long before At the first of a sum was measured.
 	SpanMs uint16
 	// Whole numbers its entry in Queue.Wholes from 1, if its counts were scaled down.
@@ -116,27 +115,28 @@ func (t *Tally) AddTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 
 // AddProbes queues a result of the agent's flow, which may have overtaken a trace.
 func (t *Tally) AddProbes(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, at clock.Time) {
-	t.queueResult(agent, id, p, uint32(len(p.RTTs)), at, order{})
+	t.queueResult(agent, id, p, uint32(len(p.RTTs)), at, arrival{})
 }
 
-// AddInOrder is AddProbes for a result that has overtaken none. It costs less.
-func (t *Tally) AddInOrder(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, at clock.Time) {
-	t.queueResult(agent, id, p, uint32(len(p.RTTs)), at, order{inOrder: true})
+// AddOrdered is AddProbes for a result of which more is known. That makes it cheaper.
+func (t *Tally) AddOrdered(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, at clock.Time, order Order) {
+	t.queueResult(agent, id, p, uint32(len(p.RTTs)), at, arrival{order: order})
 }
 
 // AddSum queues results that were added up over the span before their time, which is the cluster's and under a minute.
 // They no longer tell when each was lost or how slow it was.
 func (t *Tally) AddSum(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, span time.Duration) {
-	t.queueResult(agent, id, p, replies, p.Time, order{sum: true, spanMs: uint16((span + time.Millisecond - 1) / time.Millisecond)})
+	t.queueResult(agent, id, p, replies, p.Time, arrival{sum: true, spanMs: uint16((span + time.Millisecond - 1) / time.Millisecond)})
 }
 
-// order holds the fields of a Result that say how it came.
-type order struct {
-	sum, inOrder bool
-	spanMs       uint16
+// arrival holds the fields of a Result that say how it came.
+type arrival struct {
+	sum    bool
+	order  Order
+	spanMs uint16
 }
 
-func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, at clock.Time, o order) {
+func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, at clock.Time, o arrival) {
 	if p.Sent == 0 {
 		return
 	}
@@ -156,7 +156,7 @@ func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Prob
 	q.Results = append(q.Results, Result{})
 	r := &q.Results[len(q.Results)-1]
 	r.At, r.Flow, r.Agent, r.TTL, r.OneWay, r.Whole = at, id, agent, p.TTL, p.OneWay, whole
-	r.Sum, r.InOrder, r.SpanMs = o.sum, o.inOrder, o.spanMs
+	r.Sum, r.Order, r.SpanMs = o.sum, o.order, o.spanMs
 	r.Sent, r.Replies, r.Arrived = uint16(sent), uint16(replies), uint16(max(arrived, replies))
 	for _, rtt := range p.RTTs[:r.timed()] {
 		q.RTTs = append(q.RTTs, milliseconds(rtt))
@@ -165,7 +165,7 @@ func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Prob
 	if p.OneWay && p.TTL == 0 && r.Arrived > 0 && t.m.Flows[id].Mirror != 0 {
 		q.Results = append(q.Results, Result{
 			At: at, Flow: t.m.Flows[id].Mirror, Sent: r.Arrived, Replies: r.Replies, Arrived: r.Replies, OneWay: true,
-			Sum: o.sum, InOrder: o.inOrder, SpanMs: o.spanMs, Whole: whole + min(whole, 1),
+			Sum: o.sum, Order: o.order, SpanMs: o.spanMs, Whole: whole + min(whole, 1),
 		})
 	}
 }

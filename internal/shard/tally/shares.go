@@ -3,6 +3,7 @@ package tally
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard/topo"
@@ -12,13 +13,36 @@ import (
 // A flow's rings tell their times well enough for the seconds that a trace takes. While a trace may be further behind,
 // as in a backlog or an import, the flow keeps a journal of them. No count is ever divided by estimate.
 
-// mostShares bounds a list of shares.
-const mostShares = 40
+const (
+	// mostShares bounds a list of shares.
+	mostShares = 40
+	// A backlog that comes in order is kept in shares of up to backlogSpan. Only a trace that trails its results can fall inside one.
+	backlogSpan = 8 * time.Second
+)
+
+// Order says what traces a result may have overtaken.
+type Order uint8
+
+// The orders.
+const (
+	// Overtaking results may have passed any.
+	Overtaking Order = iota
+	// InOrder ones have passed none, but for those that were still being measured.
+	InOrder
+	// The batch of an Ahead result is the newest, and directly follows another. Earlier ones are missing.
+	Ahead
+	// That of a Backlog result is not the newest, and directly follows the last such.
+	Backlog
+)
 
 // A Share is some of a flow's results, all measured from From to To.
 type Share struct {
 	From, To   clock.Time
 	Sent, Lost uint32
+}
+
+func (s Share) join(more Share) Share {
+	return Share{min(s.From, more.From), max(s.To, more.To), s.Sent + more.Sent, s.Lost + more.Lost}
 }
 
 // Shares are in no order.
@@ -62,8 +86,7 @@ func (s Shares) condense(n int) Shares {
 				best = i
 			}
 		}
-		a, b := s[best-1], s[best]
-		s[best-1] = Share{a.From, max(a.To, b.To), a.Sent + b.Sent, a.Lost + b.Lost}
+		s[best-1] = s[best-1].join(s[best])
 		s = slices.Delete(s, best, best+1)
 	}
 	return s
@@ -72,21 +95,44 @@ func (s Shares) condense(n int) Shares {
 // less subtracts, but not below zero.
 func less[T uint32 | uint64](a, b T) T { return a - min(a, b) }
 
+// A Journal has the times of the results that a flow owed as of Through. Sent and Lost are their sum, with any that are older than all of Shares.
+// What the flow owes beyond that was measured later, and is left to its rings.
+type Journal struct {
+	Shares     Shares
+	Through    clock.Time
+	Sent, Lost uint32
+}
+
 // owedShares tells when the results were measured that a flow has yet to pay for. Any that it leaves out are older.
 func (t *Tally) owedShares(id topo.FlowID) Shares {
+	j := t.Journals[id]
+	return slices.Concat(j.Shares, t.sharesAfter(id, &j))
+}
+
+// sharesAfter returns, in order of time, those that a flow owes beyond its journal.
+func (t *Tally) sharesAfter(id topo.FlowID, j *Journal) Shares {
 	f := &t.Flows[id]
-	if f.Journaled {
-		return t.Journals[id]
+	if f.Sent == j.Sent {
+		return nil
 	}
-	_, _, shares := t.ringShares(id).split(t.Pasts[id].Until)
+	_, _, shares := t.ringShares(id).split(max(t.Pasts[id].Until, j.Through+1))
 	// The rings also hold what was paid, or never owed. That is the oldest.
-	replies, lost := less(f.Sent, f.Lost), f.Lost
+	lost := f.Lost - j.Lost
+	replies := f.Sent - j.Sent - lost
 	for i := range slices.Backward(shares) {
 		s := &shares[i]
 		r, l := min(s.Sent-s.Lost, replies), min(s.Lost, lost)
 		s.Sent, s.Lost, replies, lost = r+l, l, replies-r, lost-l
 	}
-	return slices.DeleteFunc(shares, func(s Share) bool { return s.Sent == 0 })
+	shares = slices.DeleteFunc(shares, func(s Share) bool { return s.Sent == 0 })
+	if !f.Journaled || replies+lost == 0 {
+		return shares
+	}
+	rest := Share{j.Through, max(f.newest(), f.From.Time()-1, j.Through), replies + lost, lost}
+	if len(shares) > 0 {
+		rest.To = shares[0].From - 1
+	}
+	return slices.Insert(shares, 0, rest)
 }
 
 // ringShares lays out a flow's counts in order of time, as finely as its rings hold them.
@@ -94,7 +140,7 @@ func (t *Tally) ringShares(id topo.FlowID) (shares Shares) {
 	f := &t.Flows[id]
 	share := func(from, until Second, slot uint) Share {
 		c := f.cell(slot, t.Spills)
-		last := min(until.Time()-1, f.Newest.Time()+clock.Time(f.NewestNanos))
+		last := min(until.Time()-1, f.newest())
 		return Share{max(from, f.From).Time(), last, uint32(c.Sent), uint32(t.lostOut(id, c))}
 	}
 	fine := f.Newest - Slices + 1
@@ -112,21 +158,47 @@ func (t *Tally) ringShares(id topo.FlowID) (shares Shares) {
 	return shares
 }
 
-// setJournal has the flow keep the times of its results from now on. It must have been given all that is known of those that it owes.
-func (t *Tally) setJournal(id topo.FlowID, owed Shares) {
+// setJournal is given the times of all that the flow owes, as far as they are known. Its later results are from through on.
+func (t *Tally) setJournal(id topo.FlowID, owed Shares, through clock.Time) {
 	if t.Journals == nil {
-		t.Journals = map[topo.FlowID]Shares{}
+		t.Journals = map[topo.FlowID]Journal{}
 	}
-	t.Journals[id], t.Flows[id].Journaled = owed, true
+	f := &t.Flows[id]
+	t.Journals[id], f.Journaled = Journal{owed, max(through, f.newest(), t.Journals[id].Through), f.Sent, f.Lost}, true
 }
 
-// journal notes a result that is about to be added to what the flow owes.
-func (t *Tally) journal(id topo.FlowID, s Share) {
-	owed := t.owedShares(id)
-	if len(owed) >= mostShares {
-		owed = owed.condense(mostShares * 3 / 4)
+// journal adds a result to what the flow owes, and notes its time.
+func (t *Tally) journal(id topo.FlowID, s Share, order Order) {
+	f, j := &t.Flows[id], t.Journals[id]
+	if !f.Journaled || s.To > j.Through {
+		j.Shares = append(j.Shares, t.sharesAfter(id, &j).coarse()...)
+		j.Through, j.Sent, j.Lost = max(s.To, f.newest()), f.Sent, f.Lost
 	}
-	t.setJournal(id, append(owed, s))
+	if n := len(j.Shares) - 1; order == Backlog && n >= 0 && j.Shares[n].To <= s.From && s.To.Sub(j.Shares[n].From) <= backlogSpan {
+		j.Shares[n] = j.Shares[n].join(s)
+	} else if j.Shares = append(j.Shares, s); n+1 >= mostShares {
+		j.Shares = j.Shares.condense(mostShares * 3 / 4)
+	}
+	if t.Journals == nil {
+		t.Journals = map[topo.FlowID]Journal{}
+	}
+	f.Sent, f.Lost, j.Sent, j.Lost = f.Sent+s.Sent, f.Lost+s.Lost, j.Sent+s.Sent, j.Lost+s.Lost
+	t.Journals[id], f.Journaled = j, true
+}
+
+// coarse joins shares that are in order of time into runs that grow longer from the newest back.
+// After an outage every flow of the fleet starts a journal at once, and few of them have moved.
+func (s Shares) coarse() (joined Shares) {
+	for n := 1; len(s) > 0; n = len(joined) * len(joined) {
+		run := s[max(len(s)-n, 0):]
+		sum := run[0]
+		for _, more := range run[1:] {
+			sum = sum.join(more)
+		}
+		s, joined = s[:len(s)-len(run)], append(joined, sum)
+	}
+	slices.Reverse(joined)
+	return joined
 }
 
 func (t *Tally) closeJournal(id topo.FlowID) {

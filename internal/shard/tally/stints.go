@@ -96,16 +96,23 @@ func (t *Tally) mayLackTraces(id topo.FlowID) bool { return t.Lacks == nil || t.
 // with returns a new list with one more share.
 func (s Shares) with(more Share) Shares { return append(slices.Clip(s), more).condense(mostShares) }
 
-// place counts results on the path of their time. If overtaking is set, a trace from before them may yet come.
-func (t *Tally) place(id topo.FlowID, s Share, overtaking bool) {
+// place counts results on the path of their time.
+func (t *Tally) place(id topo.FlowID, s Share, order Order) {
 	f := &t.Flows[id]
 	if SecondOf(s.From) <= Second(f.PastUntil) && t.placeInPast(id, s) {
 		return
 	}
-	if overtaking || f.Journaled {
-		t.journal(id, s)
+	// A flow's first result past a gap starts its journal. Those that follow it need none, so catching up stays cheap.
+	inRings := order == InOrder
+	if f.Journaled {
+		inRings = (order == InOrder || order == Ahead) && s.From >= max(f.newest(), f.From.Time())
 	}
-	if f.Sent, f.Lost = f.Sent+s.Sent, f.Lost+s.Lost; f.Sent > mostOwed {
+	if inRings {
+		f.Sent, f.Lost = f.Sent+s.Sent, f.Lost+s.Lost
+	} else {
+		t.journal(id, s, order)
+	}
+	if f.Sent > mostOwed {
 		t.pay(id, &t.m.Flows[id].Path)
 	}
 }
@@ -155,7 +162,7 @@ func (t *Tally) begin(id topo.FlowID, at clock.Time) {
 		f.Sent, f.Lost = f.Sent-s.Sent, f.Lost-s.Lost
 		t.placeInPast(id, s)
 	}
-	t.setJournal(id, owed)
+	t.setJournal(id, owed, 0)
 }
 
 // extendPast notes that a flow took a path from its last known change until some time, and pays the path for that time.
@@ -168,7 +175,7 @@ func (t *Tally) extendPast(id topo.FlowID, path *topo.Path, since, until clock.T
 	t.credit(id, path.Links(), f.Sent-sent-sentAcross, f.Lost-lost-lostAcross)
 	// A move restarts the rings, so they cannot stand in for a journal.
 	if f.Sent, f.Lost = sent, lost; f.Journaled || sent > 0 {
-		t.setJournal(id, owed)
+		t.setJournal(id, owed, until)
 	}
 	if until > p.Until {
 		if !t.mayLackTraces(id) {
@@ -195,7 +202,7 @@ func (t *Tally) fillHole(id topo.FlowID, path *topo.Path, since, at clock.Time) 
 		return
 	}
 	// A late trace may yet divide that, so it needs a stint.
-	_, across, _ := t.Journals[id].split(at)
+	_, across, _ := t.owedShares(id).split(at)
 	for _, s := range across {
 		at = max(at, s.To+1)
 	}
@@ -287,7 +294,7 @@ func (t *Tally) knowFrom(id topo.FlowID, known clock.Time) Shares {
 
 func (t *Tally) placeAll(id topo.FlowID, shares Shares) {
 	for _, s := range shares {
-		t.place(id, s, true)
+		t.place(id, s, Overtaking)
 	}
 }
 

@@ -32,7 +32,7 @@ type State struct {
 	// Sighted holds the traces that moved nothing, of flows whose earlier traces may be missing.
 	Sighted map[topo.FlowID]Sightings
 	// Journals holds the times of the results that a flow owes, while it is Journaled.
-	Journals map[topo.FlowID]Shares
+	Journals map[topo.FlowID]Journal
 	// Probes counts all end-to-end probes, and Unplaced those that are missing from some link of their path, since that is not known.
 	Probes, Unplaced uint64
 
@@ -48,8 +48,9 @@ func (s *State) Clone() State {
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
 	c.Pasts, c.Sighted, c.Journals = maps.Clone(s.Pasts), maps.Clone(s.Sighted), maps.Clone(s.Journals)
-	for id, journal := range c.Journals {
-		c.Journals[id] = slices.Clone(journal)
+	for id, j := range c.Journals {
+		j.Shares = slices.Clone(j.Shares)
+		c.Journals[id] = j
 	}
 	return c
 }
