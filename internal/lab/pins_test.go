@@ -1,7 +1,10 @@
 package lab
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -23,6 +26,7 @@ type pinner struct {
 	engine.Solver
 	draw   seam.Draw
 	accept func(*seam.Flow) bool
+	most   int
 	// change, if set, may alter each cut's pins.
 	change func(second float64, pins []seam.Pin) []seam.Pin
 	drawn  []*seam.Flow
@@ -35,7 +39,7 @@ func (p *pinner) Step(cut *seam.Cut) (_ []verdict.Verdict, orders seam.Orders) {
 	for _, r := range cut.Reports {
 		for _, panel := range r.Panels {
 			for _, d := range panel.Drawn {
-				if len(p.drawn) < 3 && p.accept(d.Flow) {
+				if len(p.drawn) < p.most && p.accept(d.Flow) {
 					p.drawn = append(p.drawn, d.Flow)
 				}
 			}
@@ -82,6 +86,7 @@ func pinned(t *testing.T, link string, from, until, end float64) (Virtual, *pinn
 	sc.DurationS, sc.Events = end, []scenario.Event{{AtS: from, UntilS: until, Kind: scenario.LinkLoss, Link: link, From: l.A, Loss: 1}}
 	p := &pinner{
 		draw:   seam.Draw{Count: 16, Through: []seam.Match{{Far: []netip.Addr{l.BAddr}}}},
+		most:   3,
 		accept: func(f *seam.Flow) bool { return !f.Peer },
 		flows:  map[seam.Key]*seam.Flow{}, counts: map[seam.Key][]seam.Count{},
 	}
@@ -245,6 +250,71 @@ func TestAPinCanAimAtHopsAlone(t *testing.T) {
 		}
 		if min(sent[2], sent[3]) < 6*pinRate*0.8 || lost[2] > 0 || lost[3] != sent[3] || sent[0] == 0 {
 			t.Errorf("by TTL, %v lost %v of %v", f.Tuple, lost, sent)
+		}
+	}
+}
+
+func (*pinner) Snapshot() func(io.Writer) error { return func(io.Writer) error { return nil } }
+func (*pinner) Restore(io.Reader) error         { return nil }
+
+func TestRestoredShardsReportPinsAsTheOriginalsDo(t *testing.T) {
+	t.Parallel()
+	counts := func(restores bool) map[seam.Key][]seam.Count {
+		v, p := pinned(t, "in-w3", 15, 100, 22)
+		v.Restart, v.KeepsFlows = everyAgentAt(17), func(_ float64, i int) bool { return i > 0 }
+		v.Inspect = func(now clock.Time, e *engine.Engine) {
+			if restores && now > atSecond(11) && now.Sub(VirtualStart)%time.Second == 0 {
+				var file bytes.Buffer
+				if err := e.Snapshot().Write(&file); err != nil {
+					t.Fatal(err)
+				}
+				if err := e.Restore(&file); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		p.run(t, v)
+		return p.counts
+	}
+	if plain := counts(false); len(plain) == 0 || !maps.EqualFunc(plain, counts(true), slices.Equal) {
+		t.Errorf("the counts of %d pinned flows differ", len(plain))
+	}
+}
+
+func TestPinsKeepToTheirShareAndToTheCaps(t *testing.T) {
+	t.Parallel()
+	const from, to = 18, 28
+	v, p := pinned(t, "in-w3", 100, 101, to+1)
+	p.draw, p.most = seam.Draw{Count: 200}, 600
+	p.change = func(_ float64, pins []seam.Pin) []seam.Pin {
+		for i := range pins {
+			pins[i].Rate = 100
+		}
+		return pins
+	}
+	toTarget := map[netip.Addr]float64{}
+	v.Sent = func(_ int, at clock.Time, packet []byte) {
+		if at >= atSecond(from) && at < atSecond(to) && packet[8] > 40 {
+			toTarget[netip.AddrFrom4([4]byte(packet[16:]))] += 1.0 / (to - from)
+		}
+	}
+	p.run(t, v)
+	byAgent, rate := map[string]float64{}, AgentRate(v.Scenario)
+	for _, f := range p.drawn {
+		sent, _ := p.sum(f.Key(), from, to, false)
+		if byAgent[f.Agent] += float64(sent)/(to-from) - float64(f.Rate); sent == 0 {
+			t.Errorf("%v is not probed", f.Tuple)
+		}
+	}
+	for name, extra := range byAgent {
+		if extra > rate/4 || extra < rate/20 {
+			t.Errorf("pins add %.0f probes a second at %s, whose rate is %.0f", extra, name, rate)
+		}
+	}
+	// Other agents have no cap.
+	for _, prefix := range v.Scenario.Prefixes {
+		if got := toTarget[prefix.Target]; got == 0 || got > 200 {
+			t.Errorf("%v gets %.0f probes a second", prefix.Target, got)
 		}
 	}
 }
