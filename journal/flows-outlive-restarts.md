@@ -35,7 +35,7 @@ The fleet still traces 1.6 to 2.1 times the hops in the next 30 s, against 9 to 
 - **A restored path keeps its old date.** Dated now, a file that is 10 s behind would move the flow back to a path that it has left. The planner took such a batch for a backlog, so it now dates batches only by measured hops.
 - **ECMP groups that had been explored stay closed.** The kept flows alone are too few for the stopping rule. They are also no fair sample, so they lend no evidence for inferring hops.
 - **Pins are a list that is restated,** and the rate and retrace of a pinned flow travel as ordinary orders by ref. Only the list of tuples is new, and it goes only to agents whose hello offers it. Older agents refuse a plan with an unknown part.
-- **A pinned flow may be retired.** The first design moved it to a private target whenever its own was dropped, renumbered or found at another host. Making it again from the pin covers all three with no case of its own.
+- **A pinned flow may be retired.** The first plan was to move it to a private target whenever its own was dropped, renumbered or found at another host. Making it again from the pin covers all three with no case of its own.
 
 ## Mistakes
 

@@ -38,9 +38,9 @@ Two seeded tests hold that no link shows more than crossed it, and that the shor
 
 ## Wrong guesses
 
-- Spans were first joined by the least resulting length. On paper that closes the very gap in which the missing trace lies, so they are joined by the narrowest gap.
+- The first plan was to join spans by the least resulting length. Worked through on paper, that closes the very gap in which the missing trace lies, so they are joined by the narrowest gap.
 - A late trace first divided only the stint that it fell in. The shuffled files showed a span that reached into the next stint and went to the wrong path whole. Now every span from the trace on is taken back and placed again, which is also less code.
-- That rewrite showed an old fault: a detour could be resumed for no time at the end of its stint, on the wrong path. It was harmless only while counts had no length.
+- The test of outages showed an old fault: a detour could be resumed for no time at the end of its stint, on the wrong path. It was harmless only while counts had no length.
 
 ## Left
 
