@@ -206,3 +206,12 @@ func (l *Lists) Watched(dest netip.Addr) []netip.Prefix {
 	}
 	return prefixes
 }
+
+// IsListed reports whether just that prefix is on the list of targets.
+func (l *Lists) IsListed(prefix netip.Prefix) bool {
+	if l.prefixes == nil {
+		return false
+	}
+	around, found := l.prefixes.LookupPrefixLPM(prefix)
+	return found && around == prefix
+}

@@ -55,7 +55,7 @@ func (s *State) trimAffected(records map[string]*affected.Record, mostBytes, mos
 	for _, id := range ids {
 		// Hosts going off and on must not push out the few wide incidents, which take the bytes and not the count.
 		crowds := len(records) > most-most/10 && records[id].Prefixes <= 1
-		if listed[id] == nil && (size > mostBytes-mostBytes/10 || crowds || len(records) > most) {
+		if listed[id] == nil && (size > mostBytes-mostBytes/10 || crowds) {
 			size -= records[id].Size()
 			delete(records, id)
 		}

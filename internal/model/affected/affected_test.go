@@ -71,7 +71,7 @@ func TestARecordHoldsExactlyWhatItsSurveysFound(t *testing.T) {
 		var got []Row
 		for total := 1; len(got) < total; {
 			var page []Row
-			page, total = record.Set().Page("", netip.Prefix{}, len(got), 7)
+			page, total = record.Set().Table().Page("", netip.Prefix{}, len(got), 7)
 			got = append(got, page...)
 		}
 		if len(got) != len(want) || slices.ContainsFunc(got, func(r Row) bool {
@@ -192,8 +192,9 @@ func BenchmarkWide(b *testing.B) {
 		}
 	})
 	b.Run("page", func(b *testing.B) {
+		table := record.Set().Table()
 		for b.Loop() {
-			record.Set().Page("", netip.Prefix{}, 1e6, 500)
+			table.Page("", netip.Prefix{}, 1e6, 500)
 		}
 	})
 }
@@ -202,7 +203,7 @@ func FuzzABlockIsReadOrRefused(f *testing.F) {
 	f.Add(setOf(Row{"ams", netip.MustParsePrefix("10.0.0.0/24"), true}, Row{Site: "fra"}).blocks()[0].Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		record := &Record{Blocks: []Block{{Data: data}}}
-		if rows, total := record.Set().Page("", netip.Prefix{}, 0, 1<<20); len(rows) != total {
+		if rows, total := record.Set().Table().Page("", netip.Prefix{}, 0, 1<<20); len(rows) != total {
 			t.Errorf("%d rows of %d", len(rows), total)
 		}
 	})

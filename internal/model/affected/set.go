@@ -131,31 +131,47 @@ func (s *Set) keys() []netip.Prefix {
 	return keys
 }
 
+// Table is a set in order, to be paged. It never changes.
+type Table struct {
+	names    []string
+	prefixes []netip.Prefix
+	cells    []cell
+}
+
+// Table sorts the set.
+func (s *Set) Table() *Table {
+	t := &Table{slices.Clone(s.names), s.keys(), make([]cell, len(s.cells))}
+	for i, prefix := range t.prefixes {
+		t.cells[i] = s.cells[prefix]
+	}
+	return t
+}
+
 // Page returns some of the rows from a site to the prefixes that overlap the given one, and how many there are in all.
 // Either may be unset, for any. Rows are ordered by prefix, and then by site.
-func (s *Set) Page(site string, within netip.Prefix, offset, limit int) (rows []Row, total int) {
-	order := make([]int, 0, len(s.names))
-	for i, name := range s.names {
+func (t *Table) Page(site string, within netip.Prefix, offset, limit int) (rows []Row, total int) {
+	order := make([]int, 0, len(t.names))
+	for i, name := range t.names {
 		if site == "" || site == name {
 			order = append(order, i)
 		}
 	}
-	slices.SortFunc(order, func(a, b int) int { return strings.Compare(s.names[a], s.names[b]) })
+	slices.SortFunc(order, func(a, b int) int { return strings.Compare(t.names[a], t.names[b]) })
 	rows = []Row{}
 	// Few prefixes differ in their sites.
 	selected := map[Sites][]int{}
-	for _, prefix := range s.keys() {
+	for at, prefix := range t.prefixes {
 		if within.IsValid() && !within.Overlaps(prefix) {
 			continue
 		}
-		c := s.cells[prefix]
+		c := t.cells[at]
 		sites, known := selected[c.all]
 		if !known {
 			sites = slices.DeleteFunc(slices.Clone(order), func(i int) bool { return !c.all.has(i) })
 			selected[c.all] = sites
 		}
 		for n := max(offset-total, 0); n < len(sites) && len(rows) < limit; n++ {
-			rows = append(rows, Row{s.names[sites[n]], prefix, c.measured.has(sites[n])})
+			rows = append(rows, Row{t.names[sites[n]], prefix, c.measured.has(sites[n])})
 		}
 		total += len(sites)
 	}

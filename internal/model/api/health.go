@@ -108,7 +108,8 @@ const (
 	AgentLossy     AgentState = "lossy"
 	AgentReporting AgentState = "reporting"
 
-	sickLoss = 0.1
+	// sickLoss is more than most faults on the way add to the mean of an agent's flows.
+	sickLoss = 0.2
 )
 
 // StateAt returns the agent's state at the given cluster time.

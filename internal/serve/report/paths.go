@@ -57,7 +57,7 @@ func Health(p *api.Paths) string {
 		return "Healthy. " + loss
 	case api.Faulty:
 		if open == nil {
-			return "Touched by " + List(untraced) + ", though the flows that are probed do not cross it now: it lies on another branch, in the other direction, or on an earlier route. " + loss
+			return Plural(len(untraced), "open incident lies", "open incidents lie") + " on another branch of these paths, on their way back, or on an earlier route. " + loss
 		}
 		return Plural(len(open)+len(untraced), "open incident lies", "open incidents lie") + " on these paths. " + loss
 	case api.Unconfirmed:

@@ -46,8 +46,16 @@ func Impact(v *verdict.Verdict) string {
 	if v.Impact == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s of traffic, from %s to %s", Traffic(v.Impact.TrafficShare),
+	return fmt.Sprintf("%s of traffic, from %s to %s", Hurt(v.Impact),
 		Plural(v.Impact.Sites, "site", "sites"), Plural(v.Impact.Prefixes, "prefix", "prefixes"))
+}
+
+// Hurt gives the share of traffic that a fault hurts. It is 0 where no flow that stands for traffic is traced across the place, which does not show that none crosses.
+func Hurt(impact *verdict.Impact) string {
+	if impact.TrafficShare == 0 {
+		return "an unknown share"
+	}
+	return Traffic(impact.TrafficShare)
 }
 
 // Reach counts all that an incident has hurt.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"hopscope/internal/base/wait"
@@ -139,20 +140,39 @@ func (v *View) Reach(found *verdict.Verdict) *api.Reach {
 
 // AffectedBy returns a page of the rows that the query's site and prefix select. With no record it has the verdict's own sample.
 func (v *View) AffectedBy(found *verdict.Verdict, q api.Query) api.AffectedPage {
-	page, set := api.AffectedPage{Watermark: v.Time}, v.Affected[found.ID].Set()
+	page := api.AffectedPage{Watermark: v.Time}
+	var table *affected.Table
 	if reach := v.Reach(found); reach != nil {
-		page.Reach = *reach
+		page.Reach, table = *reach, v.node.glances.paged.of(v.Affected[found.ID])
 	} else {
+		var sample affected.Set
 		if e := found.Evidence; e != nil {
-			set.AddListed(e.Sites, e.Prefixes)
+			sample.AddListed(e.Sites, e.Prefixes)
 		}
-		page.Summary = set.Summary()
+		page.Summary, table = sample.Summary(), sample.Table()
 	}
-	page.Rows, page.Total = set.Page(q.Site, q.Prefix, q.Offset, q.Limit)
+	page.Rows, page.Total = table.Page(q.Site, q.Prefix, q.Offset, q.Limit)
 	if next := q.Offset + q.Limit; next < page.Total {
 		page.Next = next
 	}
 	return page
+}
+
+// pagedRecord is the record that was last paged through, decoded.
+type pagedRecord struct {
+	// mu is held while one is decoded, so that readers cannot fill the memory with wide ones.
+	mu     sync.Mutex
+	record *affected.Record
+	table  *affected.Table
+}
+
+func (p *pagedRecord) of(record *affected.Record) *affected.Table {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.record != record {
+		p.record, p.table = record, record.Set().Table()
+	}
+	return p.table
 }
 
 func (n *Node) getAffected(r *http.Request, v *View) (any, error) {

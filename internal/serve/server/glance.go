@@ -35,6 +35,8 @@ type glances struct {
 
 	mu   sync.Mutex
 	kept map[string]glimpse
+
+	paged pagedRecord
 }
 
 type glimpse struct {

@@ -27,7 +27,7 @@ var helpers = template.FuncMap{
 	"age": age, "hops": hops,
 	"count": report.Count, "plural": report.Plural, "traffic": report.Traffic, "impact": report.Impact, "advice": report.Advice, "doubts": report.Doubts,
 	"lasted": report.Lasted, "spell": report.Spell, "outdated": report.Outdated, "health": report.Health, "linksHealth": report.LinksHealth, "arrows": arrows, "host": api.IsHost,
-	"state": report.State, "reason": report.Reason, "kept": report.Kept, "began": report.Began, "reach": report.Reach, "tone": tone,
+	"hurt": report.Hurt, "state": report.State, "reason": report.Reason, "kept": report.Kept, "began": report.Began, "reach": report.Reach, "tone": tone,
 	"agentState": report.AgentState, "agentLoss": report.AgentLoss,
 	"percent": func(x float64) string { return fmt.Sprintf("%.2f%%", 100*x) },
 	"search": func(words ...any) string {
