@@ -194,9 +194,10 @@ func (h *Hub) reviewLimits() {
 
 // name adds to verdicts the networks, and the prefixes that share their addresses.
 func (h *Hub) name(verdicts []verdict.Verdict) []verdict.Verdict {
-	verdicts = slices.Clone(verdicts)
+	verdicts, isAgents := slices.Clone(verdicts), h.agentPrefixes()
 	for i := range verdicts {
 		showPlainly(&verdicts[i])
+		leaveOutAgents(&verdicts[i], isAgents)
 		h.Globals.Owners.Name(&verdicts[i], h.lists.Network)
 		// A host's own trouble hurts none of the prefixes that it stands for.
 		if v := &verdicts[i]; !bringHome(v, h.lists) && v.Impact != nil && v.Evidence != nil {

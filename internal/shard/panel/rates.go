@@ -121,6 +121,10 @@ func (d *Desk) look() []seam.Rate {
 		d.measure(id, seconds)
 		d.backOff(id)
 		if d.Flows[id].Rate == 0 || !d.shown(id) || d.stopped(id) {
+			// A census counts a recorded flow for some minutes after its last probe, so it is still a part of the whole.
+			if m.Flows[id].Recorded && d.probed(id) {
+				flows++
+			}
 			continue
 		}
 		f, load := &m.Flows[id], Load{d.Flows[id].Rate, d.share(id)}
