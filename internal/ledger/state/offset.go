@@ -70,7 +70,8 @@ func (f *offsetFilter) observe(r *Receipt, earlier bool) {
 			f.StoodAt = max(f.StoodAt, r.Sent.Add(f.Applied-before.Applied))
 		}
 	case f.predatesStep(r):
-		f.RoseSeq, f.RoseAt = max(f.RoseSeq, r.ID.Seq), max(f.RoseAt, min(r.Sent.Add(futureSlack), f.StoodAt))
+		// The end of a backlog is neither late nor early, so the boundary leads by the time that it may take.
+		f.RoseSeq, f.RoseAt = max(f.RoseSeq, r.ID.Seq), max(f.RoseAt, min(r.Sent.Add(2*futureSlack), f.StoodAt))
 	}
 }
 
