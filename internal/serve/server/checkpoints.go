@@ -33,8 +33,9 @@ type checkpoints struct {
 	open []*tier.Checkpoint
 	// underWay is set from when one is started until it has been saved.
 	underWay atomic.Bool
-	// behind is set while the last cut found the node fetching the log.
-	behind atomic.Bool
+	// late is set if the last cut found the node fetching the log.
+	late  atomic.Bool
+	trail trail
 	// last is when the newest was begun, on this node's clock, and cost is the time that it took.
 	last, cost atomic.Int64
 	// saved is the book's Busy in it, generation the book's, and size its bytes.
@@ -67,8 +68,8 @@ func (n *Node) outdated() (is bool) {
 
 // considerCheckpoint runs in the applier, after each cut.
 func (n *Node) considerCheckpoint(before, now clock.Time) {
-	behind := n.fetchingLog(now)
-	n.checkpoints.behind.Store(behind)
+	late := n.fetchingLog(now)
+	n.checkpoints.late.Store(late)
 	period, age, cost := leastPeriod, n.checkpoints.age(), time.Duration(n.checkpoints.cost.Load())
 	// Every node pays for all shards, so one that takes seconds rests for longer still.
 	rest := cost * (restPerCost + 2*(cost/time.Second))
@@ -76,7 +77,7 @@ func (n *Node) considerCheckpoint(before, now clock.Time) {
 		period *= 2
 	}
 	period = min(period, n.config.CheckpointInterval)
-	if now/clock.Time(period) == before/clock.Time(period) || !n.clocks.caughtUp.Load() || n.checkpoints.underWay.Load() || behind {
+	if now/clock.Time(period) == before/clock.Time(period) || !n.clocks.caughtUp.Load() || n.checkpoints.underWay.Load() || late {
 		return
 	}
 	// After a restart, the shards need every core until the watermark has passed it.

@@ -115,6 +115,7 @@ func (n *Node) tick(ctx context.Context) {
 			n.clocks.noteSlew(slew)
 		}
 		status := n.ledger.Status()
+		n.checkpoints.trail.note(&status, at)
 		if status.Leader != last.Leader || status.Term != last.Term {
 			last, leaderSince, ticks = status, time.Now(), ticksPerCut
 			n.leaderChanged.Fire()

@@ -21,7 +21,7 @@ func (n *Node) newHost() *host.Host {
 	return host.New(host.Config{
 		Engine: n.config.Engine, Peers: n.peers, ConnOf: connOf, Scheme: n.config.Credential.Scheme(), Log: n.log,
 		Latest: n.latest, Current: n.clocks.caughtUp.Load, Tamper: n.config.Tamper,
-		Behind: func() bool { return n.checkpoints.behind.Load() && !n.ledger.Status().WantCheckpoint },
+		Behind: n.behindTheLog,
 		Settings: func() (settings tier.Settings) {
 			n.inspect(func(s *state.State) { settings = maps.Clone(s.Settings) })
 			return settings
