@@ -115,6 +115,9 @@ func (c *Checker) crossing(v *verdict.Verdict, link verdict.Link, isNear func(ne
 	from := max(v.Since, v.Watermark.Add(-lookBack))
 	var counts []count
 	for _, f := range c.through[link.Far] {
+		if !v.Only.Has(&f.Flow) {
+			continue
+		}
 		n, usual, noted := count{hops: map[netip.Addr]bool{}}, f.fastestBefore(v.Since), 0
 		for _, p := range f.probes {
 			if p.at < from || p.at > v.Watermark {
