@@ -113,7 +113,7 @@ func (c *Core) startExtras(kind evidence.Kind, count int) {
 		}
 		f := c.newFlowBy(t, method)
 		f.key.Class = kind.Class()
-		c.startJob(f, spare, false)
+		c.startJob(f, spare, false).inferBelow = 0 // Routers may steer its kind another way.
 		count--
 	}
 }

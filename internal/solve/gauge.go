@@ -13,11 +13,13 @@ import (
 type gauge struct {
 	Place place
 	// Rate and Share are in millionths, so that they add up exactly in any order.
-	Rate, Share int64
-	Shards      uint64
+	// Padded is the part of Rate that is on padded flows.
+	Rate, Share, Padded int64
+	Shards              uint64
 	// Carried is the rate that it has lately had without loss.
 	Carried float64
 	Meters  [symptoms]meter
+	Large   largeMeter
 
 	// late counts the probes of this cut that Rate leaves out.
 	late float64
@@ -44,8 +46,8 @@ func (l *lane) spent(now clock.Time) bool {
 }
 
 type laneRate struct {
-	Shard       int
-	Rate, Share int64
+	Shard               int
+	Rate, Share, Padded int64
 }
 
 // gauges holds a gauge for every place that steady probes cross.
@@ -155,6 +157,7 @@ func (gs *gauges) feed(l *lane, rates []laneRate, sign int64) {
 		for _, g := range l.gauges {
 			if g != nil {
 				g.Rate, g.Share, g.Shards = g.Rate+sign*r.Rate, g.Share+sign*r.Share, g.Shards|1<<r.Shard
+				g.Padded += sign * r.Padded
 			}
 		}
 	}
@@ -177,7 +180,7 @@ func (gs *gauges) set(at *atlas, shard int, r *seam.Rate) {
 		l.Rates = slices.Delete(l.Rates, i, i+1)
 	}
 	if rate := int64(float64(r.PerSecond) * 1e6); rate > 0 {
-		l.Rates = append(l.Rates, laneRate{shard, rate, int64(float64(r.Share) * 1e6)})
+		l.Rates = append(l.Rates, laneRate{shard, rate, int64(float64(r.Share) * 1e6), int64(float64(r.Padded) * 1e6)})
 		gs.feed(l, l.Rates[len(l.Rates)-1:], 1)
 	}
 	if l.Step.Gap > 0 && l.Step.Far.IsValid() && !l.Busy {
@@ -234,6 +237,7 @@ func (gs *gauges) count(seconds, lost float64) {
 		for s := range symptoms {
 			g.Meters[s].count(s, g.perSecond()*seconds+g.late, fleet, keep)
 		}
+		g.Large.count(float64(g.Padded)/1e6*seconds+g.late*float64(g.Padded)/float64(max(1, g.Rate)), keep)
 		g.late = 0
 		if m := &g.Meters[loss]; m.strength() < 4 && m.Lately.rate() < 0.02 {
 			g.Carried = g.Carried*keep + g.perSecond()*(1-keep)

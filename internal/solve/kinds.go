@@ -28,11 +28,14 @@ func (t *trial) shownKind() evidence.Kind {
 }
 
 // likelyKind returns the kind that an alarm's flows are of far more often than chance would have it. That saves a trial its first round trip.
-func likelyKind(witnesses []seam.Harm) evidence.Kind {
+func (a *alarm) likelyKind() evidence.Kind {
 	const usual, singledOut, enough = 0.25, 0.8, 3
-	flows := make([]*seam.Flow, len(witnesses))
-	for i := range witnesses {
-		flows[i] = witnesses[i].Flow
+	if a.large {
+		return evidence.Large
+	}
+	flows := make([]*seam.Flow, len(a.witnesses))
+	for i := range flows {
+		flows[i] = a.witnesses[i].Flow
 	}
 	for _, kind := range kindsOf(flows) {
 		odds := 0.0
@@ -201,10 +204,16 @@ func (v *view) bySize() float64 {
 	return max(0, v.byKind) * oneIf(v.Kinds.Only == evidence.Large)
 }
 
-// dropsPadding reports whether only padded flows are seen to suffer at some targets, and narrows the trial to those.
-// A host, or the firewall before it, may refuse a SYN that carries data. That hurts no traffic.
-func (v *view) dropsPadding(end *rival) bool {
-	if end.Kind != target && end.Kind != stub || slices.ContainsFunc(end.on, func(c crossing) bool { return c.Flow.Tuple.Size == 0 && c.gain[v.cell] > 0 }) {
+// refusesProbes reports whether some targets only refuse a kind of probe. If only padded flows are seen to suffer, it narrows the trial to those.
+// A host, or the firewall before it, may refuse a SYN that carries data, or stop answering UDP to a closed port. Neither hurts traffic.
+func (v *view) refusesProbes(end *rival) bool {
+	if end.Kind != target && end.Kind != stub {
+		return false
+	}
+	if v.Kinds.Only == evidence.Datagrams {
+		return v.Kinds.Shown
+	}
+	if slices.ContainsFunc(end.on, func(c crossing) bool { return c.Flow.Tuple.Size == 0 && c.gain[v.cell] > 0 }) {
 		return false
 	}
 	if v.Kinds.Only != evidence.Large {
