@@ -22,6 +22,8 @@ type alarm struct {
 	urgency, rise, base float64
 	onset               clock.Time
 	meter               *meter
+	// large is set if padded flows alone rang it.
+	large bool
 }
 
 // betweenAgents reports whether all its flows go from one agent to others. A sick agent would have more witnesses than that.
@@ -72,7 +74,8 @@ func (s *Solver) listen(cut *seam.Cut, seconds float64) (alarms []alarm) {
 	s.Gauges.count(seconds, lost)
 	for i := range blows {
 		b := &blows[i]
-		if anyway := s.attribute(b); b.symptom == loss && b.Flow.Share >= streakShare {
+		anyway := s.attribute(b)
+		if weighLarge(b, anyway); b.symptom == loss && b.Flow.Share >= streakShare {
 			alarms = s.lengthen(alarms, b.Harm, b.weight, anyway)
 		}
 	}
@@ -153,6 +156,7 @@ func (s *Solver) tidy() {
 func (s *Solver) ringing(alarms []alarm) []alarm {
 	threshold, fleet := max(s.params.Alarm, math.Log(float64(s.Gauges.Total)/1e6+1)-8)+s.Wary, s.Gauges.background()
 	for _, g := range s.Gauges.All {
+		alarms = g.ringLarge(alarms, s.Now, threshold+1, fleet)
 		for sym := range symptoms {
 			m := &g.Meters[sym]
 			if m.strength() < threshold && m.Level == 0 || s.Now < m.RestUntil || len(m.Witnesses) == 0 {

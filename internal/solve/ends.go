@@ -14,7 +14,7 @@ import (
 func (v *view) blameEnd(all, open []*rival) {
 	end, inside := narrowestEnd(open)
 	alone := !slices.ContainsFunc(open, func(r *rival) bool { return r != end })
-	news := v.isNews(end) && !v.dropsPadding(end)
+	news := v.isNews(end) && !v.refusesProbes(end)
 	if end.Kind == target && news {
 		alone = v.neighboursWell(end) && !v.lastRouterSuffers(end) && !v.picksAgents(end) && alone
 	}

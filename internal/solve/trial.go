@@ -209,7 +209,7 @@ func (s *Solver) newTrial(a alarm) *trial {
 	t.Excess = excesses[len(excesses)/2]
 	t.Cured, t.Masks = s.cured(&a), s.masks(&a)
 	t.Eager = !t.Live || a.urgency >= s.params.Hurt
-	t.Kinds.Only = likelyKind(a.witnesses)
+	t.Kinds.Only = a.likelyKind()
 	t.aim(s.court(), a.place)
 	return t
 }

@@ -42,6 +42,8 @@ type rig struct {
 	sc      *scenario.Scenario
 	watcher lab.Watcher
 	agents  []*exec.Cmd
+	// agentFlags are added to each agent's command.
+	agentFlags []string
 	// wrong is what a habit's own play found, to be judged with the verdicts.
 	wrong error
 }
@@ -76,7 +78,7 @@ func (r *rig) startCluster(nodes int, serverEnv ...string) {
 			t.Cleanup(func() { _ = relay.Close() })
 		}
 		r.agents = append(r.agents, r.start(r.Agent(i).Start,
-			"agent", "--server", all, "--site", a.Site, "--name", a.Name, "--data", filepath.Join(dir, a.Name)))
+			append([]string{"agent", "--server", all, "--site", a.Site, "--name", a.Name, "--data", filepath.Join(dir, a.Name)}, r.agentFlags...)...))
 	}
 	r.watcher = lab.Watcher{Scenario: r.sc, Client: cluster, Start: clock.Now(), Log: slog.New(slog.DiscardHandler)}
 }

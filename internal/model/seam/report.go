@@ -48,7 +48,8 @@ type Harm struct {
 // Rate is the steady end-to-end probing of one step by one shard, weighted as Harm is.
 type Rate struct {
 	Step
-	PerSecond float32
+	// Padded is the part of PerSecond that is on padded flows. A change of under a quarter is not reported.
+	PerSecond, Padded float32
 	// Share is the part of all traffic that the shard's flows across it stand for.
 	Share float32
 }

@@ -32,8 +32,8 @@ type Rates struct {
 	Ends  map[End]Load
 }
 
-// Load is the probes a second across a step, and its share of all traffic.
-type Load struct{ Rate, Share float32 }
+// Load is the probes a second across a step, its share of all traffic, and the probes a second that are padded.
+type Load struct{ Rate, Share, Padded float32 }
 
 // End is a seam.Step without pointers.
 type End struct {
@@ -43,18 +43,18 @@ type End struct {
 	NearAt, FarAt seam.Locale
 }
 
-func (l Load) plus(o Load) Load { return Load{l.Rate + o.Rate, l.Share + o.Share} }
+func (l Load) plus(o Load) Load { return Load{l.Rate + o.Rate, l.Share + o.Share, l.Padded + o.Padded} }
 
 // differs allows for chance, which moves the rate of a few flows by far more than a tenth.
 func (l Load) differs(told Load) bool {
 	const leastShare = 2e-6
 	off := func(is, was, most float32) bool { return max(is-was, was-is) > most }
-	return (l.Rate == 0) != (told.Rate == 0) || off(l.Share, told.Share, told.Share/5+leastShare) ||
+	return off(l.Padded, told.Padded, told.Padded/4+float32(math.Sqrt(float64(told.Rate)))) || (l.Rate == 0) != (told.Rate == 0) || off(l.Share, told.Share, told.Share/5+leastShare) ||
 		off(l.Rate, told.Rate, told.Rate/10+float32(math.Sqrt(float64(told.Rate)))/2)
 }
 
 func (e End) rate(l Load) seam.Rate {
-	return seam.Rate{Step: seam.Step{Near: e.NearAt.Own(e.Near.Addr()), Far: e.FarAt.Own(e.Far.Addr()), Gap: e.Gap}, PerSecond: l.Rate, Share: l.Share}
+	return seam.Rate{Step: seam.Step{Near: e.NearAt.Own(e.Near.Addr()), Far: e.FarAt.Own(e.Far.Addr()), Gap: e.Gap}, PerSecond: l.Rate, Share: l.Share, Padded: l.Padded}
 }
 
 // lookIsDue has the shards take turns, so that no cut pays for them all.
@@ -127,7 +127,10 @@ func (d *Desk) look() []seam.Rate {
 			}
 			continue
 		}
-		f, load := &m.Flows[id], Load{d.Flows[id].Rate, d.share(id)}
+		f, load := &m.Flows[id], Load{Rate: d.Flows[id].Rate, Share: d.share(id)}
+		if f.Tuple.Size != 0 {
+			load.Padded = load.Rate
+		}
 		flows++
 		links := f.Path.Links()
 		if len(links) == 0 {
