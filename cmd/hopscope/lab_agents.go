@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"hopscope/internal/base/hugeheap"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/fleet"
 	"hopscope/internal/lab/scenario"
@@ -32,7 +31,7 @@ func (c *labAgentsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	hugeheap.Reserve(heapPerAgent * len(sc.Agents()) / c.Share.Parts)
+	prepareHeap(heapPerAgent * len(sc.Agents()) / c.Share.Parts)
 	routers, err := resolveRouters(c.Routers)
 	if err != nil {
 		return err

@@ -27,6 +27,7 @@ type labHeadlineCommand struct {
 	Nodes      int             `default:"5" help:"Nodes of the cluster."`
 	Workers    int             `placeholder:"N" help:"Nodes to start besides, without a vote."`
 	NodeCores  int             `default:"4" help:"Cores that each node is held to. The agents get the rest. With 0, all share."`
+	Spill      bool            `help:"Let the agents use the nodes' cores too, while the nodes leave them idle."`
 	RoundTrips []time.Duration `default:"20ms,100ms,200ms" help:"From the sites, in turn, to the nodes."`
 	Kill       int             `placeholder:"N" help:"Crash N nodes, the leader first, when the most faults are open."`
 	Skew       bool            `help:"Give the n'th site a share of 1/n of the agents."`
@@ -53,7 +54,7 @@ func (c *labHeadlineCommand) Run(ctx context.Context) error {
 	debug.FreeOSMemory()
 	slog.Info("staged", "scenario", sc.Name, "agents", len(sc.Agents()), "takes", sc.Duration())
 	result, err := lab.Live{
-		Scenario: sc, Nodes: c.Nodes, Workers: c.Workers, NodeCores: c.NodeCores, TLS: true, RoundTrips: c.RoundTrips,
+		Scenario: sc, Nodes: c.Nodes, Workers: c.Workers, NodeCores: c.NodeCores, Spill: c.Spill, TLS: true, RoundTrips: c.RoundTrips,
 		Kill: c.Kill, KillAfter: headline.Peak(sc), Log: slog.Default(),
 	}.Run(ctx)
 	if result == nil || len(result.History.Lines) == 0 {

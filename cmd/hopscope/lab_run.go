@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
-	"runtime/debug"
 	"time"
 
-	"hopscope/internal/base/hugeheap"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
 )
@@ -49,7 +46,8 @@ func (c *labRunCommand) Run(ctx context.Context) error {
 
 func (c *labRunCommand) run(ctx context.Context, sc *scenario.Scenario) (result *lab.Result, err error) {
 	if c.VirtualTime {
-		prepareHeap(len(sc.Agents()))
+		// The engine needs as much again as the agents.
+		prepareHeap(2 * heapPerAgent * len(sc.Agents()))
 		virtual := lab.Virtual{Scenario: sc, Lag: c.Lag, Changed: printNews, Log: slog.Default()}
 		err = recordTo(c.Record, &virtual.Tap, func() error {
 			result, err = virtual.Run(ctx)
@@ -61,15 +59,4 @@ func (c *labRunCommand) run(ctx context.Context, sc *scenario.Scenario) (result 
 		Scenario: sc, Servers: c.Server, SecretFile: c.SecretFile, Nodes: c.Nodes, Workers: c.Workers, Kill: c.Kill,
 		Routers: c.Routers, Record: c.Record, Changed: printNews, Log: slog.Default(),
 	}.Run(ctx)
-}
-
-// prepareHeap sets the runtime up for a run in virtual time.
-func prepareHeap(agents int) {
-	// The engine needs as much again as the agents.
-	heap := 2 * heapPerAgent * agents
-	hugeheap.Reserve(heap)
-	// A small run has memory to spare, and would spend a sixth of its time collecting.
-	if heap < 1<<30 && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"hopscope/internal/agent"
@@ -48,6 +49,8 @@ type FleetStats struct {
 	Tunnel      tunnel.Stats     `json:"tunnel"`
 	// Probes says what became of those sent.
 	Probes agent.Account `json:"probes"`
+	// LateInCalm counts those of Tunnel.Late that came before the first event, where no router process is used.
+	LateInCalm uint64 `json:"late_in_calm"`
 	// Idled is the time, from the first event on and summed over agents, in which they were not run and so sent nothing.
 	Idled time.Duration `json:"idled_ns"`
 }
@@ -57,6 +60,7 @@ func (s *FleetStats) Add(other FleetStats) {
 	s.Sent += other.Sent
 	s.Acknowledged += other.Acknowledged
 	s.Undelivered += other.Undelivered
+	s.LateInCalm += other.LateInCalm
 	s.Idled += other.Idled
 	s.Latency.Merge(&other.Latency)
 	s.Tunnel.Add(other.Tunnel)
@@ -88,7 +92,8 @@ func (a Agents) Run(ctx context.Context) (FleetStats, error) {
 	}
 	idled, err := a.drive(ctx, drivers)
 
-	stats := FleetStats{Tunnel: detach(), Idled: idled}
+	stats := detach()
+	stats.Idled = idled
 	draining, stop := context.WithTimeout(context.WithoutCancel(ctx), drain)
 	defer stop()
 	if closing := uplinks.Close(draining); !errors.Is(closing, uplink.ErrUndelivered) {
@@ -104,10 +109,10 @@ func (a Agents) Run(ctx context.Context) (FleetStats, error) {
 }
 
 // attach connects the agents to the network. detach ends that, and returns its counts.
-func (a Agents) attach(ctx context.Context, agents []int) (conn func(agent int) wire.Conn, detach func() tunnel.Stats, err error) {
+func (a Agents) attach(ctx context.Context, agents []int) (conn func(agent int) wire.Conn, detach func() FleetStats, err error) {
 	if len(a.Routers) > 0 {
 		hub, err := tunnel.Dial(ctx, tunnel.HubConfig{Scenario: a.Scenario, Routers: a.Routers, Start: a.Start, Agents: agents})
-		return hub.Conn, hub.Close, err
+		return hub.Conn, func() FleetStats { return FleetStats{Tunnel: hub.Close()} }, err
 	}
 	if a.Share.Parts > 1 {
 		return nil, nil, errors.New("a share of the agents needs router processes, to reach the others and share their limits")
@@ -115,7 +120,12 @@ func (a Agents) attach(ctx context.Context, agents []int) (conn func(agent int) 
 	network := emu.New(a.Scenario, a.Start)
 	network.Warm()
 	all := direct.Attach(network, len(agents), agentsPerLane, clock.Now)
-	return func(agent int) wire.Conn { return all.Conn(agent) }, all.Stats, nil
+	var lateInCalm atomic.Uint64
+	calm := time.AfterFunc(a.Start.Add(firstEvent(a.Scenario)).Sub(clock.Now()), func() { lateInCalm.Store(all.Late()) })
+	return func(agent int) wire.Conn { return all.Conn(agent) }, func() FleetStats {
+		calm.Stop()
+		return FleetStats{Tunnel: all.Stats(), LateInCalm: lateInCalm.Load()}
+	}, nil
 }
 
 // roundTrips has each agent's distance from the nodes.

@@ -33,7 +33,7 @@ func (r *liveRun) startNodes() ([]string, error) {
 		if r.TLS {
 			args = append(args, "--secret-file", r.SecretFile)
 		}
-		node, err := r.start(i*r.NodeCores, (i+1)*r.NodeCores, name, args...)
+		node, err := r.start(proc.Cores{From: i * r.NodeCores, To: (i + 1) * r.NodeCores}, name, args...)
 		if err != nil {
 			return nil, err
 		}

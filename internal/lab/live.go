@@ -41,6 +41,8 @@ type Live struct {
 	Nodes, Workers int
 	// NodeCores, if set, holds each node to so many cores of its own, and the agents to the rest.
 	NodeCores int
+	// Spill lets the agents use the nodes' cores too, while the nodes leave them idle.
+	Spill bool
 	// TLS gives the nodes that the run starts a secret, and so TLS.
 	TLS bool
 	// RoundTrips is as in Agents.
@@ -186,11 +188,11 @@ func (r *liveRun) startRouters(ctx context.Context, file string) (peers string, 
 }
 
 // start holds a process to a range of cores, if the run gives nodes their own.
-func (r *liveRun) start(from, to int, name string, args ...string) (*proc.Process, error) {
+func (r *liveRun) start(cores proc.Cores, name string, args ...string) (*proc.Process, error) {
 	if r.NodeCores == 0 {
 		return r.group.Start(name, args...)
 	}
-	return r.group.StartOn(from, to, name, args...)
+	return r.group.StartOn(cores, name, args...)
 }
 
 func awaitReady(ctx context.Context, processes []*proc.Process) error {
@@ -210,6 +212,10 @@ func (r *liveRun) startFleets(file, routers string, start clock.Time) error {
 	if routers == "" {
 		parts = min(parts, 1)
 	}
+	cores := proc.Cores{From: len(r.nodes) * r.NodeCores, To: runtime.NumCPU()}
+	if r.Spill {
+		cores.From, cores.WhenIdle = 0, true
+	}
 	for part := range parts {
 		name := fmt.Sprint("agents", part+1)
 		args := []string{
@@ -228,7 +234,7 @@ func (r *liveRun) startFleets(file, routers string, start clock.Time) error {
 		if r.Record != "" {
 			args = append(args, "--record", r.recordPart(name))
 		}
-		p, err := r.start(len(r.nodes)*r.NodeCores, runtime.NumCPU(), name, append(args, "--data", filepath.Join(r.dir, name))...)
+		p, err := r.start(cores, name, append(args, "--data", filepath.Join(r.dir, name))...)
 		if err != nil {
 			return err
 		}

@@ -55,6 +55,9 @@ func Attach(network *emu.Network, agents, perLane int, now func() clock.Time) *F
 // Conn returns the connection of an agent, numbered as in the scenario.
 func (f *Fleet) Conn(agent int) *Conn { return f.conns[agent] }
 
+// Late counts the late packets so far. It may be called at any time.
+func (f *Fleet) Late() uint64 { return f.late.Load() }
+
 // Stats returns the counts. No connection may be in use.
 func (f *Fleet) Stats() tunnel.Stats {
 	s := tunnel.Stats{Late: f.late.Load(), Alarms: f.alarms.Load()}

@@ -102,4 +102,18 @@ func (w *Walker) launch() {
 	for _, t := range w.moving {
 		t.routes = n.routes.table(t.to.router, t.launched)
 	}
+	w.fetchEnds()
+}
+
+// fetchEnds reads ahead what the packets will need where they end. They get there in
+// different rounds, so each would otherwise wait for memory alone.
+func (w *Walker) fetchEnds() {
+	n, sum := w.net, uint64(0)
+	for _, t := range w.moving {
+		if sum += n.routers[t.to.router].salt; t.to.host != none {
+			h := &n.hosts[t.to.host]
+			sum += uint64(h.quirks.late) + h.end
+		}
+	}
+	w.warmth += sum
 }

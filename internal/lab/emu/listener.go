@@ -30,6 +30,8 @@ type listener struct {
 	mu sync.Mutex
 	// opens is short, since agents reset at once, and a map would cost several misses of the cache.
 	opens []opening
+	// first backs opens until that outgrows it.
+	first [2]opening
 }
 
 type opening struct {
@@ -127,6 +129,9 @@ func (w *Walker) open(l *listener, t *trip) *halfOpen {
 		opened: t.at, closed: t.at + halfOpenFor, retry: t.at + firstRetry, challenged: math.MinInt64,
 		walker: w, round: w.round,
 	}
+	if l.opens == nil {
+		l.opens = l.first[:0]
+	}
 	if i := l.find(&t.Flow); i >= 0 {
 		l.opens[i].halfOpen = c
 	} else {
@@ -205,7 +210,8 @@ func (w *Walker) review(c *watched, now time.Duration) bool {
 // must be within a second of the newest packet.
 func (n *Network) HalfOpen(at clock.Time) (count int) {
 	t := at.Sub(n.start)
-	for _, h := range n.hosts {
+	for i := range n.hosts {
+		h := &n.hosts[i]
 		h.mu.Lock()
 		for _, c := range h.opens {
 			if c.opened <= t && t < c.closed {

@@ -39,7 +39,7 @@ type Network struct {
 	sources, places addrMap
 	prefixes        prefixes.Table[int32]
 	// hosts holds the details of the few targets that have any.
-	hosts []*host
+	hosts []host
 
 	walkers sync.Pool
 	// turns is scratch space for Settle.
@@ -189,9 +189,9 @@ func (n *Network) addPlaces(sc *scenario.Scenario, ids map[string]int32) {
 func (n *Network) hostOf(p *place) *host {
 	if p.host == none {
 		p.host = int32(len(n.hosts))
-		n.hosts = append(n.hosts, &host{})
+		n.hosts = append(n.hosts, host{})
 	}
-	return n.hosts[p.host]
+	return &n.hosts[p.host]
 }
 
 // tableOf returns the place of an exact address, and the table that it belongs in.

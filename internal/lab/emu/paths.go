@@ -1,6 +1,7 @@
 package emu
 
 import (
+	"math"
 	"math/bits"
 	"time"
 )
@@ -14,8 +15,8 @@ import (
 // come out with the same bytes and times, and in the same order.
 
 const (
-	// longestRun covers all but the rarest paths. A longer one takes two runs.
-	longestRun = 24
+	// longestRun covers most paths. A longer one takes two runs.
+	longestRun = 16
 	// runsPerAgent is about twice what an agent uses at Kestrel load. The cache is emptied when it fills.
 	runsPerAgent = 2048
 )
@@ -34,8 +35,15 @@ type runSlot struct {
 	index, length int32
 }
 
-// run holds arcs. One is complemented if the router that it leaves spends no TTL.
-type run [longestRun]int32
+// run copies what a packet needs of each link. They then lie side by side, and not all over the table of links.
+type run [longestRun]hop
+
+type hop struct {
+	// arc is complemented if the router that it leaves spends no TTL.
+	arc, to       int32
+	loss          chance
+	delay, jitter uint32
+}
 
 // CachePaths makes the walker remember the paths of so many agents' flows. It
 // gives the same results, and must have every router.
@@ -80,7 +88,8 @@ func (w *Walker) recall(trips []*trip) {
 		if t.key != 0 {
 			if s := c.slot(t.key); s.key != 0 {
 				t.run, t.ran = s, 0
-				sum += uint64(c.runs[s.index][0] + c.runs[s.index][s.length-1])
+				hops, last := &c.runs[s.index], s.length-1
+				sum += uint64(hops[0].arc + hops[last/4].arc + hops[last/2].arc + hops[last*3/4].arc + int32(hops[last].jitter))
 				continue
 			}
 		}
@@ -92,8 +101,8 @@ func (w *Walker) recall(trips []*trip) {
 // record adds the link that a packet is about to cross to its run, or ends the run.
 // fixed says that every packet of the flow would choose that link.
 func (w *Walker) record(t *trip, fixed bool) {
-	c := w.paths
-	if !fixed || w.net.arcs[t.next].events != nil {
+	c, a := w.paths, &w.net.arcs[t.next]
+	if !fixed || a.events != nil || max(a.delay, a.jitter) > math.MaxUint32 {
 		t.run = nil
 		return
 	}
@@ -112,7 +121,7 @@ func (w *Walker) record(t *trip, fixed bool) {
 		if w.net.routers[t.router].tunnel {
 			arc = ^arc
 		}
-		c.runs[t.run.index][t.ran] = arc
+		c.runs[t.run.index][t.ran] = hop{arc, a.to, a.loss, uint32(a.delay), uint32(a.jitter)}
 		t.run.length++
 	}
 	t.ran++
@@ -121,25 +130,23 @@ func (w *Walker) record(t *trip, fixed bool) {
 // replay takes a packet that has left a run's first router along it, and reports whether it was not lost.
 // It stops at a router where the TTL might run out.
 func (w *Walker) replay(t *trip) bool {
-	arcs, at, d, ttl := w.net.arcs, t.at, t.dice, t.ttl
-	var last int32
-	for i, next := range w.paths.runs[t.run.index][:t.run.length] {
-		if next < 0 {
-			next = ^next
-		} else if i > 0 {
+	hops, at, d, ttl, n := w.paths.runs[t.run.index][:t.run.length], t.at, t.dice, t.ttl, 0
+	for ; n < len(hops); n++ {
+		h := &hops[n]
+		if n > 0 && h.arc >= 0 {
 			if ttl <= 1 {
 				break
 			}
 			ttl--
 		}
-		a, random := &arcs[next], d.roll()
-		if a.loss.hits(random) {
+		random := d.roll()
+		if h.loss.hits(random) {
 			return false
 		}
-		at += a.delay + time.Duration(below(random<<32, uint64(a.jitter)))
-		last, t.ran = next, int32(i+1)
+		at += time.Duration(uint64(h.delay) + below(random<<32, uint64(h.jitter)))
 	}
-	t.at, t.dice, t.ttl, t.round = at, d, ttl, t.round+t.ran-1
-	t.router, t.arc, t.agent, t.own = arcs[last].to, last, none, false
+	last := &hops[n-1]
+	t.at, t.dice, t.ttl, t.ran, t.round = at, d, ttl, int32(n), t.round+int32(n-1)
+	t.router, t.arc, t.agent, t.own = last.to, max(last.arc, ^last.arc), none, false
 	return true
 }

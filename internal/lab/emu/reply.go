@@ -76,7 +76,7 @@ func (n *Network) errorSource(t *trip, r *router) (from netip.Addr, first int32)
 func (w *Walker) reachTarget(t *trip) {
 	q := question{trip: t, does: t.to.answers.To(&t.Flow)}
 	if t.to.host != none {
-		q.host = w.net.hosts[t.to.host]
+		q.host = &w.net.hosts[t.to.host]
 		if q.meter = q.host.meter; q.does == scenario.UDP || q.does == scenario.Prohibited {
 			q.askers = q.host.askers
 		}

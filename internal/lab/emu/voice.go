@@ -101,6 +101,8 @@ type host struct {
 	meter  *meter
 	askers *askers
 	listener
+	// end is never written, so fetchEnds can read it without the lock.
+	end uint64
 }
 
 // meter is a bucket that any goroutine may use. A nil one is no limit.

@@ -64,12 +64,15 @@ func Write(w io.Writer, sc *scenario.Scenario, result *lab.Result, report score.
 	result.WriteFigures(w)
 
 	idled := result.Fleet.Idled.Seconds() / float64(len(sc.Agents())) / max(result.Warm.Seconds, 1)
-	fmt.Fprintf(w, "the rig: %d packets late and %d dropped; agents lost %.2f%% of their time after the first event\n",
-		result.Fleet.Tunnel.Late, result.Fleet.Tunnel.Dropped, 100*idled)
+	// A cold fleet costs twice as much. If that makes packets late, agents set their probes aside, and no fault is yet being timed.
+	timed := *result
+	timed.Fleet.Tunnel.Late -= result.Fleet.LateInCalm
+	fmt.Fprintf(w, "the rig: %d packets late before the first event and %d after; agents lost %.2f%% of their time after it\n",
+		result.Fleet.LateInCalm, timed.Fleet.Tunnel.Late, 100*idled)
 	if idled > mostIdled {
-		return errors.Join(result.Err(), errors.New("the run is spoilt: this machine was too slow for the agents to send all their probes"))
+		return errors.Join(timed.Err(), errors.New("the run is spoilt: this machine was too slow for the agents to send all their probes"))
 	}
-	return result.Err()
+	return timed.Err()
 }
 
 func writeRow(w io.Writer, name string, r score.Report) {

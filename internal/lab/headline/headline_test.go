@@ -43,7 +43,7 @@ func TestOpenLinksAreApartAndOnlyOverloadSpoils(t *testing.T) {
 	network.Links = []scenario.Link{{ID: "ab", A: "a", B: "b"}, {ID: "bc", A: "b", B: "c"}}
 	report := score.Report{Faults: []score.Fault{{Event: scenario.Event{Link: "ab"}, Found: true, TimeS: 16}, {Event: scenario.Event{Link: "bc"}}}}
 	for name, spoil := range map[string]func(*lab.FleetStats){
-		"":            func(*lab.FleetStats) {},
+		"":            func(s *lab.FleetStats) { s.Tunnel.Late, s.LateInCalm = 2, 2 },
 		"late":        func(s *lab.FleetStats) { s.Tunnel.Late = 1 },
 		"undelivered": func(s *lab.FleetStats) { s.Undelivered = 1 },
 		"idled":       func(s *lab.FleetStats) { s.Idled = 6 * 3 * time.Second },

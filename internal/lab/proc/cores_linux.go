@@ -1,32 +1,44 @@
 package proc
 
 import (
-	"errors"
 	"runtime"
 
 	"golang.org/x/sys/unix"
 )
 
-// StartOn is Start for a process that is held to some of this one's cores.
-// They are counted from 0 among those, and to is excluded.
-func (g *Group) StartOn(from, to int, name string, args ...string) (*Process, error) {
-	// A child takes the cores of the thread that starts it.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+// StartOn is Start for a process that is held to some cores.
+func (g *Group) StartOn(cores Cores, name string, args ...string) (p *Process, err error) {
+	started := make(chan struct{})
+	go func() {
+		// A child takes its settings from the thread that starts it, and dies with
+		// that thread. This one is never unlocked, so nothing else runs on it.
+		runtime.LockOSThread()
+		if err = cores.holdThread(); err == nil {
+			p, err = g.Start(name, args...)
+		}
+		child := p
+		if close(started); child != nil {
+			<-child.done
+		}
+	}()
+	<-started
+	return p, err
+}
+
+func (c Cores) holdThread() error {
 	var all, some unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
-		return nil, err
+		return err
 	}
-	for core, n := 0, 0; n < min(to, all.Count()); core++ {
+	for core, n := 0, 0; n < min(c.To, all.Count()); core++ {
 		if all.IsSet(core) {
-			if n++; n > from {
+			if n++; n > c.From {
 				some.Set(core)
 			}
 		}
 	}
-	if err := unix.SchedSetaffinity(0, &some); err != nil {
-		return nil, err
+	if err := unix.SchedSetaffinity(0, &some); err != nil || !c.WhenIdle {
+		return err
 	}
-	p, err := g.Start(name, args...)
-	return p, errors.Join(err, unix.SchedSetaffinity(0, &all))
+	return unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
 }

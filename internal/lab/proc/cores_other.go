@@ -5,6 +5,6 @@ package proc
 import "errors"
 
 // StartOn needs Linux.
-func (*Group) StartOn(int, int, string, ...string) (*Process, error) {
+func (*Group) StartOn(Cores, string, ...string) (*Process, error) {
 	return nil, errors.New("only Linux can hold a process to some cores")
 }

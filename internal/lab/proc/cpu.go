@@ -6,6 +6,13 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// Cores is a range of this process's cores, counted from 0 and without To.
+type Cores struct {
+	From, To int
+	// WhenIdle lets a process use them only while no other wants to.
+	WhenIdle bool
+}
+
 // CPU adds up the processor time that some processes have used so far, whether or not they have ended.
 func CPU(processes []*Process) (sum time.Duration) {
 	for _, p := range processes {
