@@ -148,6 +148,9 @@ func (c *Core) checkHop(f *flow, n *graph.Node, interval, slack time.Duration) b
 func (c *Core) settleCheck(p *probe, r *reply) {
 	f, ttl := p.flow, int(p.ttl)
 	n, late := f.path.At(ttl), p.fate == lost
+	if r.refused && !meets(n, r.from) {
+		return // it did not get to its hop, and is lost as if it had been dropped
+	}
 	p.fate = unmeasured
 	if late {
 		c.noteSlowHop(r.rtt)

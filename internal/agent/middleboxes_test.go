@@ -306,6 +306,21 @@ func TestAFirewallThatStartsToAnswerMakesLoss(t *testing.T) {
 	}
 }
 
+func TestHopProbesThatAFirewallRefusesAreLost(t *testing.T) {
+	t.Parallel()
+	sc, first, _, _ := line(1)
+	w := newWorld(t, sc)
+	a := w.start(0)
+	w.rejectAt(a, rejecter{addr: first, from: 30})
+	w.runUntil(40)
+	w.order(a, plan.Order{Flow: 0, TTL: 2, Rate: 5}, plan.Order{Flow: 0, TTL: 4, Rate: 5})
+	w.runUntil(50)
+	sent, lost := a.hopTally(0, 2, 40)
+	if sentPast, lostPast := a.hopTally(0, 4, 40); sent < 30 || lost > 0 || sentPast < 30 || lostPast < sentPast {
+		t.Errorf("lost %d of %d at the firewall, and %d of %d past it", lost, sent, lostPast, sentPast)
+	}
+}
+
 func TestAFirewallThatClosesOnePortIsGoneRound(t *testing.T) {
 	t.Parallel()
 	sc, first, _, _ := line(1)
