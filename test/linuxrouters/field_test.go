@@ -69,7 +69,13 @@ func newField(t *testing.T, delays map[string]float64, answers scenario.Answers,
 		p.Answers = answers
 		sc.Prefixes = append(sc.Prefixes, p)
 	}
-	return field{&rig{Lab: linux(t, netns.Options{}, sc), t: t, sc: sc}}
+	lab := linux(t, netns.Options{}, sc)
+	t.Cleanup(func() {
+		if late, all := lab.Late(); all > 0 {
+			t.Logf("slow links held %d of %d packets for too long", late, all)
+		}
+	})
+	return field{&rig{Lab: lab, t: t, sc: sc}}
 }
 
 // far puts the targets 100 ms away.

@@ -26,31 +26,45 @@ func (l *Lab) joinSlowly(a, b *node, device string, delayMs float64) error {
 		l.held = append(l.held, ends[i])
 		n.config.add("link set %s txqueuelen %d up", device, inFlight)
 	}
-	go delay(ends[0], ends[1], scenario.Millis(delayMs))
-	go delay(ends[1], ends[0], scenario.Millis(delayMs))
+	go l.delay(ends[0], ends[1], scenario.Millis(delayMs))
+	go l.delay(ends[1], ends[0], scenario.Millis(delayMs))
 	return nil
 }
 
+// lateAfter is half of the least delay that the product counts as one.
+const lateAfter = 2 * time.Millisecond
+
+// Late says how many of the packets on slow links this process held for too long. That is real delay, and agents will see it.
+func (l *Lab) Late() (late, all uint64) { return l.late.Load(), l.delayed.Load() }
+
 // delay copies packets from one device to another until the first is closed.
-func delay(from, to *os.File, by time.Duration) {
+func (l *Lab) delay(from, to *os.File, by time.Duration) {
 	type flight struct {
 		due    time.Time
 		packet []byte
 	}
-	line := make(chan flight, inFlight)
-	defer close(line)
-	go func() {
-		for f := range line {
-			time.Sleep(time.Until(f.due))
-			_, _ = to.Write(f.packet) // It fails only while the lab is built or taken down.
-		}
-	}()
+	var line []flight
+	hurryThread()
 	buffer := make([]byte, 1<<16)
 	for {
-		size, err := from.Read(buffer)
+		// The wait is bounded, since closing a device does not end it.
+		wait := 100 * time.Millisecond
+		if len(line) > 0 {
+			wait = min(wait, max(0, time.Until(line[0].due)))
+		}
+		size, err := readWithin(from, buffer, wait)
 		if err != nil {
 			return
 		}
-		line <- flight{time.Now().Add(by), slices.Clone(buffer[:size])}
+		now := time.Now()
+		if size > 0 && len(line) < inFlight {
+			line = append(line, flight{now.Add(by), slices.Clone(buffer[:size])})
+		}
+		for ; len(line) > 0 && !line[0].due.After(now); line = line[1:] {
+			if l.delayed.Add(1); now.Sub(line[0].due) > lateAfter {
+				l.late.Add(1)
+			}
+			_, _ = to.Write(line[0].packet) // It fails only while the lab is built or taken down.
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,6 +47,8 @@ type Lab struct {
 	held []io.Closer
 	// faults holds each injected loss.
 	faults map[emu.Step]float64
+	// delayed counts the packets that slow links have carried.
+	delayed, late atomic.Uint64
 }
 
 // node is a namespace and the commands that will set it up.

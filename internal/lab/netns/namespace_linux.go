@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -90,4 +91,26 @@ func openTUN(name string) (*os.File, error) {
 		return nil, fmt.Errorf("making a TUN device: %w", err)
 	}
 	return os.NewFile(uintptr(fd), name), nil
+}
+
+// hurryThread gives the calling goroutine a thread that runs ahead of the machine's other work, and ends with it.
+func hurryThread() {
+	const highest = -20
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), highest) // Without it, Late tells.
+}
+
+// readWithin reads a packet, or 0 bytes if none comes in time. It waits on its own thread, not on Go's poller.
+func readWithin(device *os.File, buffer []byte, wait time.Duration) (size int, err error) {
+	raw, err := device.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	err = raw.Control(func(fd uintptr) {
+		timeout := unix.NsecToTimespec(wait.Nanoseconds())
+		if ready, _ := unix.Ppoll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, &timeout, nil); ready > 0 {
+			size, _ = unix.Read(int(fd), buffer)
+		}
+	})
+	return max(size, 0), err
 }

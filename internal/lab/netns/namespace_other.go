@@ -5,6 +5,7 @@ package netns
 import (
 	"errors"
 	"os"
+	"time"
 )
 
 var errNeedsLinux = errors.New("network namespaces need Linux")
@@ -18,3 +19,7 @@ func (*Namespace) Do(func() error) error { return errNeedsLinux }
 func finishChecksums(string) error { return errNeedsLinux }
 
 func openTUN(string) (*os.File, error) { return nil, errNeedsLinux }
+
+func hurryThread() {}
+
+func readWithin(*os.File, []byte, time.Duration) (int, error) { return 0, errors.ErrUnsupported }
