@@ -77,7 +77,8 @@ func (p *pinner) sum(key seam.Key, from, to float64, past bool) (sent, lost uint
 }
 
 // pinned returns a run of the diamonds in which a link is dead between two seconds, and a solver that pins flows across it.
-func pinned(t *testing.T, link string, from, until, end float64) (Virtual, *pinner) {
+func pinned(t *testing.T, from, until, end float64) (Virtual, *pinner) {
+	const link = "in-w3"
 	sc, err := scenario.Load("../../scenarios/diamonds.json")
 	if err != nil {
 		t.Fatal(err)
@@ -111,7 +112,7 @@ func TestADeadPinnedFlowOutlivesItsAgent(t *testing.T) {
 	for _, keeps := range []bool{true, false} {
 		t.Run(fmt.Sprint("with its file: ", keeps), func(t *testing.T) {
 			t.Parallel()
-			v, p := pinned(t, "in-w3", 15, 35, 45)
+			v, p := pinned(t, 15, 35, 45)
 			v.Restart, v.KeepsFlows = everyAgentAt(22), func(float64, int) bool { return keeps }
 			p.run(t, v)
 			for _, was := range p.drawn {
@@ -131,7 +132,7 @@ func TestADeadPinnedFlowOutlivesItsAgent(t *testing.T) {
 
 func TestAFlowThatNobodyKnowsCanBePinnedUnlessItMayNotBeSent(t *testing.T) {
 	t.Parallel()
-	v, p := pinned(t, "in-w3", 100, 101, 50)
+	v, p := pinned(t, 100, 101, 50)
 	var allowed []seam.Key
 	var refused []evidence.Flow
 	p.change = func(second float64, pins []seam.Pin) []seam.Pin {
@@ -186,7 +187,7 @@ func TestAFlowThatNobodyKnowsCanBePinnedUnlessItMayNotBeSent(t *testing.T) {
 
 func TestAPinsCountsCoverAnOutageOfTheCluster(t *testing.T) {
 	t.Parallel()
-	v, p := pinned(t, "in-w3", 15, 40, 70)
+	v, p := pinned(t, 15, 40, 70)
 	v.Down = func(second float64) bool { return second >= 20 && second < 60 }
 	p.run(t, v)
 	for _, f := range p.drawn {
@@ -206,7 +207,7 @@ func TestAPinBringsAFreshTraceAndItsPast(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			v, p := pinned(t, "in-w3", 100, 101, 28)
+			v, p := pinned(t, 100, 101, 28)
 			p.draw, p.accept = seam.Draw{Count: 64, Peer: name != "to a target"}, accept
 			v.Restart = everyAgentAt(13)
 			v.KeepsFlows = func(float64, int) bool { return true }
@@ -233,7 +234,7 @@ func TestAPinBringsAFreshTraceAndItsPast(t *testing.T) {
 
 func TestAPinCanAimAtHopsAlone(t *testing.T) {
 	t.Parallel()
-	v, p := pinned(t, "in-w3", 15, 30, 25)
+	v, p := pinned(t, 15, 30, 25)
 	p.change = func(_ float64, pins []seam.Pin) (aimed []seam.Pin) {
 		for _, pin := range pins {
 			aimed = append(aimed, seam.Pin{Key: pin.Key, TTL: 2, HopRate: pinRate}, seam.Pin{Key: pin.Key, TTL: 3, HopRate: pinRate})
@@ -260,7 +261,7 @@ func (*pinner) Restore(io.Reader) error         { return nil }
 func TestRestoredShardsReportPinsAsTheOriginalsDo(t *testing.T) {
 	t.Parallel()
 	counts := func(restores bool) map[seam.Key][]seam.Count {
-		v, p := pinned(t, "in-w3", 15, 100, 22)
+		v, p := pinned(t, 15, 100, 22)
 		v.Restart, v.KeepsFlows = everyAgentAt(17), func(_ float64, i int) bool { return i > 0 }
 		v.Inspect = func(now clock.Time, e *engine.Engine) {
 			if restores && now > atSecond(11) && now.Sub(VirtualStart)%time.Second == 0 {
@@ -284,7 +285,7 @@ func TestRestoredShardsReportPinsAsTheOriginalsDo(t *testing.T) {
 func TestPinsKeepToTheirShareAndToTheCaps(t *testing.T) {
 	t.Parallel()
 	const from, to = 18, 28
-	v, p := pinned(t, "in-w3", 100, 101, to+1)
+	v, p := pinned(t, 100, 101, to+1)
 	p.draw, p.most = seam.Draw{Count: 200}, 600
 	p.change = func(_ float64, pins []seam.Pin) []seam.Pin {
 		for i := range pins {

@@ -18,6 +18,8 @@ const (
 	doubtFor = 30 * time.Second
 	// An agent that has not restated them after unsureFor never will, and its verdicts must be able to end.
 	unsureFor = 3 * doubtFor
+	// The results of so many batches after a gap keep their exact times. Most flows have one among them.
+	besideGap = 4
 )
 
 // Run follows the numbers of the batches of one start of an agent.
@@ -26,8 +28,8 @@ type Run struct {
 	First, Last, Missing uint64
 	// Heard is when a batch last came, Changed when Missing last did, and Doubted when a batch first came after that.
 	Heard, Changed, Doubted clock.Time
-	// Filled is the last batch that came after a later one.
-	Filled uint64
+	// Filled is the last batch that came after a later one, and Leapt the last that came before its predecessor.
+	Filled, Leapt uint64
 	// Began is when the first came.
 	Began clock.Time
 	// Restated is the batch in which it last began to restate its paths, and Open counts those missing after that.
@@ -114,6 +116,8 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) tally.Order {
 	seq := b.ID.Seq
 	if seq < run.Last {
 		run.Filled = seq
+	} else if seq != before.Last+1 {
+		run.Leapt = seq
 	}
 	switch s.Shelf.Starts[who] = run; {
 	case seq < run.Last && seq == before.Filled+1:
@@ -122,7 +126,7 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) tally.Order {
 		return tally.Overtaking
 	case !s.awaits(agent, &run):
 		return tally.InOrder
-	case seq == before.Last+1:
+	case seq > run.Leapt+besideGap:
 		return tally.Ahead
 	}
 	return tally.Overtaking

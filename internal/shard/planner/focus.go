@@ -299,7 +299,8 @@ func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease, pins
 	if !ok {
 		return nil, nil, nil
 	}
-	orders, extra = g.given[:0], append(g.extra[:0], g.focuses[f].leases...)
+	orders, extra = g.given[:0], g.extra[:0]
+	extra = append(extra, g.focuses[f].leases...)
 	for _, i := range g.focuses[f].orders {
 		o := &g.orders[i]
 		if o.Rate = plan.Round(o.Rate); o.Rate > 0 || o.Retrace != 0 || o.Siblings > 0 || o.Revive.SrcPort != 0 {

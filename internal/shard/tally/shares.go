@@ -29,7 +29,7 @@ const (
 	Overtaking Order = iota
 	// InOrder ones have passed none, but for those that were still being measured.
 	InOrder
-	// The batch of an Ahead result is the newest, and directly follows another. Earlier ones are missing.
+	// The batch of an Ahead result is the newest, and well past any that are missing.
 	Ahead
 	// That of a Backlog result is not the newest, and directly follows the last such.
 	Backlog

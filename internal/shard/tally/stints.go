@@ -287,7 +287,7 @@ func (t *Tally) knowFrom(id topo.FlowID, known clock.Time) Shares {
 	early, across, taken := p.Early.split(known)
 	sent, lost := taken.sum()
 	t.debit(id, nil, sent, lost)
-	p.Known, p.Early = known, append(early, across...)
+	p.Known, p.Early = known, slices.Concat(early, across)
 	t.keepPast(id, p)
 	return taken
 }
