@@ -23,9 +23,12 @@ Times are for a shard's `Add` and `Cut` with 60,000 flows at one result a second
 | The release: rings and an estimate | 174 to 255, and 186 to 234 | 18 MB | Wrong in silence. |
 | Rings alone, with what they blur left unplaced | not built | | The 3,456 outages of `TestLinksCountAnOutageWithARerouteOnTheRightPaths` could not have stayed exact. |
 | Journal every result while a batch is missing | 216 to 240, and 729 to 797 | 112 MB | Right, but 3.5 times as slow just when a cluster catches up. It is the commit "Count each probe on the path of its time, or as unplaced". |
-| Journal a flow's first result past a gap, and the backlog in spans of 8 s | 227 and 224, in one run | 27 MB | Chosen. Later fresh results are left to the rings. |
+| Journal a flow's first result past a gap, and the backlog in spans of 8 s | 227 and 224, in one run | 27 MB | Later fresh results are left to the rings. |
+| The same, for four batches past a gap, in a table beside the flows | 205 to 262, and 266 to 304 | 27 MB | Chosen. |
 
-The cost of counting the backlog itself was not timed. It takes a map look-up and a store for each result.
+The backlog itself was timed last, and was the real cost. The release counts it in 144 to 276 ns a result. With journals in a map it took 555 to 740 ns.
+A table that is fetched ahead with the flows, and holds the span that is growing, brought that to 297 to 338 ns, with a heap of 35 MB. So catching up costs a shard about a third more than it did.
+Journaling four batches past a gap in place of one took the exact runs below from 128 to 135, and the unplaced probes from 603 to 387.
 
 ## How exact it is
 
@@ -33,8 +36,8 @@ Two seeded tests hold that no link shows more than crossed it, and that the shor
 
 | disorder | exact runs | unplaced |
 | --- | --- | --- |
-| A file cut into pieces and shuffled, with up to three moves | 704 of 1,000 | |
-| A live agent with an outage of up to a minute around a move, a backlog up to 150 s late, and 5% of batches retried | 128 of 150 | 0.4% of probes |
+| A file cut into pieces and shuffled, with up to three moves | 712 of 1,000 | |
+| A live agent with an outage of up to a minute around a move, a backlog up to 150 s late, and 5% of batches retried | 135 of 150 | 0.3% of probes |
 
 ## Wrong guesses
 
@@ -44,5 +47,5 @@ Two seeded tests hold that no link shows more than crossed it, and that the shor
 
 ## Left
 
-A second gap does not mark a flow that has no result in the first batch after it, so the span across that gap can be unplaced. A flow's first trace is trusted for the 30 s before it.
+A second gap does not mark a flow that has no result in the four batches after it, so the span across that gap can be unplaced. A flow's first trace is trusted for the 30 s before it.
 A result that a site shard was handling as it crashed is in neither count. Shares that an earlier release had saved have no times, so they stay on the path that they were counted on.

@@ -42,6 +42,11 @@ func (t *Tally) warm(results []Result) {
 		f := &t.Flows[results[i].Flow]
 		sum += uint32(f.cells[0].sent) + f.Active
 	}
+	for i := 0; i < len(results) && t.Journals != nil; i++ {
+		if r := &results[i]; r.Order == Backlog && int(r.Flow) < len(t.Journals) {
+			sum += t.Journals[r.Flow].Sent
+		}
+	}
 	runtime.KeepAlive(sum)
 }
 

@@ -58,7 +58,7 @@ type Flow struct {
 	Peer, Echo bool
 	// Retired is set once it was found to be.
 	Retired bool
-	// Journaled is set while it has an entry in State.Journals.
+	// Journaled is set while it uses its entry in State.Journals.
 	Journaled bool
 }
 

@@ -98,15 +98,24 @@ func less[T uint32 | uint64](a, b T) T { return a - min(a, b) }
 // A Journal has the times of the results that a flow owed as of Through. Sent and Lost are their sum, with any that are older than all of Shares.
 // What the flow owes beyond that was measured later, and is left to its rings.
 type Journal struct {
-	Shares     Shares
+	Shares Shares
+	// Latest is the one that a backlog is adding to, if it has any probes.
+	Latest     Share
 	Through    clock.Time
 	Sent, Lost uint32
 }
 
 // owedShares tells when the results were measured that a flow has yet to pay for. Any that it leaves out are older.
 func (t *Tally) owedShares(id topo.FlowID) Shares {
-	j := t.Journals[id]
-	return slices.Concat(j.Shares, t.sharesAfter(id, &j))
+	var j Journal
+	if t.Flows[id].Journaled {
+		j = t.Journals[id]
+	}
+	shares := slices.Concat(j.Shares, t.sharesAfter(id, &j))
+	if j.Latest.Sent > 0 {
+		shares = append(shares, j.Latest)
+	}
+	return shares
 }
 
 // sharesAfter returns, in order of time, those that a flow owes beyond its journal.
@@ -158,32 +167,44 @@ func (t *Tally) ringShares(id topo.FlowID) (shares Shares) {
 	return shares
 }
 
+// openJournal returns a flow's journal, which is empty if it had none.
+func (t *Tally) openJournal(id topo.FlowID) *Journal {
+	if f := &t.Flows[id]; !f.Journaled {
+		f.Journaled, t.Journaled, t.Journals = true, t.Journaled+1, topo.Grown(t.Journals, len(t.Flows))
+	}
+	return &t.Journals[id]
+}
+
 // setJournal is given the times of all that the flow owes, as far as they are known. Its later results are from through on.
 func (t *Tally) setJournal(id topo.FlowID, owed Shares, through clock.Time) {
-	if t.Journals == nil {
-		t.Journals = map[topo.FlowID]Journal{}
-	}
-	f := &t.Flows[id]
-	t.Journals[id], f.Journaled = Journal{owed, max(through, f.newest(), t.Journals[id].Through), f.Sent, f.Lost}, true
+	f, j := &t.Flows[id], t.openJournal(id)
+	*j = Journal{Shares: owed, Through: max(through, f.newest(), j.Through), Sent: f.Sent, Lost: f.Lost}
 }
 
 // journal adds a result to what the flow owes, and notes its time.
 func (t *Tally) journal(id topo.FlowID, s Share, order Order) {
-	f, j := &t.Flows[id], t.Journals[id]
-	if !f.Journaled || s.To > j.Through {
-		j.Shares = append(j.Shares, t.sharesAfter(id, &j).coarse()...)
+	f := &t.Flows[id]
+	if !f.Journaled {
+		t.setJournal(id, t.sharesAfter(id, new(Journal)).coarse(), s.To)
+	}
+	j := &t.Journals[id]
+	if s.To > j.Through {
+		j.Shares = append(j.Shares, t.sharesAfter(id, j).coarse()...)
 		j.Through, j.Sent, j.Lost = max(s.To, f.newest()), f.Sent, f.Lost
 	}
-	if n := len(j.Shares) - 1; order == Backlog && n >= 0 && j.Shares[n].To <= s.From && s.To.Sub(j.Shares[n].From) <= backlogSpan {
-		j.Shares[n] = j.Shares[n].join(s)
-	} else if j.Shares = append(j.Shares, s); n+1 >= mostShares {
+	f.Sent, f.Lost, j.Sent, j.Lost = f.Sent+s.Sent, f.Lost+s.Lost, j.Sent+s.Sent, j.Lost+s.Lost
+	if order == Backlog {
+		if j.Latest.Sent > 0 && j.Latest.To <= s.From && s.To.Sub(j.Latest.From) <= backlogSpan {
+			j.Latest = j.Latest.join(s)
+			return
+		}
+		if j.Latest, s = s, j.Latest; s.Sent == 0 {
+			return
+		}
+	}
+	if j.Shares = append(j.Shares, s); len(j.Shares) > mostShares {
 		j.Shares = j.Shares.condense(mostShares * 3 / 4)
 	}
-	if t.Journals == nil {
-		t.Journals = map[topo.FlowID]Journal{}
-	}
-	f.Sent, f.Lost, j.Sent, j.Lost = f.Sent+s.Sent, f.Lost+s.Lost, j.Sent+s.Sent, j.Lost+s.Lost
-	t.Journals[id], f.Journaled = j, true
 }
 
 // coarse joins shares that are in order of time into runs that grow longer from the newest back.
@@ -203,7 +224,9 @@ func (s Shares) coarse() (joined Shares) {
 
 func (t *Tally) closeJournal(id topo.FlowID) {
 	if f := &t.Flows[id]; f.Journaled {
-		f.Journaled = false
-		delete(t.Journals, id)
+		f.Journaled, t.Journaled, t.Journals[id] = false, t.Journaled-1, Journal{}
+		if t.Journaled == 0 {
+			t.Journals = nil
+		}
 	}
 }

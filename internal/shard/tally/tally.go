@@ -31,8 +31,9 @@ type State struct {
 	Pasts map[topo.FlowID]Past
 	// Sighted holds the traces that moved nothing, of flows whose earlier traces may be missing.
 	Sighted map[topo.FlowID]Sightings
-	// Journals holds the times of the results that a flow owes, while it is Journaled.
-	Journals map[topo.FlowID]Journal
+	// Journals runs beside Flows while any of them is Journaled, which counts those.
+	Journals  []Journal
+	Journaled int
 	// Probes counts all end-to-end probes, and Unplaced those that are missing from some link of their path, since that is not known.
 	Probes, Unplaced uint64
 
@@ -47,10 +48,9 @@ func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
-	c.Pasts, c.Sighted, c.Journals = maps.Clone(s.Pasts), maps.Clone(s.Sighted), maps.Clone(s.Journals)
-	for id, j := range c.Journals {
-		j.Shares = slices.Clone(j.Shares)
-		c.Journals[id] = j
+	c.Pasts, c.Sighted, c.Journals = maps.Clone(s.Pasts), maps.Clone(s.Sighted), slices.Clone(s.Journals)
+	for id := range c.Journals {
+		c.Journals[id].Shares = slices.Clone(c.Journals[id].Shares)
 	}
 	return c
 }
