@@ -29,6 +29,7 @@ var formats = map[string][]string{
 	"hub":        {"engine.hubVersion", "engine.savedHub", "solve.saved"},
 	"shard":      {"shard.snapshotVersion", "shard.Saved"},
 	"bench":      {"lab/bench.resultsVersion", "lab/bench.record"},
+	"flows":      {"agent/flowfile.version", "agent/flowfile.State"},
 }
 
 const (
