@@ -74,6 +74,7 @@ func (s *Shard) describe(ids []topo.FlowID) []api.MapFlow {
 		flow, counts, v := &s.topo.Flows[id], &s.tally.Flows[id], &views[i]
 		t := flow.Tuple.Flow()
 		*v = api.MapFlow{Prefix: s.lists.Prefix(t.Dst), Reached: flow.Path.Reached, Traced: flow.Traced, RTTMs: float64(counts.Delay.Usual)}
+		v.Size, v.DSCP = t.Size, t.DSCP()
 		v.FlowEvidence = verdict.FlowEvidence{
 			Agent: s.topo.Agents[flow.Agent].Name, Site: s.topo.Sites[flow.Site].Name, Proto: t.Proto.String(),
 			Src: netip.AddrPortFrom(t.Src, t.SrcPort), Dst: netip.AddrPortFrom(t.Dst, t.DstPort),

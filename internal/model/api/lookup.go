@@ -84,6 +84,9 @@ type MapFlow struct {
 	Reached bool         `json:"reached"`
 	Traced  clock.Time   `json:"traced"`
 	RTTMs   float64      `json:"rtt_ms"`
+	// Size is that of its IP packets, if they are padded.
+	Size uint16 `json:"size,omitempty"`
+	DSCP uint8  `json:"dscp,omitempty"`
 }
 
 // Paths is some flows, with the hops and links on their way. Flows that show a

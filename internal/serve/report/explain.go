@@ -90,6 +90,9 @@ func (s *sheet) summary(v *verdict.Verdict) {
 			s.line("%s:\t%s", note[0], note[1])
 		}
 	}
+	if v.Only != 0 {
+		s.line("Only:\t%s suffer, so test with those. Other packets may pass.", v.Only.Packets())
+	}
 	for _, addr := range kept.Routers {
 		s.line("Router:\t%s", addr)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/verdict"
 )
 
@@ -86,6 +87,10 @@ func TestATicketDoesNotContradictItself(t *testing.T) {
 		t.Errorf("want one rival, and only the flow that crosses the link:\n%s", text)
 	}
 	expectLines(t, text, "- a fault on link 10.0.0.1 -> 10.0.0.2", "from ams")
+}
+
+func TestATicketSaysWhichPacketsSuffer(t *testing.T) {
+	expectLines(t, Explain(&verdict.Verdict{State: verdict.Named, Loss: 1, Only: evidence.Large}), "100.0% loss (full-sized packets only)", "Only: full-sized packets suffer")
 }
 
 func TestADrainedLinkKeepsItsPlaceAndItsProvider(t *testing.T) {

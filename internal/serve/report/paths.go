@@ -34,11 +34,23 @@ func Paths(q api.Query, p *api.Paths) string {
 			}
 			return same
 		})
-		s.line("\n%s to %s, since %s. Flows: %d, such as %s", first.Site, first.Prefix, Time(first.PathSince), flows, Flow(first.FlowEvidence))
+		s.line("\n%s to %s, since %s. Flows: %d, such as %s", first.Site, first.Prefix, Time(first.PathSince), flows, MapFlow(first))
 		s.hops(first, p.Hops)
 		s.line("  Lost end to end in the last two minutes: %s", Share(lost, sent))
 	}
 	return s.aligned()
+}
+
+// MapFlow gives a flow with the kind of its packets, unless they are small and unmarked.
+func MapFlow(f api.MapFlow) string {
+	text := Flow(f.FlowEvidence)
+	if f.Size != 0 {
+		text += fmt.Sprintf(", %d bytes", f.Size)
+	}
+	if f.DSCP != 0 {
+		text += fmt.Sprint(", DSCP ", f.DSCP)
+	}
+	return text
 }
 
 // Health words how all the flows that matched fare.

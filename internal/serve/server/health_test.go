@@ -17,6 +17,7 @@ import (
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/shard"
 )
 
 // mesh is a cluster whose sites send one flow down each of some paths.
@@ -187,6 +188,28 @@ func TestNothingIsHealthyWhileAPartOfItHasNoFreshEvidence(t *testing.T) {
 	})
 	m.ages["fra"], m.losing["lon"], m.paths["lon"] = 0, false, []string{"0.5 8.1 9"}
 	m.expect(map[string]string{"verdicts?prefix=10.0.0.0/21": "partial", "verdicts?prefix=10.0.0.0/22": "healthy"})
+}
+
+func TestASitePicksAmongGatewaysWithOneAddress(t *testing.T) {
+	c, sites := startCluster(t, 1, Config{}), []string{"ams"}
+	// The two must be in one shard, whose map then has the address twice.
+	for i := 0; len(sites) < 2; i++ {
+		if name := fmt.Sprint("site", i); shard.Of(name) == shard.Of("ams") {
+			sites = append(sites, name)
+		}
+	}
+	for i, site := range sites {
+		b := traced(testBatch(site, 1, 0), "192.168.1.1", fmt.Sprint("100.64.0.", i))
+		b.Flows[0].Flow.SrcPort = uint16(i)
+		c.do(post(b), nil)
+	}
+	c.settle()
+	for query, want := range map[string][]string{"": sites, "&site=ams": sites[:1], "&site=" + sites[1]: sites[1:]} {
+		var paths api.Paths
+		if c.do(get(api.PathPaths+"?addr=192.168.1.1"+query), &paths); !slices.Equal(paths.Sites, want) {
+			t.Errorf("%q gives %q", query, paths.Sites)
+		}
+	}
 }
 
 func TestAnUnknownParameterIsRefusedByEveryRead(t *testing.T) {

@@ -22,7 +22,8 @@ var helpers = template.FuncMap{
 	"link":   func(l verdict.Link) string { return arrows(report.Link(l)) },
 	"rival":  func(r verdict.Rival) string { return arrows(report.Rival(r)) },
 	"rivals": report.Rivals, "suspects": func(v *verdict.Verdict) string { return arrows(report.Suspects(v)) },
-	"flow": func(f verdict.FlowEvidence) string { return arrows(report.Flow(f)) },
+	"mapFlow": func(f api.MapFlow) string { return arrows(report.MapFlow(f)) },
+	"flow":    func(f verdict.FlowEvidence) string { return arrows(report.Flow(f)) },
 
 	"age": age, "hops": hops,
 	"count": report.Count, "plural": report.Plural, "traffic": report.Traffic, "impact": report.Impact, "advice": report.Advice, "doubts": report.Doubts,
