@@ -27,7 +27,7 @@ The expected failure fed the state bytes that two passing tests also feed it, wi
 Only the batch that showed the new offset, and those before it, kept the old one. Now so does any batch that is dated after its request, and each late one moves the boundary on, up to the most that the clock can have read before the step.
 
 A property test, with outages of 70 to 300 s, steps of 1 to 400 s and spools sent at 2 to 100 times real time, broke the first version at once: the last seconds of a backlog are neither late nor in the future.
-A lead of 5 s for the boundary then failed in a later run, at exactly twice real time, so it leads by 10 s. A spool that is sent hardly faster than it was made is the same bytes as a machine that was suspended, and stays ambiguous. Our agents mark their backlog.
+A lead of 5 s for the boundary then failed in a later run, at exactly twice real time, and so did a backlog that was under 5 s late from its first batch. It now leads by twice a batch's lateness, up to 10 s, and passes 10,000 cases. A spool that is sent hardly faster than it was made is the same bytes as a machine that was suspended, and stays ambiguous. Our agents mark their backlog.
 
 ## The tie
 

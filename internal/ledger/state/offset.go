@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"hopscope/internal/model/api"
@@ -68,11 +69,17 @@ func (f *offsetFilter) observe(r *Receipt, earlier bool) {
 		f.Earlier, f.RoseSeq, f.RoseAt = min(f.Earlier, before.Applied), max(f.RoseSeq, r.ID.Seq), r.Sent
 		if !earlier {
 			f.StoodAt = max(f.StoodAt, r.Sent.Add(f.Applied-before.Applied))
+			f.takeForOld(r)
 		}
 	case f.predatesStep(r):
-		// The end of a backlog is neither late nor early, so the boundary leads by the time that it may take.
-		f.RoseSeq, f.RoseAt = max(f.RoseSeq, r.ID.Seq), max(f.RoseAt, min(r.Sent.Add(2*futureSlack), f.StoodAt))
+		f.takeForOld(r)
 	}
+}
+
+// takeForOld moves the boundary past a batch. The end of a backlog is neither late nor early, so it leads by the time that this may take to come.
+func (f *offsetFilter) takeForOld(r *Receipt) {
+	lead := 2 * min(max(r.Sent.Sub(cmp.Or(r.Newest, r.Sent)), 0), futureSlack)
+	f.RoseSeq, f.RoseAt = max(f.RoseSeq, r.ID.Seq), max(f.RoseAt, min(r.Sent.Add(lead), f.StoodAt))
 }
 
 // predatesStep reports whether a batch shows that its sender, whose clock stepped back, is still sending what it measured
