@@ -38,6 +38,12 @@ func (a *testAgent) log() *[]sentPacket {
 	a.onSend = func(at clock.Time, b []byte) {
 		var p packet.Packet
 		if p.Parse(b) == nil {
+			// No header tells a flow's size, and its traces are sent small.
+			for _, f := range a.flows.list {
+				if f.key.SrcPort == p.Flow.SrcPort && f.key.Dst == p.Flow.Dst {
+					p.Flow.Size = f.key.Size
+				}
+			}
 			log = append(log, sentPacket{at, p.Flow, p.TTL})
 		}
 	}

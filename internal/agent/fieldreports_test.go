@@ -262,8 +262,10 @@ func TestField11FlowLabelIsPartOfTheFlow(t *testing.T) {
 		w.runUntil(25)
 		requireClean(t, w, a)
 		f := a.defs[0]
-		f.Size = 0 // no header holds it
-		others := count(log, 0, 25, func(p sentPacket) bool { return p.flow.SrcPort == f.SrcPort && p.flow.Dst == f.Dst && p.flow != f })
+		others := count(log, 0, 25, func(p sentPacket) bool {
+			p.flow.Size = f.Size // no header holds it
+			return p.flow.SrcPort == f.SrcPort && p.flow.Dst == f.Dst && p.flow != f
+		})
 		if f.Label == 0 || others > 0 {
 			t.Errorf("flow %+v went out %d times with other fields", f, others)
 		}

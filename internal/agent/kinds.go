@@ -13,7 +13,7 @@ const (
 	// DefaultFullSize is Ethernet's MTU, which most transit traffic is cut to.
 	DefaultFullSize = 1500
 	// DefaultFullShare is weighed in journal/which-flows-are-large.md.
-	DefaultFullShare = 0.25
+	DefaultFullShare = 0.33
 	// MinFullSize is the least MTU of IPv6, which tunnels take care to carry.
 	MinFullSize, MaxFullSize = 1280, 9216
 	MaxExtraKinds            = 8
@@ -25,7 +25,7 @@ const (
 type Kinds struct {
 	// FullSize is the length of a padded probe's IP packet.
 	FullSize int
-	// FullShare of the TCP flows are padded.
+	// Up to FullShare of the flows are padded.
 	FullShare float64
 	// Extra lists the classes, and UDP, that each get flows of their own.
 	Extra []evidence.Kind
@@ -45,7 +45,11 @@ func (k *Kinds) sends(f *flow) bool {
 
 // reviewKinds notes the links that carry padding, and keeps the agent's flows to its options, unless a verdict rests on them.
 func (c *Core) reviewKinds() {
+	c.extras.padded = 0
 	for _, f := range slices.Backward(c.flows.list) {
+		if f.key.Size != 0 {
+			c.extras.padded++
+		}
 		if noteCarried(f.padding.carriedOn); !c.cfg.Kinds.sends(f) && !c.isPinned(f) {
 			c.retire(f)
 		}
@@ -53,8 +57,10 @@ func (c *Core) reviewKinds() {
 	c.reviewExtras()
 }
 
-// extras is how the agent's flows of extra kinds are coming on.
+// extras is how the agent's flows of other kinds are coming on.
 type extras struct {
+	// padded counts such flows at the last review, and those that have been picked since.
+	padded int
 	// cursor goes round the targets. held is how many flows each kind had at the last review.
 	cursor int
 	held   [MaxExtraKinds]int

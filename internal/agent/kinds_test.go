@@ -3,7 +3,6 @@ package agent
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"net/netip"
 	"slices"
 	"testing"
@@ -69,8 +68,17 @@ func TestAShareOfFlowsIsFullSizedOnTheWire(t *testing.T) {
 				}
 			}
 		}
-		if share := float64(large) / float64(len(a.defs)); math.Abs(share-DefaultFullShare) > 0.08 {
+		if share := float64(large) / float64(len(a.defs)); share < DefaultFullShare/3 || share > DefaultFullShare {
 			t.Errorf("%d of %d flows are large", large, len(a.defs))
+		}
+	}
+}
+
+func TestEveryBranchGetsALargeFlow(t *testing.T) {
+	w, a := watch(t, chain(3, 16, 16, 16), 60)
+	for _, l := range w.sc.Links {
+		if sent, _ := a.tallyOf(40, 60, func(f *evidence.Flow) bool { return f.Size != 0 && w.crosses(*f, l.ID) }); sent == 0 {
+			t.Errorf("no large probe crosses %s", l.ID)
 		}
 	}
 }

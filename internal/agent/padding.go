@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -77,37 +76,29 @@ func (c *Core) needsProof(j *job) bool {
 	case j.end == 0:
 	case j.kind == sibling:
 		f.key.Size = p.wanted
-	case (j.kind == first || j.kind == spare) && !f.isExtra() && c.choose(j):
+	case (j.kind == first || j.kind == spare) && !f.isExtra() && c.picksLarge(c.path(j)):
 		f.key.Size = uint16(c.cfg.Kinds.FullSize)
 	}
 	return f.key.Size != 0
 }
 
-// design picks one of the ways to choose large flows that are being compared.
-var design = os.Getenv("KINDS_DESIGN")
-
-func (c *Core) choose(j *job) bool {
+// picksLarge decides whether a new flow on path is to be padded. Links that no padded flow crosses come first.
+// A few others are picked at random, for the links that share an address. See journal/which-flows-are-large.md.
+func (c *Core) picksLarge(path graph.Path) bool {
+	// An agent's first flows all cross new links, so they may run ahead of the share.
+	const atRandom, ahead = 0.45, 64
 	share := c.cfg.Kinds.FullShare
-	switch design {
-	case "0":
+	if float64(c.extras.padded) >= share*float64(c.flows.probed+ahead) {
 		return false
-	case "50":
-		share = 0.5
-	case "100":
-		share = 1
-	case "cover":
-		for near, far := range c.path(j).Links {
-			if e := near.Edge(far); !far.End && (e == nil || !e.Carried) && !c.farCarried(far) {
-				return true
-			}
-		}
-		share = 0.15
 	}
-	return c.rng.Float64() < share
-}
-
-func (c *Core) farCarried(far *graph.Node) bool {
-	return slices.ContainsFunc(c.flows.list, func(f *flow) bool { return f.key.Size != 0 && f.path.At(int(far.TTL)) == far })
+	picked := c.rng.Float64() < atRandom*share
+	for _, far := range path.Links {
+		picked = picked || !far.End && !far.Carried
+	}
+	if picked {
+		c.extras.padded++
+	}
+	return picked
 }
 
 // prove sends j's flow padded probes until one is answered, and reports whether that is settled. If none is, the flow stays small.
@@ -137,6 +128,7 @@ func (c *Core) prove(j *job) bool {
 
 func noteCarried(path graph.Path) {
 	for near, far := range path.Links {
+		far.Carried = true
 		if e := near.Edge(far); e != nil {
 			e.Carried = true
 		}

@@ -29,7 +29,7 @@ func (t *trial) shownKind() evidence.Kind {
 
 // likelyKind returns the kind that an alarm's flows are of far more often than chance would have it. That saves a trial its first round trip.
 func (a *alarm) likelyKind() evidence.Kind {
-	const usual, singledOut, enough = 0.25, 0.8, 3
+	const usual, singledOut, enough = 0.33, 0.85, 3
 	if a.large {
 		return evidence.Large
 	}
@@ -204,20 +204,19 @@ func (v *view) bySize() float64 {
 	return max(0, v.byKind) * oneIf(v.Kinds.Only == evidence.Large)
 }
 
-// refusesProbes reports whether some targets only refuse a kind of probe. If only padded flows are seen to suffer, it narrows the trial to those.
-// A host, or the firewall before it, may refuse a SYN that carries data, or stop answering UDP to a closed port. Neither hurts traffic.
-func (v *view) refusesProbes(end *rival) bool {
-	if end.Kind != target && end.Kind != stub {
-		return false
-	}
-	if v.Kinds.Only == evidence.Datagrams {
-		return v.Kinds.Shown
-	}
-	if slices.ContainsFunc(end.on, func(c crossing) bool { return c.Flow.Tuple.Size == 0 && c.gain[v.cell] > 0 }) {
-		return false
-	}
-	if v.Kinds.Only != evidence.Large {
+// refusesProbes reports whether some targets only refuse a kind of probe, and whether that is known yet. A host, or the
+// firewall before it, may refuse a SYN that carries data, or stop answering UDP to a closed port. Neither hurts traffic.
+func (v *view) refusesProbes(end *rival) (refuses, known bool) {
+	smallSuffers := slices.ContainsFunc(end.on, func(c crossing) bool { return c.Flow.Tuple.Size == 0 && c.gain[v.cell] > 0 })
+	switch only := v.Kinds.Only; {
+	case end.Kind != target && end.Kind != stub, only != evidence.Datagrams && smallSuffers:
+		return false, true
+	case only != evidence.Datagrams && only != evidence.Large:
 		v.narrowTo(evidence.Large)
+		return false, false
 	}
-	return true
+	// A host that answers nothing but UDP has no other flows.
+	others := counted(v.unlike)
+	refuses = others.versus(v.base, v.over(v.least/4)) >= v.Witness
+	return refuses, refuses || len(v.unlike) == 0 && v.waited(v.Patience) || end.drawable() != v.Suspect
 }

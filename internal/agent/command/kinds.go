@@ -12,7 +12,7 @@ import (
 
 // KindFlags say what an agent's probes look like.
 type KindFlags struct {
-	FullShare float64         `default:"0.25" placeholder:"SHARE" help:"The share of TCP flows whose probes are full-sized, from 0 to 0.75."`
+	FullShare float64         `default:"0.33" placeholder:"SHARE" help:"Up to this share of flows send full-sized probes. It is from 0 to 0.75."`
 	FullSize  int             `placeholder:"BYTES" help:"The length of a full-sized probe. Default: 1500, or this host's MTU if that is less."`
 	AlsoProbe []evidence.Kind `placeholder:"KIND" help:"Also keep flows of these kinds: udp, or a DSCP such as af21, ef or dscp-8."`
 }

@@ -55,7 +55,9 @@ const (
 
 // Node is an address at one TTL. Branches of unequal length therefore never mix.
 type Node struct {
-	Host *Host
+	// Carried is set once a padded probe has got past it.
+	Carried bool
+	Host    *Host
 	// Before is the answering hop last seen before this one. It is more than one
 	// TTL back if those between have never answered.
 	Before *Node
