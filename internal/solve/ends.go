@@ -14,13 +14,14 @@ import (
 func (v *view) blameEnd(all, open []*rival) {
 	end, inside := narrowestEnd(open)
 	alone := !slices.ContainsFunc(open, func(r *rival) bool { return r != end })
-	news := v.isNews(end) && !v.refusesProbes(end)
+	refuses, known := v.refusesProbes(end)
+	news := v.isNews(end) && !refuses
 	if end.Kind == target && news {
 		alone = v.neighboursWell(end) && !v.lastRouterSuffers(end) && !v.picksAgents(end) && alone
 	}
 	v.atLast = lastReason(end, inside)
 	switch {
-	case v.Finding.Kind == inNetwork, v.Aimed == v.now, !alone && !v.waited(v.Patience):
+	case v.Finding.Kind == inNetwork, !known, !alone && !v.waited(v.Patience):
 		return
 	case inside && (end.Kind != target && end.Kind != agent || end.fit < open[0].fit):
 		return
