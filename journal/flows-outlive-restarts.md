@@ -41,6 +41,9 @@ The fleet still traces 1.6 to 2.1 times the hops in the next 30 s, against 9 to 
 
 - A pin that the agent lacked was first given its lease for a trace before any rates. Three pins that the agent refused for good then held the target's whole spare cap, and two sound pins got no extra probes. Such leases now come last.
 - The first trace of a pinned flow went on after its target was forbidden, since only listed targets were reviewed. Found by reading; `TestThePinnedFlowThatIsBeingTracedStopsOnceItIsForbidden`.
+- Adoption kept a dying trial alive. Flows between agents have only 64 ports, so a start with no file makes a few of the old ones again. Their counts hid the silence by which [such a trial is dropped](bug-trial-outlives-its-flows.md), and `TestAFaultIsNamedSoonAfterEveryAgentRestarts` got its name after 32 s.
+  A trial is now dropped too when under half of its flows are held. Of 120 such restarts on 30 seeds, a0bae613 was over the 20 s in 6 (median 13.25 s), this work before the rule in 1 (11.75 s), and with it in none (11 s). The middle figure includes other changes to the agent and the solver.
+- Pins first outlasted the removal of their target from the list, which is how an operator stops probes. Now the shard says whether the target is listed, and the agent adds its own file.
 - The test of a rollout first demanded a name for the dead link. That link is named in 45 s on only 5 seeds of 8 with no restart at all, so the test now asks for an unchanged verdict there, and for an unchanged name on a lossy link.
 
 ## Left

@@ -232,7 +232,7 @@ func (c *Core) reviewFlows() {
 			c.amend(f, f.path, f.inferred)
 		case c.isPinned(f):
 			f.wantedAt = c.now
-		case t.unlisted && c.now.Sub(max(f.keptAt, f.wantedAt)) > 2*focusLasts:
+		case t.unlisted && !c.hasPin(t):
 			c.retire(f)
 		case f.dead() && c.now.Sub(max(f.diedAt, f.wantedAt)) > deadFor && living(t) > 0:
 			c.retire(f)

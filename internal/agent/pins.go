@@ -6,10 +6,11 @@ import (
 
 	"hopscope/internal/agent/packet"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
 )
 
 // The cluster pins the flows that its verdicts rest on. The agent holds each pinned tuple that it could have chosen itself,
-// answered or not, and whatever its targets are. Nothing keeps a pinned flow from being retired with its target:
+// answered or not, and whichever of the cluster's targets it is assigned. Nothing keeps a pinned flow from being retired with its target:
 // it is then made again, and the cluster knows it by its tuple.
 
 // holdPins finds or makes the flow of each pin.
@@ -21,7 +22,11 @@ func (c *Core) holdPins() {
 	before := o.pinned
 	o.pinned = make(map[evidence.Flow]*flow, len(o.focus.Pins))
 	var missing []evidence.Flow
-	for _, key := range o.focus.Pins {
+	for _, pin := range o.focus.Pins {
+		key := pin.Flow
+		if !pin.Listed && !toPeer(key) && !c.ownTarget(key.Dst) {
+			continue // Taking a target off the list is how an operator stops its probes.
+		}
 		if f := before[key]; f != nil && (f.job != nil && !f.retired || c.flows.byRef[f.ref] == f) {
 			o.pinned[key] = f
 		} else {
@@ -43,6 +48,17 @@ func (c *Core) holdPins() {
 	}
 }
 
+func toPeer(key evidence.Flow) bool {
+	return key.Proto == evidence.UDP && key.SrcPort-FirstPeerPort < PeerPorts
+}
+
+func (c *Core) ownTarget(addr netip.Addr) bool {
+	return slices.ContainsFunc(c.targets.own, func(t plan.Target) bool { return t.Addr == addr || !t.Addr.IsValid() && t.Prefix.Contains(addr) })
+}
+
+// hasPin reports whether any flow to t is pinned.
+func (c *Core) hasPin(t *target) bool { return slices.ContainsFunc(t.flows, c.isPinned) }
+
 func (c *Core) isPinned(f *flow) bool { return c.orders.pinned[f.key] == f }
 
 // makePinned starts the first trace of a pinned flow, which is kept even if that stops short. It returns nil if the flow may not be sent.
@@ -63,7 +79,7 @@ func (c *Core) targetFor(key evidence.Flow) *target {
 	if !c.mayProbe(key.Dst) || !c.sendsFrom(key.Src) || key.Src.Is4() != key.Dst.Is4() || key.Label > packet.MaxLabel {
 		return nil
 	}
-	if key.Proto == evidence.UDP && key.SrcPort-FirstPeerPort < PeerPorts {
+	if toPeer(key) {
 		// Any other reflector would ignore this agent, which would pass for loss.
 		if t := c.targets.byKey[targetKey{addr: netip.AddrPortFrom(key.Dst, key.DstPort)}]; t != nil && t.src == key.Src {
 			return t
@@ -83,7 +99,7 @@ func (c *Core) targetFor(key evidence.Flow) *target {
 		return c.targets.list[at]
 	}
 	for _, pin := range c.orders.focus.Pins {
-		if f := c.orders.pinned[pin]; f != nil && suits(f.target) {
+		if f := c.orders.pinned[pin.Flow]; f != nil && suits(f.target) {
 			return f.target
 		}
 	}
@@ -92,7 +108,7 @@ func (c *Core) targetFor(key evidence.Flow) *target {
 	return t
 }
 
-// unlistedTarget returns a target that gets no flows of its own. Those that it is given go when no order names them.
+// unlistedTarget returns a target that gets no flows of its own. Those that it is given go with its last pin.
 func (c *Core) unlistedTarget(key evidence.Flow) *target {
 	t := &target{unlisted: true, src: key.Src, host: c.graph.Host(key.Dst), port: key.SrcPort, search: search{alive: true}}
 	t.queued = true // It never leaves this state, so it is never served.

@@ -122,7 +122,7 @@ func TestAPinnedFlowOutlastsItsTargetAndARestart(t *testing.T) {
 	a.Apply(w.now, plan.Update{Assignment: &plan.Assignment{Version: 1, Targets: targets}})
 	w.runUntil(25)
 	pinned := map[evidence.Flow]bool{a.defs[0]: true}
-	a.Apply(w.now, plan.Update{Assignment: &plan.Assignment{Version: 2}, Focus: &plan.Focus{Version: 1, Pins: []evidence.Flow{a.defs[0]}}})
+	a.Apply(w.now, plan.Update{Assignment: &plan.Assignment{Version: 2}, Focus: &plan.Focus{Version: 1, Pins: []plan.Pin{{Flow: a.defs[0], Listed: true}}}})
 	w.runUntil(60)
 	a = w.restart(a, 1, unassigned)
 	w.runUntil(100)
@@ -140,12 +140,31 @@ func TestThePinnedFlowThatIsBeingTracedStopsOnceItIsForbidden(t *testing.T) {
 	pin := evidence.Flow{Src: cfg.Addrs[0], Dst: cfg.Targets[0].First(), SrcPort: FirstPort, DstPort: 443, Proto: evidence.TCP}
 	cfg.Targets = nil
 	a := w.add(NewCore(cfg, w.now))
-	a.Apply(w.now, plan.Update{Focus: &plan.Focus{Version: 1, Pins: []evidence.Flow{pin}}})
+	a.Apply(w.now, plan.Update{Focus: &plan.Focus{Version: 1, Pins: []plan.Pin{{Flow: pin, Listed: true}}}})
 	w.timeUntil(func() bool { return a.Sent() > 0 })
 	a.Apply(w.now, plan.Update{Assignment: &plan.Assignment{Version: 1, Forbidden: []netip.Prefix{netip.PrefixFrom(pin.Dst, 32)}}})
 	sent := a.Sent()
 	if w.runFor(5); a.Sent() > sent || len(a.defs) > 0 {
 		t.Errorf("it sent %d more probes, and holds %v", a.Sent()-sent, a.defs)
+	}
+}
+
+func TestAPinOffTheClustersListHoldsOnlyForTheAgentsOwnTargets(t *testing.T) {
+	w := newWorld(t, distant(8))
+	cfg := w.config(0)
+	var pins []plan.Pin
+	for _, target := range cfg.Targets[:2] {
+		pins = append(pins, plan.Pin{Listed: true, Flow: evidence.Flow{Src: cfg.Addrs[0], Dst: target.First(), SrcPort: FirstPort, DstPort: 7, Proto: evidence.ICMP}})
+	}
+	cfg.Targets = cfg.Targets[:1]
+	a := w.add(NewCore(cfg, w.now))
+	a.Apply(w.now, plan.Update{Focus: &plan.Focus{Version: 1, Pins: slices.Clone(pins)}})
+	w.runFor(5)
+	before := a.tuples()
+	pins[0].Listed, pins[1].Listed = false, false
+	a.Apply(w.now, plan.Update{Focus: &plan.Focus{Version: 2, Pins: pins, Orders: []plan.Order{{Flow: a.orders.pinned[pins[1].Flow].ref, Rate: 5}}}})
+	if w.runFor(3); !before[pins[1].Flow] || !a.tuples()[pins[0].Flow] || a.tuples()[pins[1].Flow] {
+		t.Errorf("it holds %v", a.tuples())
 	}
 }
 

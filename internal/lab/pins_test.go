@@ -319,3 +319,19 @@ func TestPinsKeepToTheirShareAndToTheCaps(t *testing.T) {
 		}
 	}
 }
+
+func TestPinsStopOnceTheirTargetsAreOffTheList(t *testing.T) {
+	t.Parallel()
+	v, p := pinned(t, 15, 100, 40)
+	v.Inspect = func(now clock.Time, e *engine.Engine) {
+		if now == atSecond(20) {
+			e.SetTargets(nil)
+		}
+	}
+	p.run(t, v)
+	for _, f := range p.drawn {
+		if sent, _ := p.sum(f.Key(), 32, 40, false); sent > 0 || p.flows[f.Key()].Live {
+			t.Errorf("%v still had %d probes", f.Tuple, sent)
+		}
+	}
+}

@@ -152,6 +152,11 @@ func (l *Lists) within(prefix netip.Prefix, dest netip.Addr) bool {
 	})
 }
 
+// listed reports whether a destination is a target, or lies in one.
+func (l *Lists) listed(dest netip.Addr) bool {
+	return len(l.shared[dest]) > 0 || l.prefixes != nil && l.prefixes.Contains(dest)
+}
+
 // Around returns the watched prefix that holds an address, or else its /24 or /48.
 func (l *Lists) Around(dest netip.Addr) netip.Prefix {
 	if l.prefixes != nil {

@@ -99,7 +99,8 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 	shard.chart = chart.New(m, s.Chart, shard.Routers)
 	shard.planner.Restore(s.Planner, lists.Forbidden)
 	prefix := func(dest netip.Addr) netip.Prefix { return shard.lists.Prefix(dest) }
-	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix, Routers: shard.Routers}, s.Desk)
+	listed := func(dest netip.Addr) bool { return shard.lists.listed(dest) }
+	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix, Listed: listed, Routers: shard.Routers}, s.Desk)
 	shard.planner.Steady, shard.tally.Leaving, shard.tally.Awaited = shard.desk.Steady, shard.shelve, shard.behind
 	shard.tally.Lacks = shard.lacksBatches
 	return shard

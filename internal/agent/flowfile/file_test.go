@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
 )
 
 var save = flag.Bool("save", false, "write the fixture of the present version")
@@ -19,7 +20,7 @@ func sample() *State {
 	src, router, dst := netip.MustParseAddr("198.18.0.1"), netip.MustParseAddr("100.64.0.1"), netip.MustParseAddr("10.0.0.1")
 	tuple := evidence.Flow{Src: src, Dst: dst, SrcPort: 61000, DstPort: 33434, Proto: evidence.TCP, Size: 1500}
 	return &State{
-		Agent: "a", Site: "s", Saved: 1e18, Pins: []evidence.Flow{tuple},
+		Agent: "a", Site: "s", Saved: 1e18, Pins: []plan.Pin{{Flow: tuple, Listed: true}},
 		Hops: []Hop{{Addr: router, TTL: 1, RTT: time.Millisecond}, {Addr: dst, TTL: 3, End: true}},
 		Targets: []Target{{
 			Prefix: netip.MustParsePrefix("10.0.0.0/24"), Host: dst, Src: src, Alive: true, Length: 3,

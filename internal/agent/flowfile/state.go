@@ -21,7 +21,7 @@ type State struct {
 	Assigned []plan.Target
 	Peers    []netip.AddrPort
 	Fleet    []netip.Addr
-	Pins     []evidence.Flow
+	Pins     []plan.Pin
 
 	// NATForks has, for IPv4 and IPv6, the TTL from which a NAT that draws ports scatters TCP flows, or 0.
 	NATForks [2]uint8

@@ -46,7 +46,7 @@ func Append(dst []byte, u Update) []byte {
 	}
 	if u.Focus != nil && len(u.Focus.Pins) > 0 {
 		w[len(dst)+1] |= hasPins
-		writeList(&w, u.Focus.Pins, w.flow)
+		writeList(&w, u.Focus.Pins, w.pin)
 	}
 	return w
 }
@@ -73,7 +73,13 @@ func (w *writer) rate(r float32) {
 
 func (w *writer) addr(a netip.Addr) { *w = fields.AppendAddr(*w, a) }
 
-func (w *writer) flow(f evidence.Flow) { *w = evidence.AppendFlow(*w, f) }
+func (w *writer) pin(p Pin) {
+	var listed byte
+	if p.Listed {
+		listed = 1
+	}
+	*w = append(evidence.AppendFlow(*w, p.Flow), listed)
+}
 
 func (w *writer) prefix(p netip.Prefix) {
 	w.addr(p.Addr())
@@ -166,7 +172,7 @@ func Decode(data []byte) (Update, error) {
 	}
 	if parts&hasFocus != 0 {
 		if u.Focus = r.focus(); parts&hasPins != 0 {
-			u.Focus.Pins = readList(&r, func() evidence.Flow { return evidence.ReadFlow(&r.Reader) })
+			u.Focus.Pins = readList(&r, r.pin)
 		}
 	}
 	if err := r.End(); err != nil {
@@ -193,6 +199,8 @@ func (r *reader) rate() float32 {
 
 func (r *reader) prefix() netip.Prefix { return netip.PrefixFrom(r.Addr(), int(r.Byte())) }
 func (r *reader) lease() Lease         { return Lease{Addr: r.Addr(), Rate: r.rate()} }
+
+func (r *reader) pin() Pin { return Pin{Flow: evidence.ReadFlow(&r.Reader), Listed: r.Byte() != 0} }
 
 func readList[T any](r *reader, read func() T) []T {
 	n := r.UpTo(len(r.Rest()), "a list's length")

@@ -119,10 +119,18 @@ type Focus struct {
 	Extra []Lease `json:"extra,omitempty"`
 	// Pins are the flows that the agent must hold, answered or not, if its hello says that it can. It makes and traces any that it lacks.
 	// They hold until the next Focus, and the orders on them last as long as Coverage does.
-	Pins []evidence.Flow `json:"pins,omitempty"`
+	Pins []Pin `json:"pins,omitempty"`
 	// Restate asks for every live flow's definition and path again, because the
 	// cluster has results for refs that it does not know. Each new value asks once.
 	Restate clock.Time `json:"restate,omitempty"`
+}
+
+// Pin is a flow that a verdict rests on.
+type Pin struct {
+	Flow evidence.Flow `json:"flow"`
+	// Listed is set if its destination is among the cluster's targets, whichever agents are assigned it.
+	// Otherwise it holds only for a peer, or a target in the agent's own file.
+	Listed bool `json:"listed,omitempty"`
 }
 
 // Order is extra work on one flow.

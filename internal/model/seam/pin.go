@@ -17,7 +17,8 @@ type Key struct {
 func (f *Flow) Key() Key { return Key{f.Agent, f.Tuple, f.Echo} }
 
 // A Pin has a flow held, probed and reported for as long as Orders list it, whether it is answered or not.
-// An agent that does not have the flow makes it and traces it. A pin holds no state: saying it again changes nothing.
+// An agent that does not have the flow makes it and traces it. It lets go of one whose destination is no longer
+// a target, or is forbidden. A pin holds no state: saying it again changes nothing.
 // Of several pins with one Key, the highest rates, the latest Retrace and the earliest Past serve all.
 type Pin struct {
 	Key

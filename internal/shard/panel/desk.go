@@ -98,6 +98,8 @@ type Setting struct {
 	Planner *planner.Planner
 	// Prefix returns the watched prefix of a destination.
 	Prefix func(netip.Addr) netip.Prefix
+	// Listed reports whether a destination is among the cluster's targets.
+	Listed func(netip.Addr) bool
 	// Routers is the shard's copy of seam.Globals.Routers.
 	Routers map[netip.Addr]seam.Router
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/plan"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/tally"
@@ -142,7 +143,7 @@ func (d *Desk) pinRequest() planner.Request {
 			}
 		}
 		for _, agent := range senders {
-			r.Pins = append(r.Pins, planner.Pin{Agent: d.Map.Agents[agent].Name, Flow: tuple, Missing: !held})
+			r.Pins = append(r.Pins, planner.Pin{Agent: d.Map.Agents[agent].Name, Pin: plan.Pin{Flow: tuple, Listed: d.Listed(tuple.Dst)}, Missing: !held})
 		}
 	}
 	return r

@@ -57,7 +57,7 @@ type agent struct {
 	Restate clock.Time
 	Orders  []plan.Order
 	Extra   []plan.Lease
-	Pins    []evidence.Flow
+	Pins    []plan.Pin
 
 	// to gives each of Refs its bucket, counted from noBucket.
 	to topo.RefTable[uint32]

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/shard/topo"
 )
@@ -52,7 +51,7 @@ type focus struct {
 	orders        []int32
 	budget, spent float32
 	// leases are for the first traces of pins.
-	pins   []evidence.Flow
+	pins   []plan.Pin
 	leases []plan.Lease
 }
 
@@ -294,7 +293,7 @@ func (p *Planner) purse(id bucketID, target bool) purse {
 }
 
 // result returns the agent's orders that ask for something, the leases that they need, and its pins. The first two hold until the next call.
-func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease, pins []evidence.Flow) {
+func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease, pins []plan.Pin) {
 	f, ok := g.focusOf[a]
 	if !ok {
 		return nil, nil, nil

@@ -1,9 +1,6 @@
 package planner
 
-import (
-	"hopscope/internal/model/evidence"
-	"hopscope/internal/model/plan"
-)
+import "hopscope/internal/model/plan"
 
 const (
 	// Pins are served before trials, up to pinShare of each budget for investigations. Trials keep the rest.
@@ -15,7 +12,7 @@ const (
 // A Pin asks an agent to keep a flow, and to make it if it has none with that tuple.
 type Pin struct {
 	Agent string
-	Flow  evidence.Flow
+	plan.Pin
 	// Missing is set until the agent has defined the flow.
 	Missing bool
 }
@@ -31,7 +28,7 @@ func (g *grants) hold(h Pin) {
 	if len(f.pins) == maxPins {
 		return
 	}
-	if f.pins = append(f.pins, h.Flow); !h.Missing {
+	if f.pins = append(f.pins, h.Pin); !h.Missing {
 		return
 	}
 	o := order{end: h.Flow.Dst}
