@@ -231,7 +231,22 @@ func (s *Solver) open(alarms []alarm) {
 // It would wait for them in vain, and keep another trial from opening. So would one that began on flows which were already gone.
 func (t *trial) missed(h *seam.Harm) bool {
 	const silence = 3 * time.Second
-	return !t.Finding.placed() && h.Flow.Live && h.At.Sub(max(t.Heard, t.Aimed, t.Opened)) > silence
+	heard := t.Heard
+	if t.mostlyGone() {
+		heard = 0
+	}
+	return !t.Finding.placed() && h.Flow.Live && h.At.Sub(max(heard, t.Aimed, t.Opened)) > silence
+}
+
+// mostlyGone reports whether agents hold under half of a trial's flows. The few that a new start makes again by chance are no panel.
+func (t *trial) mostlyGone() bool {
+	gone := 0
+	for _, m := range t.Members {
+		if !m.Flow.Live {
+			gone++
+		}
+	}
+	return t.Live && 2*gone > len(t.Members)
 }
 
 // weakest returns the oldest trial that has had its time and has nothing to show for the way out, or nil.
