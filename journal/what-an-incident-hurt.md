@@ -19,9 +19,12 @@ The truth is the emulator's own routing, for 32 flows from each site to each pre
 | network | prefixes across it | with no flow there | read healthy | missing from the record | others in the record |
 | --- | --- | --- | --- | --- | --- |
 | The one above | 240 | 52 | 0 | 0 | 0 of 720 |
-TABLE
+| 9 generated ones with all quirks, where the fault was named | 1,593 | 732 | 0 | 1 | 256 of 3,612 |
+| 7 more, where it was undetermined, so the record says that it is not whole | 391 | 303 | 0 | 5 | 1,658 of 3,641 |
 
-Extra rows come mostly from verdicts that name more than the failing link, or whose replies cross it. Under BGP policy the rules can take in more than this shows. Such rows have `measured` false.
+That is `TestEveryPrefixThatMayCrossAFaultShowsIt` with `-seeds 15`; CI runs the first two. Two of the 16 miss its limits: one lacks that 1 prefix, and one holds 14% of the others, where it allows 5%.
+
+Extra rows have `measured` false. Some come from verdicts that name more than the failing link, or whose replies cross it; I did not trace the rest. Under BGP policy the rules can take in more than this shows.
 
 **A wrong guess.** I first took an undetermined verdict's suspects for its place. On one network of 12 they were wrong, and 5 of 19 hurt prefixes read healthy. A wide verdict that has never had a name is now not `whole`, and the prefixes of its sites are `at_risk`.
 
@@ -48,7 +51,7 @@ For 400,000 prefixes behind 20,000 routers, each met by about 30 of 240 sites (`
 | The log entry after 1% of prefixes gain a site | 45 KB |
 | The leader's work to encode it; to find what is new | 0.8 s; 1.3 s |
 | Does it hold this prefix? | 0.2 ms |
-| The first page of rows; each later one | 1.2 s; PAGE |
+| The first page of rows; each later one | 1.2 s; 0.1 s |
 
 My first test drew each prefix's measured sites at random, outside its router's set. Every set was then distinct, and the record took 16 MB. That is the worst case, but a survey cannot produce it, since the second rule puts those sites in the router's set.
 A survey is repeated after 200 times as long as it took, or 10 s. It has not been run on a map of Kestrel size.

@@ -57,10 +57,10 @@ func (r routers) at(id topo.AddrID) Junction {
 }
 
 // addEnds lists a flow, unless its path is too old.
-func (r routers) addEnds(f *Finding, id topo.FlowID, since clock.Time) {
+func (r routers) addEnds(f *Finding, id topo.FlowID, since clock.Time) (listed bool) {
 	flow, probed := &r.topo.Flows[id], r.tally.Flows[id].Newest
 	if !r.listed(id) || since.Sub(max(flow.Traced, probed.Time())) > pathLasts {
-		return
+		return false
 	}
 	ends := Ends{Site: flow.Site, Measured: probed >= tally.SecondOf(since)}
 	if !flow.Guest && !flow.Reflects && !slices.ContainsFunc(r.topo.DestFlows(flow.Dest), func(other topo.FlowID) bool { return r.tally.Flows[other].Peer }) {
@@ -70,6 +70,7 @@ func (r routers) addEnds(f *Finding, id topo.FlowID, since clock.Time) {
 		ends.Last = topo.IPOf(r.at(r.topo.Links[links[len(links)-1]].Far).Addr)
 	}
 	f.Ends = append(f.Ends, ends)
+	return true
 }
 
 func (s *Shard) siteNames() []string {
@@ -90,48 +91,58 @@ func (s *Shard) crossing(f *Finding, places []verdict.Place, back bool, since cl
 	for l := range links {
 		flows.Or(s.topo.Union(s.topo.LinkFlows(l)))
 	}
-	for id := range topo.FlowID(len(s.topo.Flows)) {
-		if back || len(index.byPrefix)+len(index.bySite) == 0 {
-			break
-		}
-		if s.listed(id) {
+	if !back && len(index.byPrefix)+len(index.bySite) > 0 {
+		for id := range topo.FlowID(len(s.topo.Flows)) {
 			index.visit(&s.topo.Flows[id], func(int) { flows.Add(uint32(id)) })
 		}
 	}
 	// Many flows share the stretch around a link.
-	type stretch struct{ before, after [detourHops]topo.AddrID }
-	stretches, branches := map[stretch]bool{}, map[Branch]bool{}
+	var stretches []stretch
+	seen := map[stretch]bool{}
 	for id := range flowsIn(flows) {
-		listed := len(f.Ends)
-		r.addEnds(f, id, since)
+		if !r.addEnds(f, id, since) {
+			continue
+		}
 		path := s.topo.Flows[id].Path.Links()
 		for i, l := range path {
-			if links[l] == nil || len(f.Ends) == listed {
+			if links[l] == nil {
 				continue
 			}
-			var around stretch
-			for n := range detourHops {
-				if i-n >= 0 {
-					around.before[n] = s.topo.Links[path[i-n]].Near
-				}
-				if i+n < len(path) {
-					around.after[n] = s.topo.Links[path[i+n]].Far
-				}
+			if around := s.stretchAround(path, i); !seen[around] {
+				seen[around], stretches = true, append(stretches, around)
 			}
-			if stretches[around] {
-				continue
-			}
-			stretches[around] = true
-			for _, from := range around.before {
-				for _, to := range around.after {
-					if b := (Branch{r.at(from), r.at(to)}); from != 0 && to != 0 && !branches[b] {
-						branches[b], f.Branches = true, append(f.Branches, b)
-					}
+		}
+	}
+	f.Branches, f.Sites = r.branchesOf(stretches), s.siteNames()
+}
+
+// stretch holds the addresses of a path before and after one of its links, nearest first.
+type stretch struct{ before, after [detourHops]topo.AddrID }
+
+func (s *Shard) stretchAround(path []topo.LinkID, at int) (around stretch) {
+	for n := range detourHops {
+		if at-n >= 0 {
+			around.before[n] = s.topo.Links[path[at-n]].Near
+		}
+		if at+n < len(path) {
+			around.after[n] = s.topo.Links[path[at+n]].Far
+		}
+	}
+	return around
+}
+
+func (r routers) branchesOf(stretches []stretch) (branches []Branch) {
+	seen := map[Branch]bool{}
+	for _, around := range stretches {
+		for _, from := range around.before {
+			for _, to := range around.after {
+				if b := (Branch{r.at(from), r.at(to)}); from != 0 && to != 0 && !seen[b] {
+					seen[b], branches = true, append(branches, b)
 				}
 			}
 		}
 	}
-	f.Sites = s.siteNames()
+	return branches
 }
 
 // beside finds the flows that pass both ends of a branch.

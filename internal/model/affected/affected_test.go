@@ -111,6 +111,31 @@ func TestOnlyABetterNameDropsWhatWasFound(t *testing.T) {
 	}
 }
 
+func TestARecordIsWholeOnlyIfANamedPlaceWasSurveyedInTime(t *testing.T) {
+	evidence := &verdict.Evidence{PrefixCount: 5}
+	named, suspected, drained := onLink(verdict.Named, "10.0.0.1"), onLink(verdict.Undetermined, "10.0.0.1"), onLink(verdict.Undetermined, "10.0.0.1")
+	named.Evidence, suspected.Evidence, drained.Evidence = evidence, evidence, evidence
+	drained.ReasonCode, drained.LastNamed = verdict.Drained, &verdict.LastNamed{Place: named.Place}
+	for name, c := range map[string]struct {
+		versions []*verdict.Verdict
+		whole    bool
+	}{
+		"never named":               {[]*verdict.Verdict{suspected}, false},
+		"named in the end":          {[]*verdict.Verdict{suspected, named}, true},
+		"in doubt for a while":      {[]*verdict.Verdict{named, suspected, named}, true},
+		"drained":                   {[]*verdict.Verdict{named, drained}, true},
+		"drained before the survey": {[]*verdict.Verdict{drained, drained}, false},
+	} {
+		var record *Record
+		for _, v := range c.versions {
+			record, _ = grown(record, v, setOf(Row{Site: "ams"}), epoch)
+		}
+		if record.Whole() != c.whole {
+			t.Errorf("%s: %+v", name, record)
+		}
+	}
+}
+
 func TestAnUpdateAppliesOnceAndOnlyToItsOwnRecord(t *testing.T) {
 	u := Updates(nil, onLink(verdict.Named, "10.0.0.1"), setOf(Row{Site: "ams"}), epoch)[0]
 	if record := u.Apply(nil); record == nil || u.Apply(record) != nil {

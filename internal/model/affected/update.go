@@ -83,7 +83,8 @@ func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) (updat
 	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: Untraceable(v)}}
 	next.Afresh = old == nil || next.Named && !old.Covers(v) && (!old.Named || now.Sub(old.Began) < narrowsFor)
 	if next.Afresh {
-		old = nil
+		// Routes may have left it before anyone looked, as under an earlier release.
+		old, next.Partial = nil, next.Partial || !AtHosts(v) && (v.OutOfSight() || !v.Open())
 	} else {
 		// What a name has shown outweighs the doubts from before it, and from a time without it.
 		switch {

@@ -263,7 +263,10 @@ func TestNewPlacesAreSurveyedFirstAndWideOnesSeldom(t *testing.T) {
 func TestAWatchGivesALineWhileItWaitsForAQuorum(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	_, followers := c.leader()
-	response := must(http.Get("http://" + followers[0].addr + api.PathWatch))
+	response, err := http.Get("http://" + followers[0].addr + api.PathWatch)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	lines := bufio.NewScanner(response.Body)
 	lines.Scan()

@@ -67,7 +67,8 @@ func whileSilent(w http.ResponseWriter, read func()) {
 	ctx, done := context.WithCancel(context.Background())
 	defer done()
 	writing.Go(func() {
-		for wait.Sleep(ctx, watchSilence) && writeLine(w, errSlowRead) {
+		for wait.Sleep(ctx, watchSilence) {
+			writeLine(w, errSlowRead) // If the client has gone, the read ends too.
 		}
 	})
 	read()
