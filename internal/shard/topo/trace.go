@@ -92,9 +92,6 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 	if change == Moved {
 		if f.Since = at; !first {
 			f.Rerouted = true
-		}
-		// A hop that is withdrawn or missing shows no other route.
-		if !first && (differs != 0 || resized) {
 			m.noteMove(&f.Path, &path, at)
 		}
 	}
@@ -305,6 +302,11 @@ func (m *Map) pathOf(r *route, old *Path) Path {
 }
 
 func (m *Map) noteMove(old, next *Path, at clock.Time) {
+	// A hop that is withdrawn or missing shows no other route.
+	was, is := m.routeOf(old), m.routeOf(next)
+	if differs, resized := was.compare(&is); differs == 0 && !resized {
+		return
+	}
 	for i, l := range old.Links() {
 		if !slices.Contains(next.Links(), l) && m.leaves(old, i, next) {
 			m.Links[l].Left = max(m.Links[l].Left, at)
