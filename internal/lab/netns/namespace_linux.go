@@ -95,9 +95,9 @@ func openTUN(name string) (*os.File, error) {
 
 // hurryThread gives the calling goroutine a thread that runs ahead of the machine's other work, and ends with it.
 func hurryThread() {
-	const highest = -20
 	runtime.LockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), highest) // Without it, Late tells.
+	// A nice value would count only within its own session. If this is refused, Late tells what that costs.
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
 }
 
 // readWithin reads a packet, or 0 bytes if none comes in time. It waits on its own thread, not on Go's poller.
