@@ -54,6 +54,9 @@ For 400,000 prefixes behind 20,000 routers, each met by about 30 of 240 sites (`
 | The first page of rows; each later one | 1.2 s; 0.1 s |
 
 My first test drew each prefix's measured sites at random, outside its router's set. Every set was then distinct, and the record took 16 MB. That is the worst case, but a survey cannot produce it, since the second rule puts those sites in the router's set.
-A survey is repeated after 200 times as long as it took, or 10 s. It has not been run on a map of Kestrel size.
+A survey is repeated after 200 times as long as it took, or 10 s.
+
+`BenchmarkAffected` builds a map of 1.2 million flows from 240 sites to 400,000 prefixes, and fails one ECMP member that nearly all of them may cross. At a load average of 100, the survey took 4.5 s, and held each shard for 160 ms over its three questions.
+It found 380,000 prefixes, of which 36,000 were measured, and stored them in 2.8 MB. A look-up of one prefix held each shard for 2 ms. No running cluster of that size has been tried. There, 100 such faults at once would take minutes to survey.
 
 A name that changes within 30 s starts the record afresh, since the first was only a wider guess. After that it only grows, so a drain loses nothing.

@@ -24,6 +24,8 @@ const (
 	// resurveyAfter spaces the surveys of a verdict whose suspects keep changing, and the tries of one that fails.
 	resurveyAfter = time.Second
 	surveyPoll    = 100 * time.Millisecond
+	// surveyTimeout leaves room for the widest, which takes some seconds.
+	surveyTimeout = 30 * time.Second
 	// hostsPerEntry verdicts on hosts share an entry, since they ask no shard.
 	hostsPerEntry = 200
 )
@@ -94,7 +96,7 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 // survey logs what is new of the verdicts, and returns how long it took to find. One that fails is due again.
 func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*verdict.Verdict, records map[string]*affected.Record) time.Duration {
 	began, found := time.Now(), make([]*affected.Set, len(verdicts))
-	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	err := n.host.Look(ctx, latest.Time, true, func(e engine.Lookup) {
 		for i, v := range verdicts {
