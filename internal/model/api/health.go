@@ -81,7 +81,11 @@ func (f Facts) Health() Health {
 
 // IsHost reports whether a verdict is about single destinations, which is no fault of the network. A large fleet always has some.
 func IsHost(v *verdict.Verdict) bool {
-	return v.Scope == verdict.ScopeDestination && v.Graded() == verdict.Info
+	scope := v.Scope
+	if v.State == verdict.Undetermined && v.KeepsPlace() {
+		scope = v.LastNamed.Scope
+	}
+	return scope == verdict.ScopeDestination && v.Graded() == verdict.Info
 }
 
 // Answer is the current verdicts, with the health of what the read asked about.

@@ -54,6 +54,15 @@ func TestWorseFactsNeverReadHealthy(t *testing.T) {
 	})
 }
 
+func TestADeadHostThatIsUnlistedIsStillNoFaultOfTheNetwork(t *testing.T) {
+	for scope, want := range map[verdict.Scope]bool{verdict.ScopeDestination: true, verdict.ScopeLink: false} {
+		v := verdict.Verdict{State: verdict.Undetermined, ReasonCode: verdict.Unprobed, Severity: verdict.Info, LastNamed: &verdict.LastNamed{Place: verdict.Place{Scope: scope}}}
+		if IsHost(&v) != want {
+			t.Errorf("%s: %v", scope, !want)
+		}
+	}
+}
+
 func TestAnAgentThatLosesProbesOrCannotMeasureIsNotJustReporting(t *testing.T) {
 	for want, a := range map[AgentState]Agent{
 		AgentReporting: {Newest: now, Loss: new(0.01)}, AgentLossy: {Newest: now, Loss: new(0.6)},
