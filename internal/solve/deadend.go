@@ -174,7 +174,8 @@ func (v *view) mayHaveRehashed(router netip.Addr, outlets map[netip.Addr]outlet)
 	for i := 0; i < len(untraced) && v.mayTrace(); i++ {
 		v.trace(untraced[i], 0)
 	}
-	return 4*len(untraced) > len(beside)
+	// With no other branch, nothing can show that the router has not gained a dead one.
+	return 4*len(untraced) > len(beside) || len(beside) == 0
 }
 
 func (v *view) outlets(router netip.Addr) map[netip.Addr]outlet {

@@ -44,6 +44,8 @@ func (v *view) outOfSight(last clock.Time) verdict.ReasonCode {
 		return drained
 	case v.now.Sub(max(v.Heard, last)) > min(v.stretched(blindAfter), 3*blindAfter):
 		return unprobed
+	case v.leftBehind():
+		return deadEnd
 	}
 	return ""
 }

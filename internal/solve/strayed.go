@@ -23,6 +23,9 @@ func (v *view) strayedAt(c *claim) netip.Addr {
 	traced := keep(dead, func(w *witness) bool { return v.stop(w) > 0 })
 	for ttl := max(1, c.along.from); ttl < c.along.to; ttl++ {
 		router, next := c.along.path[ttl].Kin, c.along.path[ttl+1].addr
+		if v.drainedBesideDead(router, next) {
+			return router
+		}
 		stopped := keep(traced, func(w *witness) bool { return w.path[v.stop(w)].Kin == router })
 		if len(stopped) >= leastAdrift && 2*len(stopped) > len(traced) && (v.movedUnseen(router, stopped) || v.overtaken(router, next, stopped)) {
 			return router

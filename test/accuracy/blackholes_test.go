@@ -85,11 +85,11 @@ func TestFlowsThatEndInABlackHole(t *testing.T) {
 	}
 }
 
-// No probe tells this from a link that drops half of its flows.
-func TestKnownADeadNewBranchBesideTheOnlyLink(t *testing.T) {
+// No probe tells this from a link that drops half of its flows, so neither gets a name.
+func TestADeadNewBranchBesideTheOnlyLinkIsUndetermined(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(0, 0, "a-m1", 1, 0), costed(0, 40, "a-m1", 9, 9)}
-	knownbug.Shows(t, blackHole{links: twoBranches, events: events, known: blamed, from: 70, repair: 70, unmapped: true}.run(t))
+	check(t, blackHole{links: twoBranches, events: events, from: 70, repair: 70, unmapped: true}.run(t))
 }
 
 // A dead flow is asked for again by way of a living one to its target, and here there is none.

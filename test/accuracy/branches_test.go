@@ -98,15 +98,15 @@ func TestKnownALinkThatDropsHalfItsFlowsHasNoNameBesideADrainedOne(t *testing.T)
 	knownbug.MayShow(t, ending{links: threeBranches, small: true, blameless: true, events: events, from: 80, to: 85, want: someNamed}.run(t))
 }
 
-func TestKnownAHealthyBranchThatIsDrainedBesideADeadOneIsNamed(t *testing.T) {
+func TestAHealthyBranchThatIsDrainedBesideADeadOneIsNotNamed(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(30, 0, "a-m1", 1, 0), costed(45, 0, "a-m0", 9, 9)}
-	knownbug.Shows(t, ending{links: threeBranches, small: true, events: events, to: 80, want: namesOnly(viaM1)}.run(t))
+	check(t, ending{links: threeBranches, small: true, events: events, to: 80, want: namesOnly(viaM1)}.run(t))
 }
 
 // The flows that left the repaired link die at the firewall, and their traces stop where they did before.
-func TestKnownALinkThatIsRepairedAndDrainedBesideAFirewallStaysNamed(t *testing.T) {
+func TestALinkThatIsRepairedAndDrainedBesideAFirewallLosesItsName(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(0, 0, "a-m0", 1, 0.2), lossy(20, 47, "a-m1", 1, 0), costed(47, 0, "a-m1", 9, 9)}
-	knownbug.Shows(t, ending{links: threeBranches, small: true, events: events, from: 110, to: 115, want: namesOnly(viaM0)}.run(t))
+	check(t, ending{links: threeBranches, small: true, events: events, from: 110, to: 115, want: namesOnly(viaM0)}.run(t))
 }
