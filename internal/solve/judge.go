@@ -127,6 +127,7 @@ func (t *trial) look(c *court) {
 	}
 	c.log(v)
 	v.tellStudy()
+	t.slim(c)
 }
 
 func (t *trial) stretched(d time.Duration) time.Duration {
