@@ -20,4 +20,4 @@ An agent moved on only when a node had been silent for 1.3 s. A follower acknowl
 | **The client compares** | Chosen. After four answers in a row over 200 ms, it goes to a node that may be twice as quick, and remembers each node's speed for 3 minutes. |
 
 The risk is a herd when all are slow. In `TestAClientLeavesASlowNode`, on a virtual clock, a client with three slow nodes moves 9 times in ten minutes. With one slow node it sends that one at most 1% of its requests.
-This was not run against a really slow disk.
+On three real nodes, with 400 ms added to one follower's fsync, a sender leaves it after 9 batches, and without the rule not in a minute (`TestASenderLeavesANodeWhoseFsyncIsSlow`).

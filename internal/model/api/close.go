@@ -6,7 +6,7 @@ import (
 	"unicode/utf8"
 )
 
-// SuffixClose, after a verdict's path, takes a Close by POST.
+// SuffixClose follows a verdict's path, and takes a Close by POST.
 const SuffixClose = "/close"
 
 // maxNote keeps a verdict small enough for every answer and alert.
