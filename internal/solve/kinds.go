@@ -132,8 +132,9 @@ func (v *view) sortKinds() bool {
 		flows = v.compared()
 		v.byKind = v.singledOut(k.Only, flows)
 		k.Shown = k.Shown || v.byKind >= v.Outward
-		// A first guess is dropped sooner than what was shown.
-		if v.byKind > -v.Bracket-v.Outward*oneIf(k.Shown) {
+		// A first guess is dropped sooner than what was shown, and so is one that harm does not bear out.
+		idle := !k.Shown && v.testing() && v.gain >= v.Witness && v.byKind < v.Bracket && v.waited(v.Patience)
+		if v.byKind > -v.Bracket-v.Outward*oneIf(k.Shown) && !idle {
 			return false
 		}
 		if v.Finding.Kind == atEnd {

@@ -30,11 +30,10 @@ const (
 	mostDoublings = 4
 )
 
-// smallLoss is the share that the place's other flows have lately lost, taken low.
+// smallLoss is the share that the place's other flows have lately lost.
 func (g *gauge) smallLoss() float64 {
 	all, large := g.Meters[loss].Lately, g.Large.Lately
-	lost := max(0, all.K-large.K)
-	return max(0, lost-math.Sqrt(lost)) / max(1, all.N-large.N)
+	return max(0, all.K-large.K) / max(1, all.N-large.N)
 }
 
 // weighLarge takes a padded flow's losses at each gauge on its path. They would have gone bad at the rate anyway for harm that is already ringing.
