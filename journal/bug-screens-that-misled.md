@@ -1,4 +1,4 @@
-# A paused page, route changes, a dead host and three impacts
+# A paused page, route changes, a dead host and wrong impacts
 
 Each is done in the first way: fixed, with a test that fails without the fix.
 
@@ -26,3 +26,15 @@ Destinations behind one router were one node, labelled with the first of them. M
 | --- | --- | --- |
 | 51 s after imports stopped, 6% of traffic became 100%. | A census counts a recorded flow for minutes, but the divisor counted only flows with a rate. | `TestAnImpactStandsStillOnceImportsStop` |
 | A sick site hurt up to 37 of 32 listed prefixes, in 11 runs of 12. | The other sites' agents were counted by their /24s. The solver files harm by those, so they are taken out only of the verdict that goes out. | `TestAnImpactIsNoMoreThanItsSiteHas` |
+| A fault on a site's way in, on 9% of traffic, was named with 0 and ended as "under 0.001%". So it was only a warning. | No flow to a prefix is traced across a way in, so the census finds no traffic. An echo's share counted only while its trial lasted. | `TestAFaultOnASitesWayInCountsTheTrafficWhoseRepliesCrossIt` |
+| A new fault paged twice, first as one site's and then as five. | Until the census is back, sites came from the panel, which held one site's flows by chance. Gauges know the shards whose traffic crosses, and each shard has sites of its own. Two sites in one shard can still pass for one. | `TestGaugesStandInForACensus` |
+
+For the way in I tried three figures. The truth comes from the emulator's routes.
+
+| figure | true 9.0%: first, last | true 5.0%, replies by another provider: first, last |
+| --- | --- | --- |
+| As it was | 0, 0 | 0, 5.1% |
+| The larger of that and the opposite link's traffic | 9.8%, 11% | 25%, 23% |
+| **The opposite link's traffic, until an echo is measured; then the largest echo** | 9.8%, 7.9% | 25%, 6.3% |
+
+The first figure can be five times too high where routes are asymmetric. That pages for a fault which should page, where 0 did not. If neither figure exists, the words are "an unknown share".

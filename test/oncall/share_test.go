@@ -8,9 +8,54 @@ import (
 	"testing"
 
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/verdict"
 )
+
+// trueShare is the part of all traffic that crosses a fault, going out or coming back. Sites carry equal parts.
+func trueShare(sc *scenario.Scenario, back bool) (share float64) {
+	network, total := emu.New(sc, lab.VirtualStart), 0.0
+	for i := range sc.Prefixes {
+		total += sc.Prefixes[i].Weight * float64(len(sc.Sites))
+		for _, part := range crossing(sc, network, &sc.Events[0], &sc.Prefixes[i], back) {
+			share += part * sc.Prefixes[i].Weight
+		}
+	}
+	return share / total
+}
+
+// No flow to a prefix is traced across a site's way in, but the replies of all that leave by that provider come back across it.
+func TestAFaultOnASitesWayInCountsTheTrafficWhoseRepliesCrossIt(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		sc := threeTransits(110, until(90, linkLoss(50, "a-ams~k-ams", "a-ams", 0.05)))
+		if *scenarioFile != "" {
+			sc = must(scenario.Load(*scenarioFile))
+		}
+		sc.Seed += seed
+		want, first, last := trueShare(sc, true), (*verdict.Verdict)(nil), verdict.Verdict{}
+		must(lab.Virtual{Scenario: sc, Answered: func(a verdict.Answer) {
+			for _, v := range a.Verdicts {
+				if v.State == verdict.Named && v.Scope == verdict.ScopeLink && first == nil {
+					first = &v
+				}
+				if first != nil && v.ID == first.ID {
+					last = v
+				}
+			}
+		}}.Run(t.Context()))
+		if first == nil {
+			t.Errorf("seed %d: no link was named", sc.Seed)
+			continue
+		}
+		t.Logf("seed %d: %.3f of traffic is named as %.3f, and ends as %.3f", sc.Seed, want, first.Impact.TrafficShare, last.Impact.TrafficShare)
+		// The first figure comes from the map, which overstates it where replies come back by another provider.
+		if got := last.Impact.TrafficShare; first.Impact.TrafficShare < want/2 || got < want/2 || got > 2*want {
+			t.Fail()
+		}
+	}
+}
 
 func TestAnImpactIsNoMoreThanItsSiteHas(t *testing.T) {
 	t.Parallel()
