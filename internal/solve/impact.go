@@ -30,7 +30,12 @@ type toll struct {
 	Site         string
 	BetweenSites bool
 	// Replies holds the ends whose replies were seen to suffer, and that no census has.
+	// Its Share is the most traffic that one echo was seen to hurt.
 	Replies seam.Reach
+	// Opposite is the traffic that crosses it the other way, if no flow to a prefix crosses it this way. It stands in until an echo is measured.
+	Opposite float64
+	// Fewest is how many sites the gauges show across it, until the first census is back.
+	Fewest int
 }
 
 // tolled reports whether the incident has a place that a census can cover.
@@ -68,7 +73,11 @@ func (s *Solver) survey(in *incident, f folder) {
 		*tl = toll{Since: tl.Since, Holds: holds, Asked: tl.Asked, Across: seam.Reach{Share: tl.Across.Share, Sites: tl.Across.Sites}}
 		return
 	}
+	for _, w := range f.echoes {
+		tl.Replies.Share = max(tl.Replies.Share, w.Reach.Share)
+	}
 	senders := s.senders(found, tl.Across)
+	s.estimate(tl, in.Links, len(senders) > 0, found[0].Reach.Flows > 0)
 	if len(senders) == 0 && found[0].Reach.Flows == 0 && tl.Site != "" {
 		return // A new finding's panel may hold nothing but flows towards that site.
 	}
@@ -79,7 +88,7 @@ func (s *Solver) survey(in *incident, f folder) {
 		}
 	}
 	tl.Site, tl.BetweenSites = "", len(senders) == 0 && s.uplinkOf(in) == ""
-	if len(senders) == 1 && !s.joinsOthers(found[0], senders[0]) && !slices.ContainsFunc(tl.Replies.Sites, func(site string) bool { return site != senders[0] }) {
+	if len(senders) == 1 && tl.Fewest <= 1 && !s.joinsOthers(found[0], senders[0]) && !slices.ContainsFunc(tl.Replies.Sites, func(site string) bool { return site != senders[0] }) {
 		tl.Site = senders[0]
 	}
 }
@@ -189,7 +198,7 @@ func (in *incident) shown() verdict.Verdict {
 	hurt, e := *v.Impact, *v.Evidence
 	sites := distinct(slices.Concat(e.Sites, tl.Across.Sites, tl.Replies.Sites), cmp.Compare)
 	prefixes := distinct(slices.Concat(e.Prefixes, tl.Across.Prefixes, tl.Replies.Prefixes), netip.Prefix.Compare)
-	hurt.TrafficShare, hurt.Sites = min(1, max(hurt.TrafficShare, tl.Across.Share)), max(hurt.Sites, len(sites))
+	hurt.TrafficShare, hurt.Sites = min(1, max(hurt.TrafficShare, tl.Across.Share, cmp.Or(tl.Replies.Share, tl.Opposite))), max(hurt.Sites, len(sites), tl.Fewest)
 	hurt.Prefixes = max(hurt.Prefixes, len(prefixes), int(math.Ceil(tl.Across.PrefixCount-1e-6)))
 	e.Sites, e.Prefixes, e.PrefixCount = sites, prefixes[:min(len(prefixes), seam.MaxPrefixes)], hurt.Prefixes
 	e.Site, e.BetweenSites, e.Echoed = tl.Site, tl.BetweenSites, len(tl.Replies.Sites) > 0
