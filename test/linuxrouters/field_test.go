@@ -71,7 +71,9 @@ func newField(t *testing.T, delays map[string]float64, answers scenario.Answers,
 	}
 	lab := linux(t, netns.Options{}, sc)
 	t.Cleanup(func() {
-		if late, all := lab.Late(); all > 0 {
+		if late, all, err := lab.Late(); err != nil {
+			t.Error(err)
+		} else if all > 0 {
 			t.Logf("slow links held %d of %d packets for too long", late, all)
 		}
 	})

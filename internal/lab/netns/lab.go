@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,8 +46,7 @@ type Lab struct {
 	held []io.Closer
 	// faults holds each injected loss.
 	faults map[emu.Step]float64
-	// delayed counts the packets that slow links have carried.
-	delayed, late atomic.Uint64
+	slow   []*slowLink
 }
 
 // node is a namespace and the commands that will set it up.
@@ -105,7 +103,7 @@ func (l *Lab) Close() (err error) {
 	for _, n := range l.nodes {
 		err = errors.Join(err, n.Close())
 	}
-	l.held, l.nodes = nil, nil
+	l.held, l.nodes, l.slow = nil, nil, nil
 	return err
 }
 

@@ -1,10 +1,11 @@
 package netns
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -93,24 +94,15 @@ func openTUN(name string) (*os.File, error) {
 	return os.NewFile(uintptr(fd), name), nil
 }
 
-// hurryThread gives the calling goroutine a thread that runs ahead of the machine's other work, and ends with it.
-func hurryThread() {
+// startRealTime starts a command whose threads all run ahead of the machine's other work, if that is allowed.
+// A nice value would count only within its own session.
+func startRealTime(cmd *exec.Cmd) error {
+	// The thread must live on, or children that it has started with a Pdeathsig would die.
 	runtime.LockOSThread()
-	// A nice value would count only within its own session. If this is refused, Late tells what that costs.
-	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0)
-}
-
-// readWithin reads a packet, or 0 bytes if none comes in time. It waits on its own thread, not on Go's poller.
-func readWithin(device *os.File, buffer []byte, wait time.Duration) (size int, err error) {
-	raw, err := device.SyscallConn()
-	if err != nil {
-		return 0, err
+	defer runtime.UnlockOSThread()
+	usual, err := unix.SchedGetAttr(0, 0)
+	if err != nil || unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}, 0) != nil {
+		return cmd.Start()
 	}
-	err = raw.Control(func(fd uintptr) {
-		timeout := unix.NsecToTimespec(wait.Nanoseconds())
-		if ready, _ := unix.Ppoll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, &timeout, nil); ready > 0 {
-			size, _ = unix.Read(int(fd), buffer)
-		}
-	})
-	return max(size, 0), err
+	return errors.Join(cmd.Start(), unix.SchedSetAttr(0, usual, 0))
 }

@@ -5,7 +5,7 @@ package netns
 import (
 	"errors"
 	"os"
-	"time"
+	"os/exec"
 )
 
 var errNeedsLinux = errors.New("network namespaces need Linux")
@@ -20,6 +20,4 @@ func finishChecksums(string) error { return errNeedsLinux }
 
 func openTUN(string) (*os.File, error) { return nil, errNeedsLinux }
 
-func hurryThread() {}
-
-func readWithin(*os.File, []byte, time.Duration) (int, error) { return 0, errors.ErrUnsupported }
+func startRealTime(*exec.Cmd) error { return errNeedsLinux }
