@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -123,5 +124,31 @@ func TestASurveyDoesNotCallATargetSilentThatItCouldNotProbe(t *testing.T) {
 	w.runUntil(30)
 	if m := s.Map(); m.Targets[0].Status != branches.NotSent || len(m.Notes) != 1 {
 		t.Errorf("%+v", m)
+	}
+}
+
+func TestAProbeThatIsHeldUpInItsHostShowsNoDelay(t *testing.T) {
+	const heldUp = 300 * time.Millisecond
+	w := newWorld(t, small(1))
+	var held time.Duration
+	cfg := w.config(0)
+	cfg.Clock = func() clock.Time { return w.now.Add(held) }
+	a := w.add(NewCore(cfg, w.now))
+	send, sends := a.send, 0
+	a.send = func(_ clock.Time, b []byte) bool {
+		if sends++; w.now > second(10) && sends%50 == 0 {
+			held += heldUp
+		}
+		return send(cfg.Clock(), b)
+	}
+	for w.now < second(40) {
+		w.tick()
+		w.now, held = w.now.Add(held), 0
+	}
+	requireClean(t, w, a)
+	for _, p := range a.records {
+		if len(p.RTTs) > 0 && slices.Max(p.RTTs) >= heldUp {
+			t.Fatalf("%+v", p)
+		}
 	}
 }

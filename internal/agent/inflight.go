@@ -131,6 +131,9 @@ func (in *inflight) find(id uint16, fits func(*flow) bool) *probe {
 	return nil
 }
 
+// longestSend is how long sending may take. After that the agent has been held up, and cannot tell when the probe left.
+const longestSend = 3 * time.Millisecond
+
 // launch sends one probe, and reports whether it left. A failure spends budget
 // too, so that a broken network is not hammered.
 func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
@@ -165,6 +168,9 @@ func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
 	c.self.noteSend(f.key.Dst, left)
 	if f.target.unsendable = !left; !left {
 		return false
+	}
+	if c.cfg.Clock != nil && c.cfg.Clock().Sub(p.sent) > longestSend {
+		p.excuse = stalled
 	}
 	if f.key.Proto == evidence.TCP {
 		c.noteLaunch(&p)
