@@ -31,7 +31,7 @@ func (a Answer) Brief() Answer {
 	a.SitesBehind = append([]string{}, a.SitesBehind...)
 	a.Verdicts = append([]Verdict{}, a.Verdicts...)
 	for i := range a.Verdicts {
-		a.Verdicts[i].Evidence = nil
+		a.Verdicts[i].Evidence, a.Verdicts[i].Record = nil, nil
 	}
 	return a
 }

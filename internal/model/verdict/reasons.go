@@ -31,6 +31,7 @@ const (
 	BesideFaults ReasonCode = "beside_faults"
 	Disputed     ReasonCode = "disputed"
 	Restarted    ReasonCode = "restarted"
+	Retesting    ReasonCode = "retesting"
 )
 
 // Nothing shows how the place is now.
@@ -77,10 +78,11 @@ var texts = map[ReasonCode]string{
 	BesideFaults: "it began with faults that are named, but may well be one more, and not just the replies that cross them",
 	Disputed:     "two copies of inference have differed, so what either found is in doubt",
 	Restarted:    "inference was restarted, and has yet to measure this fault again",
+	Retesting:    "the flows still suffer, and the place that was named is being tested again",
 	Covered:      "another fault hurts every flow across the place, so nothing shows whether this one has been repaired",
 	Merged:       "it is part of the fault of another verdict",
 	ClosedByHand: "an operator closed it, with no proof of repair",
-	Expired:      "nothing showed for a day whether it had been repaired",
+	Expired:      "nothing has shown whether it was repaired, for a day or since its sites were retired",
 	NoFault:      "it proved to be a limit on probes, a sick agent or a longer route, and no fault in the network",
 }
 

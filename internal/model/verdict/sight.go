@@ -14,7 +14,7 @@ func (v *Verdict) OutOfSight() bool {
 
 // KeepsPlace reports whether the verdict has lost its name only for want of fresh proof, so that LastNamed is still where the fault was.
 func (v *Verdict) KeepsPlace() bool {
-	return v.LastNamed != nil && (v.OutOfSight() || v.ReasonCode == Unproven || v.ReasonCode == Restarted)
+	return v.LastNamed != nil && (v.OutOfSight() || v.ReasonCode == Unproven || v.ReasonCode == Retesting)
 }
 
 // Close ends an open verdict with no proof of repair.
@@ -23,7 +23,7 @@ func (v *Verdict) Close(code ReasonCode, how Closing) {
 		v.LastNamed = &LastNamed{Place: v.Place, ASNs: v.ASNs, At: how.At}
 		v.Candidates = []Place{v.Place}
 	}
-	v.State, v.Place, v.Closed = Undetermined, Place{}, &how
+	v.State, v.Place, v.Closed, v.Record = Undetermined, Place{}, &how, nil
 	v.ASNs, v.Networks, v.Bystanders, v.Owners, v.Doubts = nil, nil, nil, nil, nil
 	v.Explain(code)
 }

@@ -148,6 +148,8 @@ type Verdict struct {
 	Spells      []Spell `json:"spells,omitempty"`
 	// Held keeps the series while a new claim waits for its evidence.
 	Held []Sample `json:"-"`
+	// Record holds the witnesses. Like Evidence it is left out of lists, and it is not kept once the verdict has left the answer.
+	Record *Record `json:"record,omitempty"`
 	// Evidence is left out of lists, and served with a single verdict.
 	Evidence *Evidence `json:"evidence,omitempty"`
 }

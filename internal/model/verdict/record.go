@@ -1,0 +1,77 @@
+package verdict
+
+import (
+	"net/netip"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
+
+// RecordVersion is that of the records that this release writes. Fields may be added under one version.
+const RecordVersion = 1
+
+// A Record is what an open verdict rests on. With the verdict's other fields, it is all that must outlast a crash,
+// a restore or an upgrade. It is never changed: a new one takes its place.
+type Record struct {
+	Version int `json:"version"`
+	// Revised differs between the records of one verdict.
+	Revised clock.Time `json:"revised"`
+	Groups  []Group    `json:"groups"`
+	// PauseS is the longest calm, in seconds, after which the harm came back.
+	PauseS float64 `json:"pause_s,omitempty"`
+	// UnseenSince is set while no witness shows how the place is.
+	UnseenSince clock.Time `json:"unseen_since,omitzero"`
+	// Cleared is the spell that had ended, while the verdict is open again for harm that has yet to be placed.
+	Cleared *Spell `json:"cleared,omitempty"`
+}
+
+// A Group is the witnesses of one harm. A verdict clears only when all of its groups are well.
+type Group struct {
+	ID uint32 `json:"id"`
+	// Placed is set if the harm was shown to lie in the witnesses' stretches.
+	Placed bool `json:"placed,omitempty"`
+	// Recorded is set if they come from a recording, and so take no orders.
+	Recorded bool `json:"recorded,omitempty"`
+	// Baseline is the share of probes that were lost, or late, in good times. Rate is what the fault added where it hurt.
+	Baseline float64 `json:"baseline"`
+	Rate     float64 `json:"rate"`
+	// Share is the part of the flows across the stretch that it hurt.
+	Share float64 `json:"share"`
+	// AddedMs is the size of a delay.
+	AddedMs   float64   `json:"added_ms,omitempty"`
+	Witnesses []Witness `json:"witnesses"`
+}
+
+// A Witness is a flow that shows how a fault's place is. One with no Agent only gives a stretch on which to find others.
+type Witness struct {
+	Agent string `json:"agent"`
+	Site  string `json:"site"`
+	Tuple Tuple  `json:"tuple"`
+	// Echo is set if the flow is the way back of one between agents.
+	Echo bool `json:"echo,omitempty"`
+	// Path is the one that it had when it was taken on. The fault lies between the TTLs From and To, or anywhere if both are 0.
+	Path Hops `json:"path"`
+	From int  `json:"from"`
+	To   int  `json:"to"`
+	// Suffered is set if the flow itself was shown to suffer. The others only cross the same stretch.
+	Suffered bool `json:"suffered,omitempty"`
+	// RTTMs is its round trip without the delay, and HopRTTMs that to the hop at To. Both hold while replies travel Back hops.
+	RTTMs    float64 `json:"rtt_ms,omitempty"`
+	HopRTTMs float64 `json:"hop_rtt_ms,omitempty"`
+	JitterMs float64 `json:"jitter_ms,omitempty"`
+	Back     uint8   `json:"back,omitempty"`
+	// Estimated is set if RTTMs was not measured before the fault. Only a fall to it then shows anything.
+	Estimated bool `json:"estimated,omitempty"`
+}
+
+// Tuple is an evidence.Flow as a record holds it. Proto is the IP protocol's number.
+type Tuple struct {
+	Src     netip.Addr     `json:"src"`
+	Dst     netip.Addr     `json:"dst"`
+	SrcPort uint16         `json:"sport"`
+	DstPort uint16         `json:"dport"`
+	Proto   evidence.Proto `json:"proto"`
+	Class   uint8          `json:"class,omitempty"`
+	Size    uint16         `json:"size,omitempty"`
+	Label   uint32         `json:"label,omitempty"`
+}

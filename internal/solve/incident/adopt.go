@@ -1,0 +1,61 @@
+package incident
+
+import (
+	"fmt"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+)
+
+// Adopt replaces all incidents with those of some verdicts that were published before. They keep their ids and their states.
+func (b *Book) Adopt(verdicts []verdict.Verdict, now clock.Time) {
+	b.Now, b.Incidents = now, nil
+	for _, v := range verdicts {
+		var number int
+		if _, err := fmt.Sscanf(v.ID, "v-%d", &number); err == nil {
+			b.Issued = max(b.Issued, number)
+		}
+		b.Incidents = append(b.Incidents, adopt(v, now))
+	}
+}
+
+func adopt(v verdict.Verdict, now clock.Time) *Incident {
+	in := &Incident{Phase: Hurt, Entered: now, ReadAt: now, LastHurt: max(v.Measured, v.Since), NameUntil: now.Add(adoptedNameFor)}
+	// The cluster adds these to each answer.
+	v.Severity, v.Shown, v.Site, v.Recurrences, v.Spells, v.Held = "", 0, "", 0, nil, nil
+	if v.Migrate(); v.Closed == nil && (v.Record == nil || len(v.Record.Groups) == 0) {
+		migrate(&v)
+		in.Stale = true
+	}
+	switch in.Verdict = v; {
+	case v.Closed != nil:
+		in.Phase, in.Entered = Closed, v.Closed.At
+		return in
+	case v.State == verdict.Cleared:
+		in.Phase, in.Entered = Cleared, min(now, max(v.Record.Revised, in.LastHurt))
+	case v.OutOfSight() || v.ReasonCode == verdict.Unproven:
+		if in.Phase, in.Deserted = Unseen, v.ReasonCode == verdict.Unwatched; v.Record.UnseenSince != 0 {
+			in.Entered = v.Record.UnseenSince
+		}
+		if v.Unconfirmed {
+			in.Idle = verdict.UnprobedFor
+		}
+	}
+	in.Pause, in.Former = time.Duration(v.Record.PauseS*float64(time.Second)), v.Record.Cleared
+	for _, r := range v.Record.Groups {
+		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Onset: v.Since}
+		for _, w := range r.Witnesses {
+			g.Members = append(g.Members, &witness{Witness: w})
+		}
+		// The counts since the harm was last seen date its end, if that has come meanwhile.
+		if g.restart(now, in.LastHurt.Add(-lately)); in.Phase == Unseen {
+			g.Sight, g.Lost = readUnseen, true
+		}
+		in.Groups = append(in.Groups, g)
+	}
+	if in.Open() && v.Watermark != 0 {
+		in.resume(now.Sub(v.Watermark), now)
+	}
+	return in
+}

@@ -1,0 +1,162 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+const (
+	// A cleared verdict is listed for clearedFor, and a fault that returns by then keeps its id.
+	// A closed one is listed for closedFor, which is long enough for an answer with it to be committed.
+	clearedFor, closedFor = 90 * time.Second, 5 * time.Second
+	// longestCut is the most time between two cuts of a cluster that is up.
+	longestCut = 11 * time.Second
+	// reviseEvery bounds how often a record is logged.
+	reviseEvery = 2 * time.Second
+)
+
+// World is what incidents need to know of the fleet, the map and the findings.
+type World struct {
+	// Silent lists, in order, the sites that have stopped reporting and are expected back.
+	Silent []string
+	// Router knows every address, if only as a router of its own.
+	Router func(netip.Addr) seam.Router
+	// Cover returns the loss, or the delay in ms, of the worst fault on a flow's path that is not the incident's own.
+	Cover func(*Incident, *seam.Flow) float64
+	// Probing reports whether an agent's address has steady probes.
+	Probing func(netip.Addr) bool
+	// Allowed returns the probes a second that a limit on a flow's path leaves to witnesses, or 0 if there is no limit.
+	Allowed func(*seam.Flow) float64
+	// Plenty is the share of the usual rates that the fleet can afford.
+	Plenty float64
+}
+
+func (w *World) silent(x *witness) bool {
+	_, found := slices.BinarySearch(w.Silent, x.Site)
+	return found
+}
+
+func (w *World) allowed(f *seam.Flow) float64 {
+	if f == nil {
+		return math.Inf(1)
+	}
+	return cmp.Or(w.Allowed(f), math.Inf(1))
+}
+
+// A Book holds the incidents that are listed, oldest first. Its zero value has none.
+type Book struct {
+	Now       clock.Time
+	Incidents []*Incident
+	// Issued is the number in the last id.
+	Issued int
+}
+
+// Open starts an incident, which must then be described and given witnesses. Its id ends with the suffix.
+func (b *Book) Open(symptom verdict.Symptom, suffix string) *Incident {
+	b.Issued++
+	in := &Incident{Phase: Hurt, Entered: b.Now, ReadAt: b.Now, LastHurt: b.Now, Found: b.Now}
+	in.Verdict = verdict.Verdict{ID: fmt.Sprint("v-", b.Issued, suffix), Symptom: symptom, State: verdict.Undetermined}
+	b.Incidents = append(b.Incidents, in)
+	return in
+}
+
+// Advance takes a cut's news of the witnesses, and moves each incident on by what they show.
+func (b *Book) Advance(cut *seam.Cut, world *World) {
+	now := max(b.Now, cut.Now)
+	gap := now.Sub(cmp.Or(b.Now, now))
+	b.Now = now
+	b.Incidents = slices.DeleteFunc(b.Incidents, func(in *Incident) bool {
+		return in.Phase == Cleared && now.Sub(in.Entered) > clearedFor || in.Phase == Closed && now.Sub(in.Entered) > closedFor
+	})
+	b.observe(cut, world)
+	for _, in := range b.Incidents {
+		if i := slices.IndexFunc(cut.Closed, func(v verdict.Verdict) bool { return v.ID == in.Verdict.ID }); i >= 0 {
+			in.Close(verdict.ClosedByHand, *cut.Closed[i].Closed)
+		}
+		if !in.Open() || now.Sub(in.ReadAt) < slotLength {
+			continue
+		}
+		passed := now.Sub(in.ReadAt)
+		if gap > longestCut {
+			passed = 0
+			in.resume(gap, now)
+		}
+		b.prepare(in, world)
+		in.advance(world, now, passed)
+		for w := range in.witnesses() {
+			w.trim()
+		}
+	}
+}
+
+func (b *Book) observe(cut *seam.Cut, world *World) {
+	news := map[seam.Key]*seam.Pinned{}
+	for i := range cut.Reports {
+		for j := range cut.Reports[i].Pinned {
+			p := &cut.Reports[i].Pinned[j]
+			news[p.Key] = p
+		}
+	}
+	for _, in := range b.Incidents {
+		for i := 0; in.Open() && len(news) > 0 && i < len(in.Groups); i++ {
+			g := in.Groups[i]
+			for _, w := range g.Members {
+				p := news[w.key()]
+				if p == nil {
+					continue
+				}
+				if p.Flow != nil && w.update(p.Flow, g, world) {
+					in.Stale = true
+				}
+				for j := 0; w.Flow != nil && j < len(p.Counts); j++ {
+					in.Stale = w.add(&p.Counts[j], g, world) || in.Stale
+				}
+			}
+		}
+	}
+}
+
+// prepare tells an incident's groups what else may hurt their witnesses.
+func (b *Book) prepare(in *Incident, world *World) {
+	var echoes []echo
+	for _, o := range b.Incidents {
+		if o != in && o.Verdict.Symptom == in.Verdict.Symptom && o.Phase <= HoldDown && len(o.Verdict.Links) > 0 && len(o.Groups) > 0 {
+			echoes = append(echoes, echo{o.Groups[0].Rate, o.Pause > 0})
+		}
+	}
+	for _, g := range in.Groups {
+		g.echoes = echoes
+		in.Stale = g.rebase(b.Now) || g.allowDetour(b.Now) || in.Stale
+		for _, w := range g.Members {
+			if w.Flow != nil {
+				w.Cover = world.Cover(in, w.Flow)
+			}
+		}
+	}
+}
+
+// Publish brings the verdicts' watermarks and records up to date.
+func (b *Book) Publish() {
+	for _, in := range b.Incidents {
+		v := &in.Verdict
+		if v.Watermark = b.Now; in.Phase == Closed || v.Record != nil && (!in.Stale || b.Now.Sub(v.Record.Revised) < reviseEvery) {
+			continue
+		}
+		r := &verdict.Record{Version: verdict.RecordVersion, Revised: b.Now, PauseS: in.Pause.Seconds(), Cleared: in.Former}
+		if in.Phase == Unseen {
+			r.UnseenSince = in.Entered
+		}
+		for _, g := range in.Groups {
+			r.Groups = append(r.Groups, g.record())
+		}
+		v.Record, in.Stale = r, false
+	}
+}

@@ -1,0 +1,313 @@
+package incident
+
+import (
+	"iter"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+const (
+	// MostWitnesses on a stretch miss a harm to a tenth of its flows about once in 1,000 times.
+	MostWitnesses = 64
+	// keptAway more are kept that have left the stretch or fallen silent, since they may come back.
+	keptAway = 16
+	// Groups after the first get half as many.
+	mostGroups = 4
+)
+
+// A group is the witnesses of one harm.
+type group struct {
+	ID                             uint32
+	Placed, Recorded               bool
+	Baseline, Rate, Share, AddedMs float64
+	Members                        []*witness
+	// Onset is when the harm began, and Rerouted when a witness of a delay last changed its way.
+	Onset, Rerouted clock.Time
+
+	// Sight is that of its last reading. Seen is when that last was not unseen. Filled is when it was last offered witnesses, and Searched when it last asked for some.
+	Sight                  event
+	Seen, Filled, Searched clock.Time
+	// Started is when it was pinned, or when cuts last resumed.
+	Started clock.Time
+	// Settled is when it was last read as hurt, or when it will have been watched again for a while.
+	Settled clock.Time
+	// Lost is set from when it is unseen until its harm is shown again, which is then not taken for granted.
+	Lost bool
+	// Eased is set while it is probed hard, and Calm is when its present calm began.
+	Eased bool
+	Calm  clock.Time
+	// Doubted holds the members whose hops are asked, since Asked. Split is when the others recovered.
+	Doubted      []int
+	Asked, Split clock.Time
+
+	// echoes are those of the other incidents, at this reading.
+	echoes []echo
+}
+
+// A Panel is the flows that a trial puts forward as witnesses of one harm. Its fields are as in verdict.Group.
+type Panel struct {
+	ID                    uint32
+	Placed, Recorded      bool
+	Baseline, Rate, Share float64
+	Added                 time.Duration
+	// Bursts is set if the harm was seen to pause and come back.
+	Bursts bool
+	// Flows come in the order of their worth.
+	Flows []Candidate
+}
+
+// A Candidate is such a flow. Its fields are as in verdict.Witness.
+type Candidate struct {
+	*seam.Flow
+	From, To    int
+	Suffered    bool
+	RTT, HopRTT time.Duration
+}
+
+func (in *Incident) witnesses() iter.Seq[*witness] {
+	return func(yield func(*witness) bool) {
+		for _, g := range in.Groups {
+			for _, w := range g.Members {
+				if w.Agent != "" && !yield(w) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (in *Incident) group(id uint32) *group {
+	if i := slices.IndexFunc(in.Groups, func(g *group) bool { return g.ID == id }); i >= 0 {
+		return in.Groups[i]
+	}
+	return nil
+}
+
+// Watch makes a group of the panel, or fills up the one that it already has.
+func (in *Incident) Watch(p *Panel, now clock.Time) {
+	g := in.group(p.ID)
+	if g == nil && len(in.Groups) >= mostGroups {
+		in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool { return g.Sight == readWell })
+	}
+	switch {
+	case !in.Open() || len(p.Flows) == 0, g == nil && len(in.Groups) >= mostGroups:
+		return
+	case g == nil:
+		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now}
+		if in.Groups = append(in.Groups, g); p.Bursts && len(in.Groups) == 1 {
+			in.paused(time.Second)
+		}
+	case now.Sub(g.Filled) < lately || !g.lacks(len(p.Flows), now):
+		return
+	}
+	g.Rate, g.Share, g.AddedMs = p.Rate, p.Share, milliseconds(p.Added)
+	var fresh []*witness
+	for _, c := range p.Flows {
+		if slices.ContainsFunc(g.Members, func(w *witness) bool { return w.key() == c.Key() && w.crosses() && !g.reports(w, now) }) {
+			continue
+		}
+		w := newWitness(c.Flow, c.From, c.To)
+		if w.Suffered = c.Suffered; g.AddedMs > 0 {
+			w.RTTMs, w.HopRTTMs, w.JitterMs = milliseconds(c.RTT), milliseconds(c.HopRTT), milliseconds(c.Jitter)
+		} else {
+			w.Past = max(in.Verdict.Since, now.Add(-holdoutsOver))
+		}
+		fresh = append(fresh, w)
+	}
+	in.fill(g, fresh, now)
+}
+
+// Keep drops the groups for which it is told so, by their ids and the flows that suffered, and returns how many are left.
+// It is for harm that has been shown to be another's, or that a narrower group now stands for.
+func (in *Incident) Keep(wanted func(id uint32, placed bool, flows []*seam.Flow) bool) int {
+	in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool {
+		drop := !wanted(g.ID, g.Placed, flowsOf(g.Members, func(w *witness) bool { return w.Suffered && w.crosses() }))
+		in.Stale = in.Stale || drop
+		return drop
+	})
+	return len(in.Groups)
+}
+
+// Sufferers returns the flows that are on their stretches, and have lately had bad probes or are dead.
+func (in *Incident) Sufferers() (flows []*seam.Flow) {
+	for _, g := range in.Groups {
+		if g.Sight == readHurt {
+			flows = append(flows, flowsOf(g.Members, func(w *witness) bool {
+				return w.crosses() && w.counts().from(in.LastHurt.Add(-blindAfter)).sum().Bad > 0
+			})...)
+		}
+	}
+	return flows
+}
+
+// Watches reports whether it has a witness to a host.
+func (in *Incident) Watches(host netip.Addr) bool {
+	for w := range in.witnesses() {
+		if w.Tuple.Dst == host {
+			return true
+		}
+	}
+	return false
+}
+
+// Has reports whether it has a group with the id.
+func (in *Incident) Has(id uint32) bool { return in.group(id) != nil }
+
+// Recovered reports whether the group with an id is well.
+func (in *Incident) Recovered(id uint32) bool {
+	g := in.group(id)
+	return g != nil && g.Sight == readWell
+}
+
+// Mostly reports whether something holds for most of the flows that suffered in some group.
+func (in *Incident) Mostly(holds func(*seam.Flow) bool) bool {
+	return slices.ContainsFunc(in.Groups, func(g *group) bool {
+		flows := flowsOf(g.Members, func(w *witness) bool { return w.Suffered && w.crosses() })
+		return 2*len(slices.DeleteFunc(slices.Clone(flows), holds)) < len(flows)
+	})
+}
+
+func flowsOf(ws []*witness, wanted func(*witness) bool) (flows []*seam.Flow) {
+	for _, w := range ws {
+		if w.Flow != nil && wanted(w) {
+			flows = append(flows, w.Flow)
+		}
+	}
+	return flows
+}
+
+// useful reports whether a witness can show how its stretch is, or is too new to tell.
+func (g *group) useful(w *witness, now clock.Time) bool {
+	return w.crosses() && w.Cover == 0 && (g.reports(w, now) || now.Sub(w.Pinned) < lately)
+}
+
+// lacks reports whether the group has under half of the witnesses that could be had.
+func (g *group) lacks(available int, now clock.Time) bool {
+	return 2*len(keep(g.Members, func(w *witness) bool { return g.useful(w, now) && !w.Estimated })) < min(available, MostWitnesses/2)
+}
+
+// fill adds witnesses as far as there is room. Those that are of no use at present make way, but for a few that suffered.
+func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
+	room := MostWitnesses
+	if g != in.Groups[0] {
+		room /= 2
+	}
+	members := keep(g.Members, func(w *witness) bool {
+		better := func(o *witness) bool { return o.RTTMs > 0 && o.key() == w.key() }
+		return g.useful(w, now) && (!w.Estimated || !slices.ContainsFunc(fresh, better))
+	})
+	absent := func(w *witness) bool {
+		return !slices.ContainsFunc(members, func(o *witness) bool { return o.key() == w.key() })
+	}
+	had := len(members)
+	for _, w := range fresh {
+		if (len(members) < room || w.RTTMs > 0 && len(members) < room+keptAway) && absent(w) {
+			w.Pinned, members = now, append(members, w)
+		}
+	}
+	if g.Filled = now; len(members) == had {
+		return
+	}
+	room = len(members) + keptAway
+	for _, w := range g.Members {
+		if len(members) < room && (w.Suffered || w.Agent == "") && absent(w) {
+			members = append(members, w)
+		}
+	}
+	g.Members, g.Doubted, in.Stale = members, nil, true
+}
+
+// restart has a group read afresh, with the counts that shards hold from some time on.
+func (g *group) restart(now, from clock.Time) {
+	g.Sight, g.Seen, g.Started, g.Doubted, g.Asked, g.Split = readHurt, now, now, nil, 0, 0
+	for _, w := range g.Members {
+		if w.Counts, w.Hop, w.Pinned = nil, nil, now; g.AddedMs == 0 {
+			w.Past = from
+		}
+	}
+}
+
+// note keeps what the pins need of a reading.
+func (g *group) note(r *Reading, now clock.Time) {
+	g.Sight, g.Eased, g.Calm, g.Doubted = r.sight, r.eased || r.sight == readCalm, r.Calm, nil
+	if r.sight != readUnseen && (r.LastHurt != 0 || r.Calm != 0) {
+		g.Seen = now
+	}
+	if g.Lost = r.sight == readUnseen || g.Lost && r.sight != readHurt; r.sight == readHurt {
+		g.Settled = max(g.Settled, now)
+	}
+	for i, w := range g.Members {
+		if slices.Contains(r.doubted, w) {
+			g.Doubted = append(g.Doubted, i)
+		}
+	}
+	if g.Doubted == nil {
+		g.Asked, g.Split = 0, 0
+	} else if g.Asked == 0 {
+		g.Asked, g.Split = now, r.Changed.Add(time.Second)
+	}
+}
+
+// rebase has witnesses take their new paths for their own, if they go on suffering there.
+// Harm with a place must still enter it by the same address: the router before that may show another.
+func (g *group) rebase(now clock.Time) bool {
+	moved := keep(g.Members, func(w *witness) bool {
+		return w.Suffered && w.Position != onStretch && w.Flow.Reached && !w.crosses() && (!g.Placed || w.farHop().IsValid() && slices.Contains(pathOf(w.Flow), w.farHop()))
+	})
+	var sum count
+	for _, w := range moved {
+		sum.add(w.Counts.from(now.Add(-blindAfter)).sum())
+	}
+	if sum.versus(g.over(g.Rate*0.7), g.over(g.Rate/8)) < 2*changeCost {
+		return false
+	}
+	for _, w := range moved {
+		path, from, to := pathOf(w.Flow), 0, len(w.Flow.Hops)+1
+		if g.Placed {
+			to = slices.Index(path, w.farHop()) + 1
+			from = max(0, to-w.To+w.From)
+		}
+		if w.Path, w.From, w.To, w.Position = path, from, to, onStretch; g.AddedMs > 0 && w.RTTMs > 0 {
+			w.RTTMs, w.HopRTTMs, w.RoomMs, w.Back, w.Estimated = max(w.RTTMs+w.LateMs-g.AddedMs, 0.001), 0, 0, w.Flow.Back, true
+			g.Rerouted = now
+		}
+	}
+	return true
+}
+
+// allowDetour drops the baselines of witnesses that have grown later than the delay explains, just as others were rerouted.
+// Their ways back have likely changed too, which no trace shows.
+func (g *group) allowDetour(now clock.Time) (changed bool) {
+	for _, w := range g.Members {
+		if now.Sub(g.Rerouted) <= proofTakes && w.crosses() && w.RTTMs > 0 && !w.Estimated && w.LateMs > 1.25*g.AddedMs+leastDelayMs {
+			w.loseBaseline(g, g.Rerouted)
+			changed = true
+		}
+	}
+	return changed
+}
+
+func (g *group) reports(w *witness, now clock.Time) bool {
+	return now.Sub(w.Counts.newest()) <= g.blindAfter()
+}
+
+func (g *group) blindAfter() time.Duration {
+	if g.Recorded {
+		return recordedSlack * blindAfter
+	}
+	return blindAfter
+}
+
+// record returns the group as a verdict's record holds it.
+func (g *group) record() verdict.Group {
+	r := verdict.Group{ID: g.ID, Placed: g.Placed, Recorded: g.Recorded, Baseline: g.Baseline, Rate: g.Rate, Share: g.Share, AddedMs: g.AddedMs}
+	for _, w := range g.Members {
+		r.Witnesses = append(r.Witnesses, w.Witness)
+	}
+	return r
+}
