@@ -2,7 +2,6 @@ package engine_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
@@ -60,21 +59,14 @@ func TestARepairBeyondAGapClearsOncePathsAreRestated(t *testing.T) {
 	}
 }
 
-func TestARepairBeyondAGapClearsThoughPathsAreNeverRestated(t *testing.T) {
+// The cluster cannot tell the repair from the drain, so neither may clear.
+func TestNothingClearsBeyondAGapIfPathsAreNeverRestated(t *testing.T) {
 	t.Parallel()
-	if clearedBeyondAGap(t, true, 200, 200) == 0 {
-		t.Error("it never cleared")
+	for _, repaired := range []bool{true, false} {
+		if at := clearedBeyondAGap(t, repaired, 200, 200); at != 0 {
+			t.Errorf("cleared at %v s, where a repair is %v", at, repaired)
+		}
 	}
-}
-
-// The cluster cannot tell this from the repair above.
-func TestKnownADrainedLinkIsClearedIfPathsAreNeverRestated(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	if at := clearedBeyondAGap(t, false, 200, 200); at != 0 {
-		wrong = fmt.Errorf("the lossy link was cleared at %v s", at)
-	}
-	knownbug.Shows(t, wrong)
 }
 
 // namedBeyondAGap moves traffic to another branch at 30 s, which has some loss from 45 s. No path is reported from 30 s until pathsAt,

@@ -48,6 +48,9 @@ var ownAddr = regexp.MustCompile(`(?:::ffff:)?([0-9a-f:.]+)%[0-9a-f]+`)
 // showPlainly takes the sites off a verdict's addresses. It changes nothing that the solver may share.
 func showPlainly(v *verdict.Verdict) {
 	v.Place, v.Candidates = plainPlace(v.Place), mapped(v.Candidates, plainPlace)
+	if v.LastNamed != nil {
+		v.LastNamed = &verdict.LastNamed{Place: plainPlace(v.LastNamed.Place), At: v.LastNamed.At}
+	}
 	if v.Evidence != nil {
 		e := *v.Evidence
 		e.Flows, e.Rivals, v.Evidence = mapped(e.Flows, plainFlow), mapped(e.Rivals, plainRival), &e

@@ -51,8 +51,8 @@ type Hub struct {
 	resolving *resolving
 	roll      roll
 	// These are told before each step, or never.
-	inherited []verdict.Verdict
-	retired   func(site string) bool
+	closed  []verdict.Verdict
+	retired func(site string) bool
 }
 
 type hubState struct {
@@ -60,6 +60,10 @@ type hubState struct {
 	Health  health
 	Globals *globals
 	Aliases aliasState
+	// Listed holds the solver's last verdicts, with their records. Afresh is set until a solver that has lost its memory has been given them.
+	Listed []verdict.Verdict
+	Afresh bool
+	IDs    idSeries
 }
 
 // globals are replaced whole, never changed.
@@ -93,9 +97,9 @@ func (h *Hub) SetLists(lists *shard.Lists) {
 	h.lists = lists
 }
 
-// Tell gives the next step what only the ledger knows: seam.Cut.Inherited, and which of the silent sites are not expected back.
-func (h *Hub) Tell(inherited []verdict.Verdict, retired func(site string) bool) {
-	h.inherited, h.retired = inherited, retired
+// Tell gives the next step what only the ledger knows: seam.Cut.Closed, and which of the silent sites are not expected back.
+func (h *Hub) Tell(closed []verdict.Verdict, retired func(site string) bool) {
+	h.closed, h.retired = closed, retired
 }
 
 // Atlas returns what look-ups need of the hub, as it is now.
@@ -106,7 +110,10 @@ func (h *Hub) Atlas() *Atlas { return &Atlas{h.lists, h.Globals, h.centre.Watche
 // If Step itself panics, the hub and the shards must be replaced.
 func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, error) {
 	answer, d, crash := h.direct(reports)
-	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Inherited: h.inherited}
+	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Suffix: h.IDs.suffix()}
+	if h.Afresh {
+		cut.Afresh, cut.Inherited = true, h.Listed
+	}
 	for _, r := range reports {
 		cut.Reports = append(cut.Reports, r.Report)
 	}
@@ -116,8 +123,11 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 		}
 	}
 	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
+	if failure == nil {
+		h.Listed, h.Afresh = answer.Verdicts, false
+	}
 	answer.Verdicts = h.name(answer.Verdicts)
-	if !h.Health.trust(h.Now, failure, func() { h.solver, d.Retell = h.newSolver(), true }) {
+	if !h.Health.trust(h.Now, failure, func() { h.replaceSolver(); d.Retell = true }) {
 		answer = nil
 	}
 	d.Solved = failure == nil || d.Retell

@@ -4,7 +4,7 @@ package solve
 // of a place have, from several sites and on the paths that they had before, is not that reroute's.
 
 // besideReroute reports whether the routes that changed as a delay began leave it unexplained. A later change may add to it.
-func (s *Solver) besideReroute(in *incident, w *worry) bool {
+func (s *Solver) besideReroute(in *problem, w *harm) bool {
 	const fewestSites, fewestFlows = 3, 12
 	if s.Now.Sub(in.Began.At) > 3*stirLag {
 		return in.BesideReroute && !s.stirred(s.Now)

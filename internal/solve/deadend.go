@@ -145,8 +145,8 @@ func (v *view) adrift(router netip.Addr) bool {
 
 // wasDeadEnd reports whether an open verdict has flows that end at the router. A later trial would not see the moves that they began with.
 func (s *Solver) wasDeadEnd(router netip.Addr) bool {
-	return slices.ContainsFunc(s.Incidents, func(in *incident) bool {
-		return in.open() && slices.ContainsFunc(in.Harms, func(h harm) bool { return h.Adrift && s.kin(h.Place.Far, router) })
+	return slices.ContainsFunc(s.Problems, func(in *problem) bool {
+		return in.open() && slices.ContainsFunc(in.Harms, func(h *harm) bool { return h.Adrift && s.kin(h.Place.Far, router) })
 	})
 }
 
@@ -201,22 +201,20 @@ func (v *view) outlets(router netip.Addr) map[netip.Addr]outlet {
 	return outlets
 }
 
-// strand makes a worry one about flows that end at a router. Any flow across that would pass for proof of a repair, so only its own count.
-func (v *view) strand(w *worry) {
-	w.Stranded, w.Outward, w.Sure, w.WayBack = true, true, true, false
+// strand makes a harm one about flows that end at a router.
+func (v *view) strand(w *harm) {
+	w.Stranded, w.Outward, w.Sure, w.WayBack, w.Adrift = true, true, true, false, true
 	// They lose every probe. The panel's loss rises and falls only with the turns that they get among the living.
-	w.Harm.Bursts, w.Rhythm = false, rhythm{}
-	var most []*seam.Flow
-	byAddr := map[netip.Addr][]*seam.Flow{}
+	w.Bursts = false
+	most, byAddr := 0, map[netip.Addr]int{}
 	for _, x := range keep(v.panel, (*witness).dead) {
 		// What joins a router's addresses may change while the flows are watched.
 		if n := &x.path[v.stop(x)]; n.Kin == v.endsAt {
-			if byAddr[n.addr] = append(byAddr[n.addr], x.Flow); len(byAddr[n.addr]) > len(most) {
-				most, w.Harm.Place = byAddr[n.addr], place{Kind: arrival, Far: n.addr}
+			if byAddr[n.addr]++; byAddr[n.addr] > most {
+				most, w.Place = byAddr[n.addr], place{Kind: arrival, Far: n.addr}
 			}
 		}
 	}
-	w.Harm.Flows, w.Harm.Adrift, w.Harm.Even = most[:min(len(most), keptWitnesses)], true, true
 }
 
 // waysOn lists the branches on from a router as candidates, and then the router, since no trace may have shown the dead one.
@@ -234,23 +232,6 @@ func (v *view) waysOn(router netip.Addr) (places []verdict.Place) {
 		}
 	}
 	return append(places, verdict.Place{Scope: verdict.ScopeRouter, Routers: v.aliasesOf(router)})
-}
-
-// sayDeadEnds takes back the word that nothing crosses a link, while flows that end at its router may.
-func (s *Solver) sayDeadEnds(verdicts []verdict.Verdict) []verdict.Verdict {
-	for _, in := range s.Incidents {
-		if !in.open() || in.placed() || !slices.ContainsFunc(in.Harms, func(h harm) bool { return h.Adrift }) {
-			continue
-		}
-		for i := range verdicts {
-			v := &verdicts[i]
-			if v.ID != in.Verdict.ID && v.Symptom == verdict.Loss && (v.ReasonCode == drained || v.ReasonCode == unprobed && !outOfSight(in.Verdict.ReasonCode)) &&
-				anyPair(linksOf(v.Candidates), linksOf(in.Verdict.Candidates), s.alike) {
-				v.ReasonCode = deadEnd
-			}
-		}
-	}
-	return verdicts
 }
 
 func linksOf(places []verdict.Place) (links []verdict.Link) {

@@ -27,11 +27,10 @@ func (v *view) hold() {
 	if len(keep(v.panel, func(w *witness) bool { return w.Flow.Live || !v.Live })) < 4 || v.now.Sub(v.Heard) > v.stretched(blindAfter)/2 {
 		v.redraw()
 	}
-	if f.Kind == inNetwork && v.Incident != 0 {
-		v.revive()
-	}
 	if doubt := v.outOfSight(f.Measured); doubt != "" {
-		f.Doubt, f.Ended = doubt, 0
+		if f.Doubt = doubt; v.sight == noWitnesses && v.now.Sub(f.Measured) > verdict.UnprobedFor {
+			v.end = hasHealed
+		}
 	} else if v.watched(0) > 0 || counted(v.panel).N > 0 {
 		v.review()
 	}
@@ -50,54 +49,46 @@ func (v *view) outOfSight(last clock.Time) verdict.ReasonCode {
 	return ""
 }
 
-// review weighs a finding that has fresh counts.
+// review weighs a finding that has fresh counts. Whether its fault is over is for the witnesses of its incident to say, if it has one.
 func (v *view) review() {
 	f := &v.Finding
 	if outOfSight(f.Doubt) {
 		f.Doubt = unproven
 	}
-	v.Worst = v.worst()
-	v.patchy = f.spares(v.cell)
-	bursts := f.Bursts || v.recurs
-	stage, since := v.repair(f.Rate*shares[v.cell/len(rates)]*0.8, bursts)
-	v.easing = stage == eased || f.Doubt == unproven
-	// The counts may not reach back over a long calm, so the date that they first gave stands while it lasts.
-	well := cmp.Or(f.Ended, since)
-	f.Ended = 0
-	switch stage {
-	case notEased:
-	case repaired:
-		v.heal(well)
-		return
-	case eased:
-		if v.lingered(max(since, f.Measured), fadesAfter+v.Patience*3/2) {
-			v.end = hasHealed // With no end, it is left to a vigil.
+	since, eased := v.healed(max(rates[0], f.Rate*shares[v.cell/len(rates)]*0.8), f.Bursts || v.recurs)
+	faded := v.gain < v.Margin && v.lingered(f.Measured, fadesAfter)
+	switch {
+	case v.sight == notSuffering:
+		if v.now.Sub(f.Measured) > v.stretched(2*v.Patience) {
+			v.forget(v.now.Add(-settled)) // The next spell is weighed by itself.
 		}
 		return
-	case lessened:
-		if v.Symptom == delay {
-			v.Excess = max(leastLate, lateSince(v.panel, since))
+	case v.sight == noWitnesses && (eased || faded && v.gain < 0):
+		v.end, f.Ended = hasHealed, since
+		return
+	case eased && v.reading.LastHurt.Sub(since) < v.stretched(v.Patience)/2:
+		return
+	case eased || v.fell() || v.thinned():
+		if late := time.Duration(v.reading.Size * float64(time.Millisecond)); eased && v.Symptom == delay && late > 0 {
+			v.Excess = late
 			v.forget(v.now)
 		}
-	}
-	if stage == lessened || v.fell() || v.thinned() {
 		if f.Lapsed == 0 {
 			v.Fell = v.now
 		}
 		v.reopen()
 		return
-	}
-	if v.gain < v.Margin {
-		if faded := v.lingered(f.Measured, fadesAfter); faded && v.gain < 0 {
-			v.end = hasHealed
-		} else if faded {
-			v.reopen()
-		}
+	case faded:
+		v.Fell = v.now
+		v.reopen()
+		return
+	case v.gain < v.Margin:
 		return
 	}
 	all, open := v.eliminate()
 	// Another fault may hurt some of the same flows, and hide the repair of one that hurt them all.
 	if len(open) == 0 || !v.stands(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) {
+		v.Fell = 0
 		v.reopen()
 		return
 	}
@@ -112,21 +103,6 @@ func (v *view) review() {
 	v.narrow(all)
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
-	}
-}
-
-// spares reports whether a fault inside the network, which fits a cell, seems to spare some of its flows.
-func (f *finding) spares(cell int) bool { return f.Kind == inNetwork && !f.Even && !isEven(cell) }
-
-// worst returns Worst with the present finding counted in.
-func (t *trial) worst() float64 {
-	return max(t.Worst, t.Finding.Rate*oneIf(t.Finding.Kind == inNetwork && t.Symptom == loss && t.Live))
-}
-
-// heal ends a finding whose flows have been well since a time, once that has outlasted the pauses between its bursts.
-func (v *view) heal(since clock.Time) {
-	if v.Finding.Ended = max(since, v.Onset); v.Heard >= v.Rhythm.over(0) {
-		v.end = hasHealed
 	}
 }
 
@@ -229,11 +205,6 @@ func (v *view) fell() bool {
 	return most >= v.Margin/2 && v.Heard.Sub(since) > 2*v.Patience && after.versus(v.over(rates[1]), v.base) >= v.Witness
 }
 
-// retrying reports whether the trial has only just begun to test its finding anew. The name stands meanwhile.
-func (t *trial) retrying(now clock.Time) bool {
-	return t.testing() && t.Fell != 0 && now.Sub(t.Fell) < narrowFor
-}
-
 // reopen takes a finding back: its flows still suffer, but perhaps for another reason.
 func (v *view) reopen() {
 	v.Finding, v.Peak, v.Aimed, v.Opened = finding{}, 0, v.now, max(v.Opened, v.now.Add(-v.Patience))
@@ -280,4 +251,66 @@ func (v *view) census() {
 			v.Reach.Share = max(v.Reach.Share, float64(g.Share)/1e6)
 		}
 	}
+}
+
+// outOfSight reports whether a reason says that nothing shows how the place is now.
+func outOfSight(reason verdict.ReasonCode) bool {
+	return reason == drained || reason == unprobed || reason == unproven
+}
+
+// watched is how long the panel has been probed since a time. Gaps in its counts are left out.
+func (v *view) watched(since clock.Time) (sum time.Duration) {
+	var last int64
+	for _, m := range v.course {
+		if m.at < slotOf(since) || m.all.N == 0 {
+			continue
+		}
+		if last != 0 {
+			sum += min(time.Duration(m.at-last)*slotLength, v.stretched(v.Patience))
+		}
+		last = m.at
+	}
+	return sum
+}
+
+// quietFor is how long flows must be well.
+func quietFor(bursts bool) time.Duration {
+	if bursts {
+		return 25 * time.Second
+	}
+	return 4 * time.Second
+}
+
+// mostlyHealed sees a repair flow by flow, where a few go on suffering for other reasons and keep the panel's sum up.
+func (v *view) mostlyHealed() (clock.Time, bool) {
+	span := 2 * v.Patience
+	if v.Finding.Bursts || v.recurs || !v.Live {
+		span = 5 * v.Patience
+	}
+	since, hurt := v.Heard.Add(-span), v.Finding.At
+	if !v.Live && v.began != 0 {
+		// A trial on a recording may have opened after the repair, and must not name the fault from its flows' past.
+		hurt = min(cmp.Or(hurt, v.now), slotTime(v.began).Add(v.Patience))
+	}
+	if !isEven(v.cell) && !v.Finding.Even || hurt == 0 || since < hurt || v.watched(since) < span*3/4 {
+		return 0, false
+	}
+	var sum gains
+	cell, byAgent := v.cell%len(rates), map[string]float64{}
+	for _, w := range v.panel {
+		gain := v.gainSince(w, since)
+		sum.add(gain)
+		byAgent[w.Flow.Agent] += gain[cell]
+	}
+	// No single agent clears a place that others watch.
+	loudest := 0.0
+	for _, gain := range byAgent {
+		loudest = min(loudest, gain)
+	}
+	return since, sum[cell]-loudest <= -v.Margin && sum.even() < v.Margin
+}
+
+// gainSince weighs a flow's latest probes.
+func (v *view) gainSince(w *witness, since clock.Time) *gains {
+	return &v.flow(w.since(since), false).gain
 }

@@ -39,13 +39,13 @@ type toll struct {
 }
 
 // tolled reports whether the incident has a place that a census can cover.
-func (in *incident) tolled() bool { return in.InNetwork || in.atHost() }
+func (in *problem) tolled() bool { return in.InNetwork || in.atHost() }
 
 // survey takes in the census that this cut has answered, and orders the next when it is due.
-func (s *Solver) survey(in *incident, f folder) {
-	tl, found := &in.Toll, f.found
-	if !in.tolled() || tl.Since != in.Verdict.Since {
-		*tl = toll{Since: in.Verdict.Since}
+func (s *Solver) survey(in *problem) {
+	tl, found := &in.Toll, in.found
+	if !in.tolled() || tl.Since != in.verdict().Since {
+		*tl = toll{Since: in.verdict().Since}
 	}
 	if !in.tolled() || len(found) == 0 {
 		return
@@ -73,7 +73,7 @@ func (s *Solver) survey(in *incident, f folder) {
 		*tl = toll{Since: tl.Since, Holds: holds, Asked: tl.Asked, Across: seam.Reach{Share: tl.Across.Share, Sites: tl.Across.Sites}}
 		return
 	}
-	for _, w := range f.echoes {
+	for _, w := range in.echoes {
 		tl.Replies.Share = max(tl.Replies.Share, w.Reach.Share)
 	}
 	senders := s.senders(found, tl.Across)
@@ -81,9 +81,9 @@ func (s *Solver) survey(in *incident, f folder) {
 	if len(senders) == 0 && found[0].Reach.Flows == 0 && tl.Site != "" {
 		return // A new finding's panel may hold nothing but flows towards that site.
 	}
-	if found[0].Reach.Flows > 0 && len(f.echoes) > 0 {
+	if found[0].Reach.Flows > 0 && len(in.echoes) > 0 {
 		counted := in.shown().Evidence
-		for _, w := range f.echoes {
+		for _, w := range in.echoes {
 			tl.hear(w, senders, counted)
 		}
 	}
@@ -94,7 +94,7 @@ func (s *Solver) survey(in *incident, f folder) {
 }
 
 // hear notes the ends of an echo's flows that have not been counted. One or two may have lost a probe by chance.
-func (tl *toll) hear(w *worry, senders []string, counted *verdict.Evidence) {
+func (tl *toll) hear(w *harm, senders []string, counted *verdict.Evidence) {
 	const least = 3
 	missed := slices.DeleteFunc(slices.Clone(w.Sufferers), func(f *seam.Flow) bool {
 		return f.Peer || counted == nil || slices.Contains(senders, f.Site) && (len(counted.Prefixes) < counted.PrefixCount || slices.Contains(counted.Prefixes, f.Prefix))
@@ -190,8 +190,8 @@ func addReach(sum, r *seam.Reach) {
 }
 
 // shown returns the verdict with its toll. That only adds to it, since a census misses the flows that a dead link cuts short.
-func (in *incident) shown() verdict.Verdict {
-	v, tl := in.Verdict, &in.Toll
+func (in *problem) shown() verdict.Verdict {
+	v, tl := *in.verdict(), &in.Toll
 	if !in.tolled() || v.Impact == nil || v.Evidence == nil {
 		return v
 	}

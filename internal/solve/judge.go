@@ -68,8 +68,8 @@ func (f *finding) placed() bool { return f.Kind != 0 }
 const (
 	// recordedPatience stretches every wait where probes cannot be ordered.
 	recordedPatience = 6
-	// worryAfter is how long harm may go unplaced before it is shown as undetermined.
-	worryAfter = 8 * time.Second
+	// shownAfter is how long harm may go unplaced before it is shown as undetermined.
+	shownAfter = 8 * time.Second
 	// history is how far back an end must have been well, for its harm to be news.
 	history  = 100 * time.Second
 	maxMoves = 6
@@ -458,11 +458,12 @@ func (v *view) measure(r *rival) {
 	if v.bursts || fair.N == 0 || !isEven(v.cell) {
 		f.Loss = v.Rise
 	}
+	v.nominateOn(r)
 }
 
 // giveUp shows harm that has gone unplaced for long, and ends a trial that is getting nowhere.
 func (v *view) giveUp(open []*rival) {
-	w := v.worryOf()
+	w := v.harmOf()
 	echo := v.echoes(w)
 	// Where only some of a flow's replies are late, a per-packet balancer spreads them over ways of unequal length.
 	if w.WayBack && !echo && !v.mayBeOnWayOut(open) && (v.Symptom == loss || v.steadilyLate() >= v.Sure) {
@@ -479,7 +480,7 @@ func (v *view) giveUp(open []*rival) {
 	case hopeless && (echo || len(w.Prefixes) > 0 && v.waited(v.Patience) && v.Dosed || v.waited(3*v.Patience)),
 		echo && v.bearing.outward() < v.Bracket && v.waited(2*v.Patience), v.now.Sub(v.Opened) > v.stretched(v.Term):
 		v.end = wasUnplaced
-	case v.now.Sub(v.Opened) < worryAfter, !v.Live && !v.waited(v.Patience/2), !v.Live && v.why == mayBeEnds && !v.waited(v.Patience):
+	case v.now.Sub(v.Opened) < shownAfter, !v.Live && !v.waited(v.Patience/2), !v.Live && v.why == mayBeEnds && !v.waited(v.Patience):
 		return
 	}
 	switch {
@@ -498,6 +499,7 @@ func (v *view) giveUp(open []*rival) {
 			w.Candidates = slices.Insert(w.Candidates, 0, v.shown(open[0]))
 		}
 	}
+	v.nominateFor(w)
 	sufferers := v.hurt(v.panel)
-	v.worry, w.Evidence = w, v.proof(sufferers, keep(v.others, func(x *witness) bool { return x.gain[v.cell] < 0 }), v.p, nil)
+	v.harm, w.Evidence = w, v.proof(sufferers, keep(v.others, func(x *witness) bool { return x.gain[v.cell] < 0 }), v.p, nil)
 }

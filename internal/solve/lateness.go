@@ -209,17 +209,14 @@ func (t *trial) refigure(now clock.Time) {
 // detour returns the most lasting delay that flows may take for normal: any after routes were seen to change, but never an open verdict's.
 func (s *Solver) detour() time.Duration {
 	most, faults := seam.SlightDetour, seam.AnyDetour
-	for _, w := range s.Worries {
-		if w.Symptom == delay && w.Rerouted {
-			most = seam.AnyDetour
-		}
-	}
 	if s.stirredBefore(s.Now.Add(-history)) {
 		most = seam.AnyDetour
 	}
-	for _, in := range s.Incidents {
-		if in.Symptom == delay && in.open() && in.Verdict.ReasonCode != verdict.Rerouted {
-			faults = min(faults, max(in.Excess/2, 1))
+	for _, p := range s.Problems {
+		if p.Detour {
+			most = seam.AnyDetour
+		} else if p.Symptom == delay && p.open() {
+			faults = min(faults, max(p.Excess/2, 1))
 		}
 	}
 	return min(most, faults)

@@ -11,7 +11,7 @@ import (
 // Two findings share a verdict only if one fault could cause both, and the verdict can say where each may lie.
 
 // listing returns the links of the incident's verdict with one more finding, and whether that belongs to it.
-func (s *Solver) listing(in *incident, t *trial) ([]verdict.Link, bool) {
+func (s *Solver) listing(in *problem, t *trial) ([]verdict.Link, bool) {
 	f := &t.Finding
 	both := s.union(in.Links, f.Links)
 	if len(in.Routers)+len(f.Routers) > 0 {

@@ -15,6 +15,8 @@ func (v *view) isNews(end *rival) bool {
 		return v.darkens(end)
 	case end.Kind != site && !slices.ContainsFunc(end.on, func(c crossing) bool { return !c.Flow.Peer }):
 		return false
+	case v.Symptom == loss && end.Kind == target && v.vouches(end.drawable(), v.p):
+		return true
 	case v.Symptom == delay:
 		return end.Kind != target
 	case end.Kind == target && (v.shortOfReplies(end.Far) || v.amongRouters(end.Far) || len(v.gauges.from[end.Far]) > 0):
@@ -37,13 +39,13 @@ func (v *view) diedUnseen(end *rival) bool {
 		for _, b := range c.Past {
 			if slices.ContainsFunc(v.Masks, func(m cure) bool { return m.covers(c.Flow, b.At) }) {
 				masked.add(b.Count, 1)
-			} else if b.At < v.Onset {
+			} else if b.At < v.Onset && !slices.ContainsFunc(v.Masks, func(m cure) bool { return m.covers(c.Flow, m.From) && b.At > m.From }) {
 				seen.add(b.Count, 1)
 			}
 		}
 	}
 	excused := (masked.N > 0 || v.maskedWithNoPast(end)) && seen.K <= heavy*seen.N
-	return v.Live && counted(v.panel).rate() == 1 && (excused || v.wellBeforeOutage(end))
+	return v.Live && counted(v.panel).rate() == 1 && (excused || v.wasWitness(end.Far) || v.wellBeforeOutage(end))
 }
 
 // maskedWithNoPast reports whether none of a target's flows has a past, and its loss began under a fault on their way.

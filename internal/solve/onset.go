@@ -51,13 +51,13 @@ func (a *alarm) crosses(d seam.Draw) bool {
 
 // cured lists the named faults that an alarm's flows cross, and that have ended.
 func (s *Solver) cured(a *alarm) (cures []cure) {
-	for _, in := range s.Incidents {
+	for _, in := range s.Problems {
 		if in.Symptom != loss || in.open() || len(in.Links) == 0 {
 			continue
 		}
 		for _, p := range in.Holds {
 			if d := s.atlas.selector(p); a.crosses(d) {
-				cures = append(cures, cure{Across: d, Until: in.Verdict.Ended})
+				cures = append(cures, cure{Across: d, Until: in.life.LastHurt})
 			}
 		}
 	}
@@ -66,14 +66,14 @@ func (s *Solver) cured(a *alarm) (cures []cure) {
 
 // masks lists the places inside the network that an alarm's flows cross, and that a verdict is or was about.
 func (s *Solver) masks(a *alarm) (masks []cure) {
-	for _, in := range s.Incidents {
+	for _, in := range s.Problems {
 		places := slices.Clone(in.Holds)
 		for _, h := range in.Harms {
 			places = including(places, h.Place)
 		}
 		for _, p := range places {
 			if d := s.atlas.selector(p); in.Symptom == loss && in.Wide && p.Kind <= stub && a.crosses(d) {
-				masks = append(masks, cure{d, in.Began.At.Add(-pastStep), cmp.Or(in.Verdict.Ended, s.Now)})
+				masks = append(masks, cure{d, in.Began.At.Add(-pastStep), cmp.Or(in.verdict().Ended, s.Now)})
 			}
 		}
 	}
@@ -136,7 +136,7 @@ func (v *view) date(sufferers []*witness) period {
 	}
 	sufferers = v.unshadowed(sufferers)
 	past := pastOf(sufferers)
-	if v.relapsed() {
+	if len(v.Cured) > 0 && v.Heard > v.Cured[len(v.Cured)-1].Until.Add(v.Patience) {
 		for i, b := range past {
 			if slices.ContainsFunc(sufferers, func(w *witness) bool { return v.wasFault(w.Flow, b.At) }) {
 				past[i].Count.K = 0 // The calm since may be too short to tell the two spells apart.
@@ -223,4 +223,11 @@ func (s *Solver) stirred(at clock.Time) bool {
 	}
 	slices.Sort(all)
 	return steps > 0 && moves > 2+3*steps*all[len(all)/2]
+}
+
+// relapsed reports whether heavy loss is back on the flows of a name that has just cleared. That was shown to be no limit.
+func (t *trial) relapsed() bool {
+	return t.Alarmed > heavy && slices.ContainsFunc(t.Cured, func(c cure) bool {
+		return t.Onset > c.Until && !slices.ContainsFunc(t.Members, func(m *member) bool { return m.Seed && !c.covers(m.Flow, c.Until) })
+	})
 }

@@ -18,8 +18,6 @@ const (
 	startDose, startFor = 0.45, time.Second
 	// holdDose is enough to see a named fault end, or go elsewhere.
 	holdDose = 0.2
-	// easingDose is for telling a repair from lesser harm.
-	easingDose = 0.6
 	// narrowFor is how long a named segment is probed in full, to narrow it.
 	narrowFor = 20 * time.Second
 	// recordedFlows is how many times more flows a trial follows when it cannot probe them harder.
@@ -84,16 +82,11 @@ func (t *trial) callPanel(c *court) {
 
 // call draws about so many flows, to share a rate.
 func (t *trial) call(c *court, made call, d seam.Draw, flows int, rate float64) {
-	shards := 1
-	if g := c.gauges.nearest(made.Place); g != nil {
-		d.Shards, shards = g.Shards, bits.OnesCount64(g.Shards)
-	} else if made.Place.Kind != site && made.Place.Kind != agent {
-		shards = min(4, c.shards)
-	}
+	shards := c.shardsOf(made.Place, &d)
 	if made.Rate = coarse(rate * t.dose(c) * c.plenty() / float64(flows)); !t.Live {
 		flows, made.Rate, d.Past = flows*recordedFlows, 0, max(d.Past, c.now.Sub(t.Onset))
 	}
-	d.Tag, d.Count, d.Rate, d.Only = uint32(len(t.Calls)), (flows+shards-1)/max(1, shards), made.Rate, t.Kinds.Only
+	d.Tag, d.Count, d.Rate, d.Only = uint32(len(t.Calls)), (flows+shards-1)/shards, made.Rate, t.Kinds.Only
 	t.Calls, t.order.Draws = append(t.Calls, made), append(t.order.Draws, d)
 }
 
@@ -311,8 +304,6 @@ func (v *view) prescribe() {
 		v.callPairs(v.court)
 	}
 	switch {
-	case v.easing:
-		want.share(sufferers, v.Controls, v.PanelRate*max(dose, easingDose*v.plenty()))
 	case v.holding(v.now):
 		want.share(sufferers, v.Controls, v.PanelRate*dose)
 	case !v.Eager || v.scant():
@@ -336,7 +327,6 @@ func (v *view) prescribe() {
 
 // ask orders what has changed in the probes that are wanted.
 func (v *view) ask(want prescription) {
-	v.wantAlibis(want)
 	v.keepUnder(want)
 	for _, m := range v.Members {
 		for _, a := range m.Arms {
@@ -429,4 +419,16 @@ func (v *view) wantControls(want prescription, dose float64) {
 	for _, set := range sets {
 		want.share(set, v.Controls, v.ControlRate*dose*min(1, max(1, most)/float64(len(sets))))
 	}
+}
+
+// shardsOf has a draw ask only the shards that have flows across a place, and returns about how many will answer.
+func (c *court) shardsOf(p place, d *seam.Draw) int {
+	if g := c.gauges.nearest(p); g != nil {
+		d.Shards = g.Shards
+		return max(1, bits.OnesCount64(g.Shards))
+	}
+	if p.Kind == site || p.Kind == agent {
+		return 1
+	}
+	return max(1, min(4, c.shards))
 }

@@ -19,7 +19,6 @@ const (
 	oneAgent     = verdict.OneAgent
 	deadEnd      = verdict.DeadEnd
 	drained      = verdict.Drained
-	blind        = verdict.Unwatched
 	unprobed     = verdict.Unprobed
 	unproven     = verdict.Unproven
 	refuted      = verdict.Refuted

@@ -12,18 +12,18 @@ import (
 // A shadow is a place all of whose flows suffer under a verdict that has no name.
 type shadow struct {
 	symptom
-	incident int
-	across   seam.Draw
+	problem *problem
+	across  seam.Draw
 }
 
 func (s *Solver) shadows() (shadows []shadow) {
-	for _, in := range s.Incidents {
-		if in.placed() || !in.open() || !in.Wide || outOfSight(in.Verdict.ReasonCode) {
+	for _, p := range s.Problems {
+		if p.placed() || !p.open() || !p.Wide || p.verdict().OutOfSight() {
 			continue
 		}
-		for _, h := range in.Harms {
-			if h.Even && h.Place.Kind <= stub {
-				shadows = append(shadows, shadow{in.Symptom, in.ID, s.atlas.selector(h.Place)})
+		for _, h := range p.Harms {
+			if (h.Even || h.Adrift) && h.Place.Kind <= stub {
+				shadows = append(shadows, shadow{p.Symptom, p, s.atlas.selector(h.Place)})
 			}
 		}
 	}
@@ -37,7 +37,7 @@ func (v *view) unshadowed(ws []*witness) []*witness {
 	}
 	rest := keep(ws, func(w *witness) bool {
 		return !slices.ContainsFunc(v.shadows, func(sh shadow) bool {
-			if sh.symptom != v.Symptom || sh.incident == v.Incident {
+			if sh.symptom != v.Symptom || sh.problem.ID == v.Problem {
 				return false
 			}
 			_, crosses := locate(&sh.across, w.Flow)

@@ -14,6 +14,7 @@ import (
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/solve/incident"
 )
 
 // Solver is a seam.Solver. It does no I/O, and its answers depend only on the cuts that it has been given.
@@ -26,26 +27,27 @@ type Solver struct {
 	atlas   *atlas
 	shards  int
 	streaks map[seam.FlowID]streak
-	// silent is that of this cut.
-	silent []string
+	// suffix is that of this cut.
+	suffix string
 	// alarms is kept for its memory.
 	alarms []alarm
 	// found indexes the places whose flows a finding explains.
-	found [symptoms]*index[*trial]
+	found   [symptoms]*index[*trial]
+	limited *index[*limit]
 }
 
 // state is what a checkpoint holds.
 type state struct {
-	Now          clock.Time
-	Gauges       gauges
-	Trials       []*trial
-	Worries      []*worry
-	Incidents    []*incident
-	Vigils       []*vigil
-	Limits       []*limit
-	Stirs        []stir
-	LastTrial    seam.TrialID
-	LastIncident int
+	Now       clock.Time
+	Gauges    gauges
+	Trials    []*trial
+	Book      incident.Book
+	Problems  []*problem
+	Limits    []*limit
+	Stirs     []stir
+	LastTrial seam.TrialID
+	// Detoured is when a delay was last taken for a longer way. Flows that trials follow are slow to learn it.
+	Detoured clock.Time
 	// Wary is added to the threshold of alarms, to keep down those that come to nothing.
 	Wary float64
 }
@@ -60,7 +62,7 @@ func New(params Params) *Solver {
 // Step implements seam.Solver.
 func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	before := cmp.Or(s.Now, cut.Now)
-	s.Now, s.shards, s.silent = max(s.Now, cut.Now), len(cut.Reports), cut.Silent
+	s.Now, s.shards, s.suffix = max(s.Now, cut.Now), len(cut.Reports), cut.Suffix
 	g := cmp.Or(cut.Globals, &seam.Globals{})
 	if s.atlas == nil || s.atlas.Version != g.Version {
 		s.atlas = newAtlas(g)
@@ -70,21 +72,32 @@ func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	if s.Now/clock.Time(time.Minute) != before/clock.Time(time.Minute) {
 		s.tidy()
 	}
+	if cut.Afresh {
+		s.adopt(cut.Inherited)
+	}
 	s.noteMoves(cut)
 	s.indexFindings()
+	world, panels := s.world(cut), panelsOf(cut)
+	s.Book.Advance(cut, world)
+	s.linkProblems()
+	s.search(panels, world)
+	s.brief()
 	alarms := s.listen(cut, s.Now.Sub(before).Seconds())
 	s.Wary = max(0, s.Wary-waryStep*s.params.Needless*s.Now.Sub(before).Seconds())
-	s.weigh(cut)
-	s.conclude()
+	s.weigh(cut, panels)
+	closings := s.conclude()
 	s.indexFindings()
-	s.calm()
-	s.alarms = s.easing(s.ringing(append(s.alarms[:0], alarms...)))
+	s.identify()
+	s.watch()
+	s.settle(closings)
+	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool { return t.end != notYet })
+	s.indexFindings()
+	s.retry()
+	s.alarms = s.ringing(append(s.alarms[:0], alarms...))
 	s.open(s.alarms)
-	verdicts := append(s.sayDeadEnds(s.unmute(s.publish(s.Now.Sub(before)))), s.inherit(cut.Inherited)...)
-	for i := range verdicts {
-		verdicts[i].Explain(verdicts[i].ReasonCode)
-	}
-	return verdicts, s.orders()
+	verdicts, orders := s.publish(), s.orders()
+	orders.Pins = s.Book.Pins(world)
+	return verdicts, orders
 }
 
 // inBlocks calls do for every i below n, on all cores if they are many.
@@ -98,10 +111,11 @@ func inBlocks(n int, do func(i int)) {
 }
 
 func (s *Solver) court() *court {
-	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, sick: s.sickAgents(), stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, wasDeadEnd: s.wasDeadEnd, logger: s.Log}
+	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, wasDeadEnd: s.wasDeadEnd, wasWitness: s.wasWitness, vouches: s.vouches, logger: s.Log}
 }
 
 func (s *Solver) indexFindings() {
+	s.limited = s.indexLimits()
 	s.found = [symptoms]*index[*trial]{newIndex[*trial](), newIndex[*trial]()}
 	for _, t := range s.Trials {
 		for _, p := range t.Finding.Holds {
@@ -120,8 +134,7 @@ func (s *Solver) explained(sym symptom, f *seam.Flow, asker *trial) bool {
 	})
 }
 
-// weigh gives each trial its panels and a look.
-func (s *Solver) weigh(cut *seam.Cut) {
+func panelsOf(cut *seam.Cut) map[seam.TrialID][]*seam.Panel {
 	panels := map[seam.TrialID][]*seam.Panel{}
 	for i := range cut.Reports {
 		for j := range cut.Reports[i].Panels {
@@ -129,12 +142,17 @@ func (s *Solver) weigh(cut *seam.Cut) {
 			panels[p.Trial] = append(panels[p.Trial], p)
 		}
 	}
+	return panels
+}
+
+// weigh gives each trial its panels and a look.
+func (s *Solver) weigh(cut *seam.Cut, panels map[seam.TrialID][]*seam.Panel) {
 	placed := slices.DeleteFunc(slices.Clone(s.Trials), func(t *trial) bool { t.rank = 0; return t.testing() })
 	slices.SortStableFunc(placed, func(a, b *trial) int { return cmp.Compare(a.Finding.At, b.Finding.At) })
 	for i, t := range placed {
 		t.rank = i + 1
 	}
-	all := s.probing()
+	all := s.Trials
 	byID := make(map[seam.TrialID]*trial, len(all))
 	for _, t := range all {
 		byID[t.ID] = t
@@ -156,36 +174,24 @@ func (s *Solver) weigh(cut *seam.Cut) {
 	c := s.court()
 	c.limited = s.indexLimits()
 	c.busy, c.shadows = len(s.Trials) > 10, s.shadows()
-	for _, in := range s.Incidents {
+	for _, in := range s.Problems {
 		c.listed += int(oneIf(in.InNetwork))
 	}
 	c.noteFaults(s.Trials)
 	parallel.Each(runtime.GOMAXPROCS(0), len(s.Trials), func(_, i int) {
-		if t := s.Trials[i]; t.due(c) {
+		if t := s.Trials[i]; t.end == notYet && t.due(c) {
 			t.look(c)
 		}
 	})
-	parallel.Each(runtime.GOMAXPROCS(0), len(s.Vigils), func(_, i int) { s.Vigils[i].look(c) })
 }
 
-// probing returns the trials of the vigils that still need probes, and then all others.
-func (s *Solver) probing() (all []*trial) {
-	for _, g := range s.Vigils {
-		if g.Ended == 0 {
-			all = append(all, g.Trial)
-		}
-	}
-	return append(all, s.Trials...)
-}
-
-// conclude acts on what the looks have left, and drops the trials that are over.
-func (s *Solver) conclude() {
+// conclude acts on what the looks have left, and returns the trials that are over.
+func (s *Solver) conclude() (closings []*closing) {
 	type charge struct {
 		symptom
 		place
 	}
 	tried := map[charge]bool{}
-	var closings []*closing
 	// Of two trials at one place the first goes on, unless only the other has ruled out a limit.
 	proven := map[charge]bool{}
 	for _, t := range s.Trials {
@@ -196,23 +202,13 @@ func (s *Solver) conclude() {
 	for _, t := range s.Trials {
 		s.remask(t)
 		key, likeliest := charge{t.Symptom, t.Suspect}, charge{t.Symptom, cmp.Or(t.Likeliest, t.Suspect)}
-		if (tried[key] || tried[likeliest] || proven[key] && !t.Dosed && t.Incident == 0) && t.testing() && t.end == notYet {
+		if (tried[key] || tried[likeliest] || proven[key] && !t.Dosed && t.Problem == "") && t.testing() && t.end == notYet {
 			t.end = wasDouble
 		} else if t.end == notYet {
 			tried[key], tried[likeliest] = true, true
 		}
-		if t.worry != nil || t.end == wasClean || t.end == atLimit || t.Finding.At == s.Now {
-			s.fret(t)
-		}
 		if t.end == wasClean && t.Live && !t.Retry {
 			s.Wary = min(mostWary, s.Wary+waryStep)
-		}
-		if in := s.incident(t.Incident); in != nil && t.end != notYet && in.open() {
-			if f := &t.Finding; t.end == hasHealed && f.Ended != 0 && t.vouches(in) {
-				s.mend(in, f.Ended, f.Measured)
-			} else {
-				s.leave(t, in)
-			}
 		}
 		switch t.end {
 		case notYet, hasHealed:
@@ -222,11 +218,10 @@ func (s *Solver) conclude() {
 			closings = append(closings, &closing{trial: t, hurt: t.end != wasClean})
 		}
 	}
-	s.settle(closings)
-	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool { return t.end != notYet })
+	return closings
 }
 
-// orders puts the findings and vigils first, since they ask for little, and then the trials whose suspects suffer most like a fault.
+// orders puts the findings first, since they ask for little, and then the trials whose suspects suffer most like a fault.
 func (s *Solver) orders() seam.Orders {
 	urgency := func(t *trial) float64 {
 		switch {
@@ -245,12 +240,17 @@ func (s *Solver) orders() seam.Orders {
 		}
 		return 1 + min(t.Rise, 0.02)
 	}
-	trials := s.probing()
+	trials := slices.Clone(s.Trials)
 	slices.SortStableFunc(trials, func(a, b *trial) int { return cmp.Compare(urgency(b), urgency(a)) })
 	orders := seam.Orders{Detour: s.detour()}
 	for _, t := range trials {
 		t.order.Trial = t.ID
 		orders.Trials, t.order = append(orders.Trials, t.order), seam.Order{}
+	}
+	for _, p := range s.Problems {
+		if p.Search != 0 {
+			orders.Trials = append(orders.Trials, seam.Order{Trial: p.Search, Draws: p.draws})
+		}
 	}
 	for _, l := range s.Limits {
 		if through := s.atlas.selector(l.Place).Through; len(through) > 0 {

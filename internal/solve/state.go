@@ -144,19 +144,29 @@ func (s *Solver) Restore(r io.Reader) error {
 		s.Gauges.All = append(s.Gauges.All, &g)
 	}
 	s.Gauges.link()
-	for _, g := range s.Vigils {
-		g.Trial.members = map[seam.FlowID]*member{}
-		for _, m := range g.Trial.Members {
-			g.Trial.members[m.Flow.ID] = m
-		}
-	}
+	s.linkProblems()
 	for i, t := range s.Trials {
 		t.members = map[seam.FlowID]*member{}
 		for _, m := range second.Members[:first.Members[i]] {
-			m.recount()
 			t.members[m.Flow.ID], t.Members = &m, append(t.Members, &m)
 		}
 		second.Members = second.Members[first.Members[i]:]
 	}
 	return nil
+}
+
+// Resume comes before the Step whose reports give every rate. It ends the rates that they leave out.
+func (s *Solver) Resume(reports []seam.Report) {
+	for i := range reports {
+		r, told := &reports[i], map[seam.Step]bool{}
+		for _, rate := range r.Rates {
+			told[rate.Step] = true
+		}
+		for _, l := range s.Gauges.Lanes {
+			if at := slices.IndexFunc(l.Rates, func(o laneRate) bool { return o.Shard == r.Shard }); at >= 0 && !told[l.Step] {
+				s.Gauges.feed(l, l.Rates[at:at+1], -1)
+				l.Rates = slices.Delete(l.Rates, at, at+1)
+			}
+		}
+	}
 }

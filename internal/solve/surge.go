@@ -27,7 +27,7 @@ func (v *view) shedSurge(spells [][]dose, outage float64) bool {
 	}
 	if end != 0 {
 		v.forget(slotTime(end))
-		v.Rhythm.Surged = true
+		v.Surged = true
 	}
 	return end != 0
 }

@@ -7,6 +7,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
+	"hopscope/internal/solve/incident"
 )
 
 // A trial probes a bounded set of flows around one suspect, and convicts on those probes alone.
@@ -32,7 +33,7 @@ type trial struct {
 	// Marks are the round trips from before the onset. They outlast the flows that measured them.
 	Marks []mark
 
-	Onset, Opened, Aimed, Drawn, Looked, Asked, Revived clock.Time
+	Onset, Opened, Aimed, Drawn, Looked, Asked clock.Time
 	// Heard is the time of the newest count across the suspect.
 	Heard clock.Time
 
@@ -65,15 +66,16 @@ type trial struct {
 	// Peak is the most that the finding has surely added, and Fell when it was last tried anew for adding less.
 	Peak float64
 	Fell clock.Time
-	// Worst is the most loss that a finding inside the network has added to live flows.
-	Worst float64
-	// Rhythm is that of its loss, if it comes in bursts.
-	Rhythm rhythm
 	// Extent is the share of traffic that the gauges showed to suffer with it.
 	Extent float64
-	// Incident is the one that the finding is part of, or 0.
-	Incident int
-	Filed    clock.Time
+	// Problem is the one that its finding or its harm is part of. Joined is the At of the last finding that was, and Group names that one's witnesses.
+	Problem string
+	Joined  clock.Time
+	Group   uint32
+	// Harm is the last that it could not place.
+	Harm *harm
+	// Surged is set once it has forgotten a surge, which may have been a burst.
+	Surged bool
 	// Eager is set once it probes more than its panel. Most alarms come to nothing, and a panel shows that.
 	Eager bool
 	// Leaning is set while its evidence speaks for the way out.
@@ -86,8 +88,6 @@ type trial struct {
 	Behind bool
 	// Unloaded is set if the harm has not been seen to follow the load.
 	Unloaded bool
-	// Guards is set on the vigil of a place that has been named.
-	Guards bool
 	// Retry is set if the suspect has been tried before.
 	Retry bool
 	// Surveying is set while its latest census is for its incident's toll. surveyed sums this cut's answers to one.
@@ -105,7 +105,11 @@ type trial struct {
 	// These are what a look leaves for the solver.
 	order seam.Order
 	end   ending
-	worry *worry
+	harm  *harm
+	panel *incident.Panel
+	// sight and reading are of its problem's witnesses, at this cut.
+	sight   sight
+	reading incident.Reading
 }
 
 // A member is a flow that a trial follows.
@@ -117,9 +121,6 @@ type member struct {
 	Twinned bool
 	// Unsure is that of its last count.
 	Unsure bool
-	// Missed counts its end-to-end probes that were lost in a row, and Probed is when the last was sent.
-	Missed float64
-	Probed clock.Time
 	// Calls lists the calls that it answered.
 	Calls []int
 	// Usual holds its round trips from before the trouble by TTL, with the destination's first.
@@ -186,7 +187,6 @@ const (
 	forTwins
 	forRival   // flows across a rival and not the suspect
 	forWithout // flows across the suspect and not a rival
-	forRevival
 )
 
 func (s *Solver) newTrial(a alarm) *trial {
@@ -246,9 +246,6 @@ func (t *trial) absorb(p *seam.Panel) {
 			continue
 		}
 		c := t.Calls[d.Tag]
-		if c.Purpose == forRevival {
-			t.rejoin(d.Flow)
-		}
 		m := t.join(d.Flow)
 		m.Fair, m.Calls = true, append(m.Calls, int(d.Tag))
 		m.update(t, d.Flow)
@@ -276,9 +273,6 @@ func (t *trial) absorb(p *seam.Panel) {
 
 // update takes a flow's new state. Counts made on another path say nothing of this one.
 func (m *member) update(t *trial, f *seam.Flow) {
-	if m.Flow.Lent {
-		f = lendPath(f, m.Flow)
-	}
 	if f.Since != m.Flow.Since {
 		m.Usual, m.Traced = t.usual(f), 1
 		for _, a := range m.Arms {
@@ -316,9 +310,7 @@ func (t *trial) count(m *member, c *seam.Count) {
 			return
 		}
 	}
-	if m.Unsure = c.Unsure; c.TTL == 0 {
-		m.Missed, m.Probed = (m.Missed+n.K)*oneIf(n.K == n.N), max(m.Probed, c.At)
-	}
+	m.Unsure = c.Unsure
 	a, at := m.arm(c.TTL), slotOf(c.At)
 	i := len(a.Slots)
 	for i > 0 && a.Slots[i-1].At >= at {

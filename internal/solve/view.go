@@ -24,8 +24,6 @@ type court struct {
 	stirred func(clock.Time) bool
 	// faults lists the trials that have found a fault inside the network, or lean to one.
 	faults []*trial
-	// sick has the addresses of the agents that were found to suffer alone.
-	sick []netip.Addr
 	// listed counts the verdicts that have named a place inside the network, and are still listed.
 	listed int
 	// faultsOut lists the links of each finding, by the likely routers that they lead out of.
@@ -35,10 +33,11 @@ type court struct {
 	// busy is set while so many trials run that only the promising ones are looked at in every cut.
 	busy bool
 	// echoes reports whether a named fault may be what hurts the replies of a trial's flows.
-	echoes     func(*worry) bool
-	wasDeadEnd func(router netip.Addr) bool
-	logger     func(string)
-	explained  func(symptom, *seam.Flow, *trial) bool
+	echoes                 func(*harm) bool
+	wasDeadEnd, wasWitness func(router netip.Addr) bool
+	vouches                func(at place, rate float64) bool
+	logger                 func(string)
+	explained              func(symptom, *seam.Flow, *trial) bool
 }
 
 // A view is a trial's evidence as it stands at one look.
@@ -90,12 +89,6 @@ type view struct {
 	endsAt netip.Addr
 	// atLast is shown in place of why, where that is mayBeEnds.
 	atLast verdict.ReasonCode
-	// easing is set while more probes would show sooner whether a finding is repaired.
-	easing bool
-	// doubted are the flows whose probes to the router past the suspect would tell an echo from what is left of a loss.
-	doubted []*witness
-	// patchy is set if the harm spared some flows or had no place.
-	patchy bool
 	// tested are the flows that the dose test has weighed, and these its evidence.
 	tested               []*witness
 	faultOdds, limitOdds float64
@@ -162,13 +155,12 @@ func (t *trial) view(c *court) *view {
 		}
 		v.panel = append(v.panel, w)
 	}
-	if t.Finding.Kind == inNetwork || t.Guards {
+	if t.Finding.Kind == inNetwork {
 		v.panel = v.unshadowed(v.panel)
 	}
 	if v.sumAll(); v.outvote() {
 		v.sumAll()
 	}
-	v.timeBursts()
 	return v
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/ledger/state"
-	"hopscope/internal/model/api"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
@@ -21,7 +20,6 @@ import (
 type siteCore struct {
 	config shard.Config
 	shard  *shard.Shard
-	watch  []verdict.Link
 }
 
 func newSiteCore(id ID, lists *shard.Lists) *siteCore {
@@ -38,7 +36,6 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 	case it.Output != nil && it.Output.Shard == Solver:
 		r := must(it.Output.asRuling())
 		s.shard.Obey(&r.Directive)
-		s.watch = r.Watch
 	case it.Cut != nil:
 		r, o := &report{Report: *s.shard.Cut(it.Cut.Time)}, &Output{Cut: it.Cut.Time}
 		// The cut knows which sites are expected. Any other would only be logged at every cut.
@@ -46,10 +43,6 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 			_, lags := slices.BinarySearchFunc(it.Cut.Lagging, site.Name, func(s state.SiteTime, name string) int { return cmp.Compare(s.Site, name) })
 			return !lags
 		})
-		for _, link := range s.watch {
-			f := s.shard.Answer(&shard.Question{Topic: shard.AboutProbed, Query: api.Query{Near: link.Near, Far: link.Far}})
-			r.Probed = append(r.Probed, probed{link, f.Probed, f.Found})
-		}
 		var crash error
 		if r.Report.Crash != "" {
 			// Its stack differs between copies.
@@ -73,7 +66,6 @@ func (s *siteCore) overhear(it *Item) error {
 }
 
 func (s *siteCore) resume(*Birth) {
-	s.watch = nil
 	s.shard.Resume()
 }
 
@@ -82,13 +74,18 @@ func (s *siteCore) salvage() (core, error) {
 	return &siteCore{config: s.config, shard: kept}, err
 }
 
+// unusedLinks come first in a saved shard. Earlier releases listed those of inherited verdicts there.
+type unusedLinks []verdict.Link
+
 func (s *siteCore) snapshot() func(io.Writer) error {
-	watch, snapshot := s.watch, s.shard.Snapshot()
-	return func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(watch), snapshot.Write(w)) }
+	snapshot := s.shard.Snapshot()
+	return func(w io.Writer) error {
+		return errors.Join(gob.NewEncoder(w).Encode(unusedLinks{}), snapshot.Write(w))
+	}
 }
 
 func (s *siteCore) restore(r *bufio.Reader, lists func() *shard.Lists) error {
-	if err := gob.NewDecoder(r).Decode(&s.watch); err != nil {
+	if err := gob.NewDecoder(r).Decode(new(unusedLinks)); err != nil {
 		return err
 	}
 	saved, err := shard.Read(r)

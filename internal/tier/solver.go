@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -42,45 +41,32 @@ type solverState struct {
 	Reports [shard.Count][]*Output
 }
 
-// heir is what a generation has from the last.
+// heir is what a generation has from the last, beside its verdicts.
 type heir struct {
-	Estate state.Estate
 	// Results is how many were counted before it.
 	Results    uint64
 	BlindUntil clock.Time
-	// Given has the verdicts of its last answer, or else those that it was left.
-	Given []verdict.Verdict
-}
-
-func newHeir(b *Birth) heir {
-	return heir{state.NewEstate(b.Generation, b.Verdicts), b.Results, b.BlindUntil, b.Verdicts}
 }
 
 // rule makes the solver's output. found is nil while it gets over a crash.
-func (h *heir) rule(cut *state.Cut, found *verdict.Answer, r *ruling, lastProbed func(near, far netip.Addr) clock.Time) Offer {
+func (h *heir) rule(cut *state.Cut, found *verdict.Answer, r *ruling) Offer {
 	offer := Offer{Output: &Output{Cut: cut.Time}}
 	if found != nil && h.Results+found.ResultsCounted != cut.Results {
 		panic(fmt.Sprintf("the shards have counted %d results, but the log holds %d", h.Results+found.ResultsCounted, cut.Results))
 	}
-	if cut.Forked {
-		h.Estate.Fork(cut.Time, h.Given)
-	}
-	if r.Directive.Retell {
-		h.Estate = h.Estate.Restart(h.Given)
-	}
 	if found != nil && cut.Time >= h.BlindUntil {
-		h.Given = h.Estate.Settle(cut, found.Verdicts, lastProbed)
-		offer.Answer = &state.Solved{Cut: *cut, Verdicts: h.Given}
+		offer.Answer = &state.Solved{Cut: *cut, Verdicts: found.Verdicts}
 		// The evidence is left out, as it is from most answers in the log.
 		r.Answer = xxhash.Sum64(must(json.Marshal(state.Solved{Cut: *cut, Verdicts: offer.Answer.Answer(cut.Time).Brief().Verdicts})))
 	}
-	r.Watch = h.Estate.Links()
 	offer.Output.Schema, offer.Output.Data = rulings.encode(r)
 	return offer
 }
 
 func newSolverCore(config engine.Config, birth *Birth, lists *shard.Lists) *solverCore {
-	return &solverCore{config: config, hub: engine.NewHub(config, lists), solverState: solverState{Heir: newHeir(birth)}}
+	s := &solverCore{config: config, hub: engine.NewHub(config, lists), solverState: solverState{Heir: heir{birth.Results, birth.BlindUntil}}}
+	s.hub.Inherit(birth.Generation, birth.Verdicts)
+	return s
 }
 
 func (s *solverCore) setLists(lists *shard.Lists) { s.hub.SetLists(lists) }
@@ -106,7 +92,9 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		all[i], s.Reports[i] = must(o.asReport()), slices.Clone(s.Reports[i][1:])
 		plain[i] = &all[i].Report
 	})
-	s.hub.Tell(s.Heir.Estate.Open(), cut.Retired)
+	if s.hub.Tell(cut.Closed, cut.Retired); cut.Forked {
+		s.hub.Fork(cut.Time)
+	}
 	step := s.hub.Step
 	if s.Resuming {
 		step, s.Resuming = s.hub.Resume, false
@@ -115,25 +103,15 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		}
 	}
 	found, directive, crash := step(plain)
-	watched := engine.Lookup{Ask: func(q *shard.Question) (findings []*shard.Finding) {
-		for _, r := range all {
-			for _, p := range r.Probed {
-				if p.Link.Near == q.Query.Near && p.Link.Far == q.Query.Far {
-					findings = append(findings, &shard.Finding{Probed: p.At, Found: p.Found})
-				}
-			}
-		}
-		return findings
-	}}
-	return []Offer{s.Heir.rule(cut, found, &ruling{Directive: *directive}, watched.LastProbed)}, crash
+	return []Offer{s.Heir.rule(cut, found, &ruling{Directive: *directive})}, crash
 }
 
 // overhear skips all. The reports answer orders that this solver has not given.
 func (s *solverCore) overhear(*Item) error { return nil }
 
 func (s *solverCore) resume(b *Birth) {
-	estate := s.Heir.Estate.HandOver(b.Generation, b.Verdicts, s.hub.Keep)
-	s.solverState = solverState{Heir: heir{estate, b.Results, s.Heir.BlindUntil, b.Verdicts}, Resuming: true}
+	s.hub.Inherit(b.Generation, b.Verdicts)
+	s.solverState = solverState{Heir: heir{b.Results, s.Heir.BlindUntil}, Resuming: true}
 }
 
 // salvage keeps nothing, since the hub has already outlived what it can.

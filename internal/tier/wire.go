@@ -11,7 +11,6 @@ import (
 
 	"hopscope/internal/base/record"
 	"hopscope/internal/model/clock"
-	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
 )
 
@@ -47,21 +46,11 @@ func (o *Output) checksum() uint32 {
 // report is a site shard's output.
 type report struct {
 	Report shard.Report
-	// Probed answers the last ruling's Watch.
-	Probed []probed
-}
-
-type probed struct {
-	Link  verdict.Link
-	At    clock.Time
-	Found bool
 }
 
 // ruling is the solver's output.
 type ruling struct {
 	Directive shard.Directive
-	// Watch lists links whose last probes the solver must hear of.
-	Watch []verdict.Link
 	// Answer is a checksum of the cut's answer, or 0 if there was none.
 	Answer uint64
 }

@@ -92,12 +92,11 @@ func TestADeadNewBranchBesideTheOnlyLinkIsUndetermined(t *testing.T) {
 	check(t, blackHole{links: twoBranches, events: events, from: 70, repair: 70, unmapped: true}.run(t))
 }
 
-// A dead flow is asked for again by way of a living one to its target, and here there is none.
-func TestKnownADeadOnlyWayGoesAfterARestart(t *testing.T) {
+func TestADeadOnlyWayKeepsItsVerdictAfterARestart(t *testing.T) {
 	t.Parallel()
 	links := "s0-a s1-a s2-a s3-a s4-a s5-a a-e1 a-e2 a-e3 a-m1 m1-e0"
-	day := blackHole{links: links, events: []object{lossy(40, 0, "a-m1", 1, 0)}, restart: restartAt(64), unmapped: true, from: 60, repair: 720, known: untold, knownFrom: 660}
-	knownbug.Shows(t, day.run(t))
+	day := blackHole{links: links, events: []object{lossy(40, 0, "a-m1", 1, 0)}, restart: restartAt(64), unmapped: true, from: 60, repair: 720}
+	check(t, day.run(t))
 }
 
 // run fails on an answer that is not as wanted, but returns the first that the known bug accounts for.
@@ -123,7 +122,7 @@ func (b blackHole) run(t *testing.T) error {
 		}
 		due, told, seen, open := at >= b.from && at <= b.repair, false, false, 0
 		for _, v := range a.Verdicts {
-			if v.State == verdict.Cleared {
+			if !v.Open() {
 				continue
 			}
 			open++
@@ -192,7 +191,7 @@ func TestADeadLinkSpeaksForNoSibling(t *testing.T) {
 	result, err := run.Run(t.Context())
 	check(t, err)
 	report := score.NewJudge(sc).Score(result.History.Lines)
-	if len(report.Problems()) > 0 || !strings.Contains(story.String(), verdict.DeadEnd.Text()) {
-		t.Errorf("a healthy place is named, or no verdict tells of the dead end:%s", story)
+	if len(report.Problems()) > 0 || !strings.Contains(story.String(), string(verdict.DeadEnd)) {
+		t.Errorf("a healthy place is named, or no verdict tells of the dead end: %v%s", report.Problems(), story)
 	}
 }

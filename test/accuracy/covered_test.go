@@ -20,7 +20,7 @@ func TestKnownAnOutageSpoilsTheVerdictThatItCovers(t *testing.T) {
 	keepsItsID := func(vs []verdict.Verdict) bool {
 		return slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
 			holds := slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return l.Far == pastLossy })
-			return v.ID == "v-1" && v.State != verdict.Cleared && (holds || v.State != verdict.Named)
+			return v.ID == "v-1" && v.Open() && (holds || v.State != verdict.Named)
 		})
 	}
 	noWayBack := func(vs []verdict.Verdict) bool {
@@ -31,7 +31,7 @@ func TestKnownAnOutageSpoilsTheVerdictThatItCovers(t *testing.T) {
 		// Any change to the solver's probing may hide a bug that needs MayShow.
 		judge func(testing.TB, error)
 	}{
-		"it is never named again":    {ending{events: []object{host, bothWays(80, 110, "z-e0", 1)}, from: 199, to: 200, want: someNamed}, knownbug.Shows},
+		"it is named again":          {ending{events: []object{host, bothWays(80, 110, "z-e0", 1)}, from: 199, to: 200, want: someNamed}, mustEndWell},
 		"it loses its id":            {ending{events: before, from: 60, to: 100, want: keepsItsID}, knownbug.Shows},
 		"the outage's echo is named": {ending{events: before, from: 60, to: 130, want: noWayBack}, knownbug.MayShow},
 	} {

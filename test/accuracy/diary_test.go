@@ -60,7 +60,7 @@ func (d diary) wrongIf(wrong bool, what string) error {
 }
 
 func stillOpen(id string) func(verdict.Verdict) bool {
-	return func(v verdict.Verdict) bool { return v.ID == id && v.State != verdict.Cleared }
+	return func(v verdict.Verdict) bool { return v.ID == id && v.Open() }
 }
 
 func naming(far string) func(verdict.Verdict) bool {

@@ -57,12 +57,12 @@ func someNamed(vs []verdict.Verdict) bool {
 }
 
 func someOpen(vs []verdict.Verdict) bool {
-	return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State != verdict.Cleared })
+	return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.Open() })
 }
 
 // someSeen reports whether an open verdict says that flows suffer now.
 func someSeen(vs []verdict.Verdict) bool {
-	return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State != verdict.Cleared && v.ReasonCode != verdict.Drained })
+	return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.Open() && v.ReasonCode != verdict.Drained })
 }
 
 func noneOpen(vs []verdict.Verdict) bool { return !someOpen(vs) }

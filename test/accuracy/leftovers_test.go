@@ -11,43 +11,39 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-func isOpen(v verdict.Verdict) bool { return v.State != verdict.Cleared }
+func isOpen(v verdict.Verdict) bool { return v.Open() }
 
 func isCleared(v verdict.Verdict) bool { return v.State == verdict.Cleared }
 
-// Nothing is ever repaired on this day.
-func TestKnownLossThatNarrowsAsAgentsRestartIsCleared(t *testing.T) {
+func TestLossThatNarrowsAsAgentsRestartKeepsItsVerdict(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(30, 55, "m1-n1", 0.5, 0), lossy(55, 0, "m1-n1", 0.5, 0.1)}
-	knownbug.Shows(t, onSomeDay(0, 8, func(later uint64) error {
+	check(t, onSomeDay(0, 8, func(later uint64) error {
 		d := ending{links: plain, small: true, events: events, to: 85, later: later}.keep(t, lab.Virtual{Restart: restartAt(55)})
 		return d.wrongIf(d.ever(55, isCleared), "loss that lasts is cleared")
 	}))
 }
 
-// About 1 day in 10 shows it.
-func TestKnownLossThatNarrowsBesideAHeavyFaultIsCleared(t *testing.T) {
+func TestLossThatNarrowsBesideAHeavyFaultKeepsItsVerdictInASmallFleet(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(25, 0, "m3-n3", 0.5, 0), lossy(35, 65, "m1-n1", 0.5, 0), lossy(65, 0, "m1-n1", 0.5, 0.1)}
-	knownbug.MayShow(t, onSomeDay(4, 3, func(later uint64) error {
+	check(t, onSomeDay(4, 3, func(later uint64) error {
 		d := ending{links: plain, small: true, events: events, to: 100, later: later}.keep(t, lab.Virtual{})
 		return d.wrongIf(d.ever(65, isCleared), "loss that lasts is cleared")
 	}))
 }
 
-// With no loss on the way back, the link is cleared within 10 s.
-func TestKnownARepairedLinkStaysOpenBesideHeavyLossOnItsWayBack(t *testing.T) {
+func TestARepairedLinkClearsBesideHeavyLossOnItsWayBack(t *testing.T) {
 	t.Parallel()
 	back := lossy(45, 0, "a-m0", 0.2, 0)
 	back["from"] = "m0"
-	knownbug.Shows(t, onSomeDay(0, 4, func(later uint64) error {
+	check(t, onSomeDay(0, 4, func(later uint64) error {
 		d := ending{links: threeBranches, small: true, events: []object{lossy(30, 60, "a-m1", 0.3, 0), back}, to: 110, later: later}.keep(t, lab.Virtual{})
 		return d.wrongIf(d.always(60, stillOpen(d.find(44, naming(viaM1[0])))), "the link's verdict is open 50 s after its repair")
 	}))
 }
 
-// With no restart, the next link is named within 10 s.
-func TestKnownALinkThatDiesDuringARestartLeavesTheRepairedOneSuspected(t *testing.T) {
+func TestALinkThatDiesDuringARestartIsSuspected(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(30, 62, "a-m1", 1, 0), lossy(62, 0, "m1-z", 1, 0)}
 	d := ending{links: threeBranches, small: true, events: events, to: 120}.keep(t, lab.Virtual{Paused: allStop, Restart: restartAt(64)})
@@ -56,16 +52,15 @@ func TestKnownALinkThatDiesDuringARestartLeavesTheRepairedOneSuspected(t *testin
 			return isOpen(v) && slices.ContainsFunc(v.Whereabouts(), func(p verdict.Place) bool { return lists(verdict.Verdict{Place: p}, far) })
 		}
 	}
-	knownbug.Shows(t, d.wrongIf(d.always(62, suspecting(viaM1[0])) && !d.ever(62, suspecting(viaM1[1])), "only the repaired link is suspected"))
+	check(t, d.wrongIf(d.always(62, suspecting(viaM1[0])) && !d.ever(62, suspecting(viaM1[1])), "only the repaired link is suspected"))
 }
 
-// With no restart, the verdict says that no traffic crosses the link.
-func TestKnownADeadLinkThatIsDrainedAfterARestartIsSaidToBeUnprobed(t *testing.T) {
+func TestADeadLinkThatIsDrainedAfterARestartIsSaidToBeDrained(t *testing.T) {
 	t.Parallel()
 	events := []object{lossy(30, 0, "a-m1", 1, 0), costed(80, 0, "a-m1", 9, 9)}
 	d := ending{links: threeBranches, small: true, events: events, to: 130}.keep(t, lab.Virtual{Restart: restartAt(55)})
-	unprobed := func(v verdict.Verdict) bool { return v.ReasonCode == verdict.Unprobed }
-	knownbug.Shows(t, d.wrongIf(d.find(130, unprobed) != "", "a drained link is said to be unprobed"))
+	drained := func(v verdict.Verdict) bool { return v.ReasonCode == verdict.Drained && v.Loss > 0.9 }
+	check(t, d.wrongIf(d.find(130, drained) == "", "a drained link is not said to be, or its loss is too low"))
 }
 
 // If traffic has not moved, both are named within 10 s.

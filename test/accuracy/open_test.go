@@ -41,11 +41,10 @@ func TestKnownADelayTwiceTheSizeOfANamedOneComesAndGoes(t *testing.T) {
 	ending{events: []object{first, second}, from: 80, to: 125, want: fewIDs, later: 1}.mayShow(t)
 }
 
-// By itself, the outage is cleared in about 30 s.
-func TestKnownARepairedOutageStaysOpenBesideANamedLoss(t *testing.T) {
+func TestARepairedOutageClearsBesideANamedLoss(t *testing.T) {
 	t.Parallel()
 	events := []object{bothWays(30, 0, "m1-z", 0.3), bothWays(50, 70, "z-e0", 1)}
-	knownbug.Shows(t, onSomeDay(3, 8, func(later uint64) error {
+	check(t, onSomeDay(3, 8, func(later uint64) error {
 		d := ending{links: threeBranches, small: true, events: events, to: 150, later: later}.keep(t, lab.Virtual{})
 		loss := d.find(49, naming(viaM1[1]))
 		outage := d.find(70, func(v verdict.Verdict) bool { return v.ID != loss && v.State == verdict.Undetermined && v.Loss > 0.9 })

@@ -17,7 +17,7 @@ func TestAVerdictShowsTheLossThatIsLeft(t *testing.T) {
 	t.Parallel()
 	events := []object{bothWays(50, 0, "m1-n1", 0.1), bothWays(110, 190, "a-m1", 1)}
 	check(t, ending{links: plain, events: events, from: 250, to: 260, want: func(vs []verdict.Verdict) bool {
-		return someOpen(vs) && !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State != verdict.Cleared && v.Loss > 0.9 })
+		return someOpen(vs) && !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.Open() && v.Loss > 0.9 })
 	}}.run(t))
 }
 
@@ -32,7 +32,7 @@ func TestOneFaultNeitherHidesNorEndsAnother(t *testing.T) {
 	hurts := func(share, loss float64) func([]verdict.Verdict) bool {
 		return func(vs []verdict.Verdict) bool {
 			return slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
-				return v.State != verdict.Cleared && v.Impact.TrafficShare >= share && v.Loss >= loss
+				return v.Open() && v.Impact.TrafficShare >= share && v.Loss >= loss
 			})
 		}
 	}

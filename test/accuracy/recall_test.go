@@ -3,7 +3,6 @@
 package accuracy
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,37 +10,30 @@ import (
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
-	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/solve"
 )
 
-// A successor drops its verdict at a second and then inherits it, as in an upgrade from a checkpoint that is older than the verdict.
+// A successor starts afresh at a second, from its verdicts as a release without records would have stored them.
 type successor struct {
 	*solve.Solver
-	at   float64
-	left verdict.Verdict
-	// clearedAt is the second in which it cleared what it inherited.
-	clearedAt float64
+	at     float64
+	listed bool
+	left   []verdict.Verdict
 }
 
 func (s *successor) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
-	now := cut.Now.Sub(lab.VirtualStart).Seconds()
-	if now == s.at {
-		s.Keep(func(*verdict.Verdict) bool { return false })
-	}
-	if now >= s.at && s.clearedAt == 0 {
-		cut.Inherited = []verdict.Verdict{s.left}
+	if cut.Now.Sub(lab.VirtualStart).Seconds() == s.at {
+		s.Solver, cut.Afresh, cut.Inherited, cut.Suffix = solve.New(solve.Defaults()), true, slices.Clone(s.left), ".1"
+		for i := range cut.Inherited {
+			if cut.Inherited[i].Record = nil; !s.listed {
+				cut.Inherited[i].Evidence = nil
+			}
+		}
 	}
 	verdicts, orders := s.Solver.Step(cut)
-	if i := slices.IndexFunc(verdicts, func(v verdict.Verdict) bool { return v.State == verdict.Named }); i >= 0 && now < s.at {
-		s.left = verdicts[i]
-		s.left.ID = "old"
-	}
-	if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.ID == "old" && isCleared(v) }) {
-		s.clearedAt = cmp.Or(s.clearedAt, now)
-	}
+	s.left = verdicts
 	return verdicts, orders
 }
 
@@ -49,16 +41,16 @@ func (s *successor) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 // Agents restart as it is inherited.
 func inheritDeadFlows(t *testing.T, later uint64, repair float64, listed bool) float64 {
 	t.Helper()
-	s := &successor{Solver: solve.New(solve.Defaults()), at: 80}
+	s := &successor{Solver: solve.New(solve.Defaults()), at: 80, listed: listed}
 	run := lab.Virtual{Solver: func() engine.Solver { return s }, Restart: restartAt(s.at)}
-	if !listed {
-		run.Inspect = func(clock.Time, *engine.Engine) { s.left.Evidence = nil }
-	}
 	d := ending{links: plain, small: true, events: []object{lossy(55, repair, "m1-n1", 1, 0.3)}, to: repair + 50, later: later}.keep(t, run)
-	if s.left.ID == "" {
+	id := d.find(79, naming("100.64.10.1"))
+	if id == "" {
 		t.Fatalf("the link was not named in time:%s", d.story)
 	}
-	return s.clearedAt
+	return float64(max(0, slices.IndexFunc(d.seconds, func(vs []verdict.Verdict) bool {
+		return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.ID == id && !v.Open() })
+	})))
 }
 
 func TestAnInheritedVerdictOnSomeDeadFlowsOutlastsARestartOfTheAgents(t *testing.T) {

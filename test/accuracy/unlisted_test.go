@@ -35,7 +35,7 @@ func TestALostVerdictTakesOnNoOtherFault(t *testing.T) {
 	run.Answered = func(a verdict.Answer) {
 		n := 0
 		for _, v := range a.Verdicts {
-			if v.State != verdict.Cleared && slices.ContainsFunc(v.Concerned(), func(p verdict.Place) bool {
+			if v.Open() && slices.ContainsFunc(v.Concerned(), func(p verdict.Place) bool {
 				return slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return l.Far == second })
 			}) {
 				n++

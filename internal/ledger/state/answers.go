@@ -96,6 +96,9 @@ func answerEntry(a, committed Solved, disputed bool) ([]byte, error) {
 	var missing, aged []int
 	for i := range verdicts {
 		v := &verdicts[i]
+		if old := before[v.ID]; old != nil && old.Record != nil && v.Record != nil && old.Record.Revised == v.Record.Revised {
+			v.Record = nil
+		}
 		if v.Evidence == nil {
 			continue
 		}

@@ -21,7 +21,7 @@ func (s *State) guarded(offered []verdict.Verdict) (kept []verdict.Verdict) {
 	for _, v := range offered {
 		old := committed[v.ID]
 		switch {
-		case v.State == verdict.Undetermined, old != nil && old.Claim() == v.Claim():
+		case v.Open() && v.State == verdict.Undetermined, old != nil && old.Standing() == v.Standing():
 		case v.State == verdict.Named:
 			unname(&v, verdict.Disputed)
 		case old == nil:
@@ -32,7 +32,7 @@ func (s *State) guarded(offered []verdict.Verdict) (kept []verdict.Verdict) {
 		kept = append(kept, v)
 	}
 	for _, old := range s.Committed.Verdicts {
-		if old.State != verdict.Cleared && !slices.ContainsFunc(offered, func(v verdict.Verdict) bool { return v.ID == old.ID }) {
+		if old.Open() && !slices.ContainsFunc(offered, func(v verdict.Verdict) bool { return v.ID == old.ID }) {
 			kept = append(kept, old)
 		}
 	}

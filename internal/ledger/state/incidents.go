@@ -23,7 +23,9 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 			closed.Watermark = v.Watermark
 			*v = closed
 		}
-		v.Migrate()
+		if v.Migrate(); v.Record == nil && v.Closed == nil && old != nil {
+			v.Record = old.Record // It is logged only when it changes.
+		}
 		if v.Evidence == nil && old != nil && (old.Claim() == v.Claim() || v.State == verdict.Cleared) {
 			v.Evidence = old.Evidence
 		}
@@ -50,12 +52,12 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 		}
 		if !same {
 			change := *v
-			change.Evidence, change.Held = nil, nil
+			change.Evidence, change.Held, change.Record = nil, nil, nil
 			s.Changes = s.remember(s.Changes, change, maxChanges)
 		}
 	}
 	for _, old := range s.Committed.Verdicts {
-		if gone[old.ID] != nil {
+		if old.Record = nil; gone[old.ID] != nil {
 			s.Past = s.remember(s.Past, old, maxPast)
 		}
 	}

@@ -37,8 +37,20 @@ func (m Map) Of(addr netip.Addr, list List) Holder {
 	return Holder{Owner: verdict.Owner{ASN: n.ASN, Name: n.Name}}
 }
 
-// Name gives a verdict the networks of the routers that it names, in place of any that it had.
+// Name fills in the networks of the routers that a verdict names, or named last.
+// An undetermined one has them itself only if it has lost its name for want of fresh proof.
 func (m Map) Name(v *verdict.Verdict, list List) {
+	if m.name(v, list); v.LastNamed == nil {
+		return
+	}
+	last := verdict.Verdict{Place: v.LastNamed.Place, Evidence: v.Evidence}
+	m.name(&last, list)
+	if v.LastNamed = (&verdict.LastNamed{Place: last.Place, ASNs: last.ASNs, At: v.LastNamed.At}); v.KeepsPlace() {
+		v.ASNs, v.Bystanders, v.Networks, v.Owners, v.Doubts = last.ASNs, last.Bystanders, last.Networks, last.Owners, last.Doubts
+	}
+}
+
+func (m Map) name(v *verdict.Verdict, list List) {
 	addrs := v.Routers
 	if len(addrs) == 0 {
 		for _, l := range v.Links {

@@ -106,7 +106,7 @@ func (d diary) staysOpen(t *testing.T, from, to int, down [2]float64) {
 		if float64(s) >= down[0] && float64(s) <= down[1] {
 			continue
 		}
-		if v := d.only(t, s); v.ID != id || v.State == verdict.Cleared {
+		if v := d.only(t, s); v.ID != id || !v.Open() {
 			t.Fatalf("at %d s %s is %s, want %s open", s, v.ID, v.State, id)
 		}
 	}
@@ -138,7 +138,7 @@ func TestOnlyProbesEndAVerdict(t *testing.T) {
 		},
 		"it is repaired while the cluster is down": {
 			day:  day{links: diamond, events: []object{branch(20, 65, 0.1)}, seconds: 130, down: [2]float64{45, 110}},
-			open: [2]int{40, 111}, end: verdict.Cleared,
+			open: [2]int{40, 111}, end: verdict.Cleared, ended: 65,
 		},
 		"heavy loss eases": {
 			day:  day{links: diamond, events: []object{branch(20, 50, 0.5), branch(50, 90, 0.05)}, seconds: 115},
@@ -184,7 +184,7 @@ func TestOnlyProbesEndAVerdict(t *testing.T) {
 	}
 }
 
-func TestAVerdictThatNothingProbesGoesUncleared(t *testing.T) {
+func TestAVerdictThatNothingProbesStaysListedAsUnconfirmed(t *testing.T) {
 	t.Parallel()
 	const unlisted = 45
 	end := unlisted + int(verdict.UnprobedFor.Seconds())
@@ -192,14 +192,12 @@ func TestAVerdictThatNothingProbesGoesUncleared(t *testing.T) {
 		links: "in-out s1-in s2-in out-d1 out-d2", events: []object{between(20, 1e4, loss("out-d2", "out", 0.3))},
 		rate: 60, seconds: float64(end + 60), unlist: "d2", unlistAt: unlisted,
 	}.run(t)
-	answers.staysOpen(t, unlisted, end, [2]float64{})
-	if reason := answers.only(t, end).ReasonCode; reason != verdict.Unprobed {
-		t.Errorf("the reason is %q", reason)
+	answers.staysOpen(t, unlisted, end+60, [2]float64{})
+	if v := answers.only(t, end); v.ReasonCode != verdict.Unprobed || v.Unconfirmed {
+		t.Errorf("after 10 minutes the reason is %q, and unconfirmed is %v", v.ReasonCode, v.Unconfirmed)
 	}
-	for s, verdicts := range answers {
-		if len(verdicts) > 0 && (verdicts[0].State == verdict.Cleared || s == len(answers)-1) {
-			t.Fatalf("at %d s it is %s", s, verdicts[0].State)
-		}
+	if v := answers.only(t, end+60); v.ReasonCode != verdict.Unprobed || !v.Unconfirmed {
+		t.Errorf("a minute later the reason is %q, and unconfirmed is %v", v.ReasonCode, v.Unconfirmed)
 	}
 }
 

@@ -13,14 +13,14 @@ import (
 	solving "hopscope/internal/solve"
 )
 
-// An heir is a solver that is asked at every cut about a verdict of an earlier engine.
+// An heir is a solver that starts with a verdict of an earlier engine.
 type heir struct {
 	*solving.Solver
 	left verdict.Verdict
 }
 
 func (h heir) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
-	cut.Inherited = []verdict.Verdict{h.left}
+	cut.Afresh, cut.Inherited = h.Now == 0, []verdict.Verdict{h.left}
 	return h.Solver.Step(cut)
 }
 
@@ -34,7 +34,7 @@ func clearedAt(t *testing.T, left verdict.Verdict, events ...object) int {
 		solver: func() engine.Solver { return heir{solving.New(solving.Defaults()), left} },
 	}.run(t)
 	return slices.IndexFunc(answers, func(all []verdict.Verdict) bool {
-		return slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.ID == "old" })
+		return slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.ID == "old" && !v.Open() })
 	})
 }
 

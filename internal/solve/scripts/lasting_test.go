@@ -22,7 +22,9 @@ func remeasured(t *testing.T, left verdict.Verdict, events ...object) bool {
 		links: diamond, events: events, seconds: 90,
 		solver: func() engine.Solver { return heir{solving.New(solving.Defaults()), left} },
 	}.run(t)
-	return slices.ContainsFunc(slices.Concat(answers...), func(v verdict.Verdict) bool { return v.ID == "old" && v.State != verdict.Cleared && v.Measured != 0 })
+	return slices.ContainsFunc(slices.Concat(answers...), func(v verdict.Verdict) bool {
+		return v.ID == "old" && v.State != verdict.Cleared && second(v.Measured) > 10
+	})
 }
 
 // A lighter loss is soon found anew, and then needs no new date.

@@ -7,15 +7,17 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
-// A worry is harm that a trial saw and could not place. It lasts while the gauges that rang for it stay up.
-type worry struct {
+// A harm is what a trial saw and could not place.
+type harm struct {
 	Symptom symptom
 	Trial   seam.TrialID
-	// Tried ends with the suspect whose flows were seen to suffer.
+	// Place is the suspect whose flows were seen to suffer, and Tried lists all that the trial had.
+	Place  place
 	Tried  []place
 	Reason verdict.ReasonCode
 	// AtLast is shown in place of the reason mayBeEnds, if it is set.
@@ -44,9 +46,8 @@ type worry struct {
 	Traced     bool
 	Candidates []verdict.Place
 	Began      period
-	Seen       clock.Time
-	// Curbed is set once its place is taken for a limit on a guess. It is when the flows last suffered in spite of that.
-	Curbed clock.Time
+	// First is when its trial first gave it, and Seen when its flows last suffered.
+	First, Seen clock.Time
 	// Rate is what it adds to the flows that suffer.
 	Rate   float64
 	Excess time.Duration
@@ -59,12 +60,16 @@ type worry struct {
 	Sites    []string
 	Prefixes []netip.Prefix
 	Evidence *verdict.Evidence
-	Incident int
-	// Harm is what a vigil would test, and Rang when its gauges last had a bad probe while they rang.
-	Harm harm
-	Rang clock.Time
-	// Rhythm is its trial's.
-	Rhythm rhythm
+	// Adrift is set if its flows end at a router, whose address Place then is.
+	Adrift bool
+	// Only is the kind of packet that alone was shown to suffer, if any.
+	Only evidence.Kind
+	// News is set if its flows were seen well before it, and Bursts if it has paused and come back.
+	News, Bursts bool
+	// BesideFault is set if it began with a placed fault, and may be the replies that cross that.
+	BesideFault bool
+	// UnlikeALimit is set if its loss was shown to be a fault's, or has not followed the load in a fair test.
+	UnlikeALimit bool
 }
 
 const (
@@ -72,16 +77,20 @@ const (
 	slightLoss   = 0.01
 	slightDetour = 20 * time.Millisecond
 	undosedFor   = 15 * time.Second
-	// A worry that no trial has got back to for so long is left to a vigil.
-	worryFor = 5 * time.Minute
+	// A harm is forgotten once no trial has got back to it for so long. Its witnesses stay.
+	harmFor = 5 * time.Minute
+	// A harm that was seen within settled goes on, for all that late reports show.
+	settled = 3 * time.Second
+	// fairSwings is how many changes of load a limit takes to show itself.
+	fairSwings = 6
 )
 
-func (v *view) worryOf() *worry {
+func (v *view) harmOf() *harm {
 	sufferers := v.hurt(v.panel)
-	w := &worry{
+	w := &harm{
 		Symptom: v.Symptom, Trial: v.ID, Tried: v.Tried, Reason: v.why, AtLast: v.atLast, Outward: v.bearing.outward() >= v.Witness, Rerouted: v.rerouted(),
 		WayBack: v.fitsNoWayOut(), Even: isEven(v.cell), Whole: v.sum.evenness() >= v.Witness, Sure: v.bearing.outward() >= v.Outward,
-		Began: v.date(sufferers), Seen: v.Heard, Rate: v.p, Excess: v.Excess, Reach: reachOf(sufferers), Incident: v.Incident, Stranded: v.stranded(), Rhythm: v.Rhythm,
+		Began: v.date(sufferers), First: v.now, Seen: v.lastHurt(), Rate: v.p, Excess: v.Excess, Reach: reachOf(sufferers), Stranded: v.stranded(), Place: v.Suspect, Only: v.shownKind(), Bursts: v.recurs || v.Surged,
 	}
 	w.Spares = len(keep(v.panel, func(x *witness) bool {
 		return x.gain[v.cell%len(rates)] < -v.Bracket && !x.Flow.Peer && slices.Contains(w.Reach.Prefixes, x.Flow.Prefix)
@@ -117,10 +126,8 @@ func (v *view) worryOf() *worry {
 	for _, x := range sufferers {
 		before.add(x.Before, 1)
 	}
-	w.Harm = harm{
-		Symptom: v.Symptom, Place: v.Suspect, Flows: w.Sufferers, Rate: v.p, Calm: calmOf(before, v.base, v.p), Excess: v.Excess,
-		Onset: v.Onset, Even: w.Even, Bursts: v.recurs || v.Rhythm.Surged, News: v.wereWell(before), Recorded: !v.Live, Usual: v.Symptom == delay && v.p < rises[delay][0], Size: v.p * min(1, w.Reach.Share),
-	}
+	w.News = v.wereWell(before)
+	w.UnlikeALimit = v.Dosed || v.Unloaded && !v.Chronic && len(v.Swing.Doubted) == 0 && len(v.Swing.Turns) >= fairSwings
 	if v.endsAt.IsValid() {
 		v.strand(w)
 	}
@@ -142,7 +149,7 @@ func (v *view) carried() (share float64) {
 	return share
 }
 
-// candidates is only for a worry that will be shown, since they cost much to describe.
+// candidates is only for a harm that will be shown, since they cost much to describe.
 func (v *view) candidates(open []*rival) (places []verdict.Place) {
 	for _, r := range open {
 		if r.Kind == router || len(places) == maxOpen {
@@ -213,16 +220,6 @@ func (t *trial) masked() bool {
 	return t.Finding.Undosed && t.Finding.Rate > 0.9 && t.Suspect.Kind == target && t.Masks != nil
 }
 
-// asWorry gives a finding that only says at which end some harm may be. Several such, and other worries, are often one fault.
-func (s *Solver) asWorry(t *trial) *worry {
-	f, stranded := &t.Finding, t.stranded()
-	return &worry{
-		Symptom: t.Symptom, Trial: t.ID, Tried: f.Holds, Reason: cmp.Or(f.Doubt, mayBeLimit), Candidates: []verdict.Place{f.Place}, Began: t.Began, Seen: f.Measured,
-		Rate: f.Rate, Excess: t.Excess, Reach: s.reach(t), Evidence: f.Evidence, Incident: t.Incident, Harm: harmOf(t),
-		Stranded: stranded, Outward: stranded, Even: stranded, Rhythm: t.Rhythm,
-	}
-}
-
 // stranded reports whether most of the flows that lose every probe have moved, and no longer reach their targets.
 func (t *trial) stranded() bool {
 	dead, moved := 0, 0
@@ -246,19 +243,19 @@ func withPlace(places []verdict.Place, p verdict.Place) []verdict.Place {
 
 // note lists the ends of flows that suffer inside the network. One such flow could be chance.
 // Flows between agents are left out: their ways back are traced.
-func (w *worry) note(inside []*witness) {
+func (w *harm) note(inside []*witness) {
 	if inside = keep(inside, func(x *witness) bool { return !x.Flow.Peer }); len(inside) >= 3 {
 		r := reachOf(inside)
 		w.Sites, w.Prefixes = r.Sites, r.Prefixes
 	}
 }
 
-// sumApart adds up the traffic of worries that share no flows. Two may as well be the same flows, at two links of their paths.
-func (s *Solver) sumApart(worries []*worry) (share float64) {
-	meets := func(a, b *worry) bool { return s.across(a.Sufferers, b.Tried[len(b.Tried)-1]) > 0 }
-	var added []*worry
-	for _, w := range worries {
-		if w.Own > 0 && !slices.ContainsFunc(added, func(o *worry) bool { return meets(w, o) || meets(o, w) }) {
+// sumApart adds up the traffic of harms that share no flows. Two may as well be the same flows, at two links of their paths.
+func (s *Solver) sumApart(harms []*harm) (share float64) {
+	meets := func(a, b *harm) bool { return s.across(a.Sufferers, b.Place) > 0 }
+	var added []*harm
+	for _, w := range harms {
+		if w.Own > 0 && !slices.ContainsFunc(added, func(o *harm) bool { return meets(w, o) || meets(o, w) }) {
 			added, share = append(added, w), share+w.Own
 		}
 	}
@@ -281,16 +278,19 @@ func (s *Solver) mostlyAcross(flows []*seam.Flow, p place) bool {
 }
 
 // suspects returns the links of its candidates.
-func (w *worry) suspects() []verdict.Link { return linksOf(w.Candidates) }
+func (w *harm) suspects() []verdict.Link { return linksOf(w.Candidates) }
 
 // wide reports whether it is more than one host's trouble. That would spare none of the host's flows.
-func (w *worry) wide() bool { return len(w.Reach.Prefixes) > 1 || w.Spares }
+func (w *harm) wide() bool { return len(w.Reach.Prefixes) > 1 || w.Spares }
 
 // background reports whether it is no news: a sick agent, the loss that some hosts always have, or a way that is a little longer.
-func (w *worry) background() bool {
+func (w *harm) background(now clock.Time) bool {
 	// Firewalls and NAT often cut flows between agents.
 	peers := len(w.Sufferers) > 0 && !slices.ContainsFunc(w.Sufferers, func(f *seam.Flow) bool { return !f.Peer })
 	if w.OneAgent && w.Reason == mayBeEnds || peers && (w.Began.From == 0 || w.Rate > 0.9) {
+		return true
+	}
+	if w.Rerouted && w.Symptom == delay && !w.Outward && now.Sub(w.Began.At) > history {
 		return true
 	}
 	if w.Symptom == delay {
@@ -300,107 +300,81 @@ func (w *worry) background() bool {
 	return w.Began.From == 0 && !w.Stranded && (w.Rate < slightLoss || w.Reason == mayBeEnds || !inside && w.Rate < 10*slightLoss)
 }
 
-func (w *worry) about(places []place) bool {
+func (w *harm) about(places []place) bool {
 	return slices.ContainsFunc(w.Tried, func(p place) bool { return slices.Contains(places, p) })
 }
 
-// fret replaces what was known of a trial's places with what it has found.
-func (s *Solver) fret(t *trial) {
-	s.Worries = slices.DeleteFunc(s.Worries, func(old *worry) bool {
-		// The places that a trial has moved on from say nothing of harm that was seen at another.
-		if old.Symptom != t.Symptom || old.Trial != t.ID && old.Tried[len(old.Tried)-1] != t.Suspect && !s.covers(t, old) {
-			return false
-		}
-		switch w := t.worry; {
-		case w != nil && (w.Began.meets(old.Began) || w.Symptom == delay || old.Trial == t.ID && !w.Outward):
-			// A few flows' past may be calm by chance, so a trial keeps its first date for harm that has no place.
-			w.Began, w.Rerouted, w.Incident = old.Began, w.Rerouted || old.Rerouted, cmp.Or(old.Incident, w.Incident)
-			// Fewer flows show less of their past. But the target that a trial ends up at may always have been lossy.
-			w.Harm.News = w.Harm.News || old.Harm.News && old.Trial == t.ID && !t.Suspect.isEnd()
-			w.keepShape(old)
-			w.Echo = old.Echo && !w.Sure && old.Trial == t.ID
-			// A trial that moves on starts its tests afresh, but what they have shown of the harm holds.
-			if w.WayBack = w.WayBack || old.WayBack && !w.Outward && !w.Even; len(w.Prefixes) == 0 && w.WayBack {
-				w.Sites, w.Prefixes = old.Sites, old.Prefixes
-			}
-		case t.foundSickAgent() && old.shared():
-			// What several agents saw is left to a vigil.
-		case t.Finding.placed():
-			t.Incident, t.Extent = cmp.Or(t.Incident, old.Incident), max(t.Extent, old.Reach.Share)
-			if !t.Finding.Quiet || t.Symptom == delay || !t.Live || t.foundSickAgent() {
-				s.absorb(old)
-			}
-		case t.end == atLimit && !t.Swing.Shown:
-			old.Reason, old.Curbed = mayBeLimit, s.Now
-			return false
-		case t.end == atLimit:
-			s.absorb(old)
-		}
-		return true
-	})
-	if w := t.worry; w != nil {
-		if w.Incident == 0 && t.relapsed() {
-			s.revive(w)
-		}
-		s.Worries, t.worry = append(s.Worries, w), nil
+// harmOf gives a finding that only says at which end some harm may be. Several such, and other harms, are often one fault.
+func (s *Solver) harmOf(t *trial) *harm {
+	f, stranded := &t.Finding, t.stranded()
+	return &harm{
+		Symptom: t.Symptom, Trial: t.ID, Place: t.Suspect, Tried: f.Holds, Reason: cmp.Or(f.Doubt, mayBeLimit), Candidates: []verdict.Place{f.Place},
+		Began: t.Began, First: s.Now, Seen: f.Measured, Rate: f.Rate, Excess: t.Excess, Reach: s.reach(t), Evidence: f.Evidence,
+		Stranded: stranded, Outward: stranded, Even: stranded, News: true, Only: t.shownKind(), Bursts: f.Bursts,
 	}
 }
 
-// covers reports whether a trial has found a whole site or area that holds most of a worry's flows. It then says the same, under the same id.
-func (s *Solver) covers(t *trial, w *worry) bool {
-	return t.Finding.vague() && s.mostlyAcross(w.Sufferers, t.Finding.Holds[0])
+// group names the harm's witnesses.
+func (w *harm) group() uint32 { return groupOf(w.Place) }
+
+// mayBeDetour reports whether a delay may be how its flows are from now on.
+func (w *harm) mayBeDetour() bool {
+	return w.Symptom == delay && w.Rerouted && (!w.Outward || w.Excess < 2*slightDetour)
 }
 
-// absorb notes that a worry has gone for another reason than that its flows are well. What has had a place is left to its vigil.
-func (s *Solver) absorb(w *worry) {
-	if in := s.incident(w.Incident); in != nil && !in.placed() {
-		in.Absorbed = s.Now
+// follow keeps what an earlier look has shown of the same harm. A trial that moves on starts its tests afresh.
+func (w *harm) follow(old *harm) {
+	own := old.Trial == w.Trial
+	if own {
+		w.First = old.First
+	}
+	// A few flows' past may be calm by chance, so a trial keeps its first date for harm that has no place.
+	if !w.Began.meets(old.Began) && w.Symptom != delay && (!own || w.Outward) {
+		return
+	}
+	w.Began, w.Rerouted, w.Echo = old.Began, w.Rerouted || old.Rerouted, old.Echo && !w.Sure && own
+	// Fewer flows show less of their past. But the target that a trial ends up at may always have been lossy.
+	w.News = w.News || old.News && own && !w.Place.isEnd()
+	w.Whole, w.Partial = w.Whole || old.Whole && w.Even && old.Place == w.Place, max(w.Partial, old.Partial)
+	if w.WayBack = w.WayBack || old.WayBack && !w.Outward && !w.Even; len(w.Prefixes) == 0 && w.WayBack {
+		w.Sites, w.Prefixes = old.Sites, old.Prefixes
 	}
 }
 
-// easing adds an alarm for each verdict's worry whose gauge leans to a repair, but has too few probes to prove one.
-func (s *Solver) easing(alarms []alarm) []alarm {
-	for _, w := range s.Worries {
-		g := s.Gauges.nearest(w.Tried[0])
-		if w.Incident == 0 || g == nil || s.Now.Sub(w.Seen) < s.params.Patience {
-			continue
+// nominateFor puts the panel forward as witnesses of a harm. It may lie anywhere on their paths, unless only hosts are suspected.
+func (v *view) nominateFor(w *harm) {
+	var on []crossing
+	for _, x := range v.panel {
+		at := stretch{0, len(x.Flow.Hops) + 1}
+		switch {
+		case w.Adrift:
+			// Any flow across the router would pass for proof of a repair, so only its own count.
+			if at.to = v.stop(x); !x.dead() || at.to == 0 || x.path[at.to].Kin != v.endsAt {
+				continue
+			}
+			at.from = at.to
+		case v.Suspect.Kind > stub && w.suspects() == nil:
+			at = stretch{}
+		case !x.Flow.Reached:
+			at.to--
 		}
-		if m := &g.Meters[w.Symptom]; m.raised() && m.Well >= s.params.Bracket && len(m.Witnesses) > 0 {
-			base := m.base(w.Symptom, s.Gauges.background())
-			alarms = append(alarms, alarm{symptom: w.Symptom, place: g.Place, witnesses: m.Witnesses, urgency: -1, rise: m.Level, base: base, onset: m.onset(), meter: m})
-		}
+		on = append(on, crossing{witness: x, within: at})
 	}
-	return alarms
+	v.nominate(on, w.Even || w.Adrift)
 }
 
-// calm drops the worries that a finding has come to explain, and those whose gauges are quiet. That is no proof: gauges count the probes that they expect.
-func (s *Solver) calm() {
-	sick := s.sickAgents()
-	s.Worries = slices.DeleteFunc(s.Worries, func(w *worry) bool {
-		explained := 0
-		for _, f := range w.Sufferers {
-			if s.explained(w.Symptom, f, nil) && (!w.shared() || !slices.Contains(sick, f.Tuple.Src)) {
-				explained++
-			}
+// wereWell reports whether flows are known to have been well before their loss.
+func (v *view) wereWell(before count) bool {
+	return v.Symptom == loss && v.Live && before.versus(v.base, v.over(0.7*v.p)) >= v.Margin
+}
+
+// lastHurt returns when the panel last suffered. Its counts hold a harm for long after that.
+func (v *view) lastHurt() clock.Time {
+	sum, most, last := 0.0, v.Witness, v.Heard
+	for _, m := range slices.Backward(v.course) {
+		if sum += m.all.versus(v.base, v.over(v.p*shares[v.cell/len(rates)]/2)); sum > most {
+			most, last = sum, slotTime(m.at)
 		}
-		if 2*explained > len(w.Sufferers) {
-			if !s.hushed(&w.Harm, w.Sufferers) {
-				s.absorb(w)
-			}
-			return true
-		}
-		ringing := false
-		for _, p := range w.Tried {
-			if g := s.Gauges.nearest(p); g != nil && (g.Meters[w.Symptom].raised() || g.Meters[w.Symptom].strength() >= s.params.Alarm) {
-				if m := &g.Meters[w.Symptom]; len(m.Witnesses) > 0 && m.Well < s.params.Bracket {
-					w.Rang = max(w.Rang, m.Witnesses[len(m.Witnesses)-1].At)
-				}
-				ringing = true
-			}
-		}
-		if ringing && w.Curbed != 0 {
-			w.Curbed = s.Now // Its gauges are wiped each time that they ring.
-		}
-		return !ringing && s.Now.Sub(max(w.Seen, w.Curbed)) > s.params.Window/2 || s.Now.Sub(w.Seen) > worryFor
-	})
+	}
+	return last
 }

@@ -1,0 +1,172 @@
+package solve
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+	"hopscope/internal/solve/incident"
+)
+
+// A problem is what locating has learnt of one incident. It helps to tell later findings from it, and to word its verdict.
+// It can be lost at any time: adopt makes do with the verdict.
+type problem struct {
+	ID      string
+	Symptom symptom
+	// Began is that of its latest spell. Forward is the last time that it might have been on a way out.
+	Began   period
+	Forward clock.Time
+	// Worsened is when its witnesses last began to suffer much more, which brings new echoes.
+	Worsened clock.Time
+	// Holds, Links and Routers are those of its findings, if it has had any. InNetwork is unset when they are refuted.
+	Holds                     []place
+	Links                     []verdict.Link
+	Routers                   []netip.Addr
+	InNetwork, TwoWay, Bursts bool
+	// Firm is set once a name has stood for so long that another place must be another fault.
+	Firm bool
+	// Wide is set if it is more than one host's trouble, and News if its flows were seen well before it.
+	Wide, News bool
+	// Dosed is set once its loss has been shown to be no limit on probes.
+	Dosed bool
+	// Detour is set on a delay that may only be a longer way, and BesideReroute on one that the routes which changed as it began do not explain.
+	Detour, BesideReroute bool
+	Rate                  float64
+	Excess                time.Duration
+	// Harms are the latest from each trial that has not placed it.
+	Harms []*harm
+	// Counted holds the places of its findings, once it has had several, and Recount is when their census is due.
+	Counted []place
+	Recount clock.Time
+	Toll    toll
+	// Tried is when it last had a trial, and Retries counts those that it has called for since it was last placed.
+	Tried   clock.Time
+	Retries int
+	// Search is the order that looks for new witnesses, until Searched.
+	Search   seam.TrialID
+	Searched clock.Time
+
+	life *incident.Incident
+	// These are of this cut. Found holds the trials that have placed it, the best first, and echoes the harms that are put down to its replies.
+	found  []*trial
+	echoes []*harm
+	draws  []seam.Draw
+}
+
+var symptomNames = [symptoms]verdict.Symptom{loss: verdict.Loss, delay: verdict.Delay}
+
+func (p *problem) verdict() *verdict.Verdict { return &p.life.Verdict }
+func (p *problem) open() bool                { return p.life.Open() }
+func (p *problem) placed() bool              { return len(p.Holds) > 0 }
+func (p *problem) atHost() bool              { return p.placed() && p.Holds[0].Kind == target }
+
+// proved reports whether a trial has its place in sight.
+func (p *problem) proved() bool {
+	return slices.ContainsFunc(p.found, func(t *trial) bool { return !outOfSight(t.Finding.Doubt) })
+}
+
+// unplaced reports whether it has never had a place, or has lost it while its flows suffer.
+func (p *problem) unplaced() bool { return !p.placed() || p.verdict().ReasonCode == refuted }
+
+func (p *problem) holds(f *finding) bool {
+	return slices.ContainsFunc(f.Holds, func(o place) bool { return slices.Contains(p.Holds, o) })
+}
+
+func (p *problem) take(t *trial) {
+	f := &t.Finding
+	p.Holds, p.Links, p.Routers, p.Rate, p.Excess = f.Holds, f.Links, f.Routers, f.Rate, t.Excess
+	p.InNetwork, p.TwoWay, p.Bursts, p.Wide = f.Kind == inNetwork, f.TwoWay, f.Bursts, f.Kind == inNetwork
+	p.News, p.Dosed, p.Detour, p.Retries = true, true, false, 0
+}
+
+func (p *problem) date(began period) {
+	p.Began = began
+	p.life.Date(began.At, began.From == 0)
+}
+
+// problem returns the one with an id, unless it has been closed.
+func (s *Solver) problem(id string) *problem {
+	return first(s.Problems, func(p *problem) bool { return p.ID == id && p.life.Phase != incident.Closed })
+}
+
+func (s *Solver) newProblem(sym symptom, began period) *problem {
+	life := s.Book.Open(symptomNames[sym], s.suffix)
+	p := &problem{ID: life.Verdict.ID, Symptom: sym, Forward: s.Now, Tried: s.Now, life: life}
+	p.date(began)
+	s.Problems = append(s.Problems, p)
+	return p
+}
+
+// relapse starts another spell if the problem had cleared.
+func (s *Solver) relapse(p *problem, began period) {
+	if !p.open() {
+		p.life.Relapse(began.At, s.Now)
+		p.Began, p.Forward, p.BesideReroute = began, s.Now, false
+	}
+}
+
+// linkProblems gives each problem its incident, and drops those that are no longer listed. Both lists are in one order.
+func (s *Solver) linkProblems() {
+	lives := s.Book.Incidents
+	s.Problems = slices.DeleteFunc(s.Problems, func(p *problem) bool {
+		if len(lives) == 0 || lives[0].Verdict.ID != p.ID {
+			return true
+		}
+		p.life, p.found, p.echoes, lives = lives[0], nil, nil, lives[1:]
+		return false
+	})
+}
+
+// adopt starts again from published verdicts. No trial is kept, since shards may have dropped them all.
+func (s *Solver) adopt(verdicts []verdict.Verdict) {
+	s.Book.Adopt(verdicts, s.Now)
+	s.Trials, s.Problems = nil, nil
+	for _, life := range s.Book.Incidents {
+		v := &life.Verdict
+		p := &problem{ID: v.ID, Symptom: symptom(max(0, slices.Index(symptomNames[:], v.Symptom))), Forward: s.Now, life: life}
+		p.Began = period{v.Since.Add(-pastStep), v.Since, v.Since.Add(pastStep)}
+		p.Rate, p.Excess = cmp.Or(v.Loss, 1), time.Duration(v.AddedDelayMs*float64(time.Millisecond))
+		p.Wide, p.News, p.Detour, p.Bursts = v.Impact == nil || v.Impact.Prefixes > 1, true, v.ReasonCode == verdict.Rerouted, life.Pause > 0
+		named := v.Place
+		if v.LastNamed != nil {
+			named = v.LastNamed.Place
+		}
+		for _, l := range named.Links {
+			p.Holds = append(p.Holds, s.placeOf(l))
+		}
+		for i := 0; named.Scope == verdict.ScopeDestination && v.Record != nil && i < len(v.Record.Groups); i++ {
+			p.Holds = including(p.Holds, place{Kind: target, Far: v.Record.Groups[i].Witnesses[0].Tuple.Dst})
+		}
+		p.Links, p.Routers, p.Firm, p.Dosed = named.Links, named.Routers, p.placed(), p.placed()
+		p.InNetwork = len(p.Links) > 0 && v.ReasonCode != refuted
+		s.Problems = append(s.Problems, p)
+	}
+}
+
+// placeOf returns the place whose flows cross a link. One with no far end leads to the targets behind its router.
+func (s *Solver) placeOf(l verdict.Link) place {
+	switch near := s.atlas.router(l.Near).ID; {
+	case !l.Far.IsValid():
+		return place{Kind: stub, Near: near}
+	case !l.Near.IsValid(), l.HiddenHops == 0 && s.atlas.router(l.Far).Answers == seam.ByLinkIn:
+		return place{Kind: arrival, Far: l.Far}
+	default:
+		return place{Kind: span, Near: near, Far: l.Far}
+	}
+}
+
+func first[T any](list []*T, wanted func(*T) bool) *T {
+	if i := slices.IndexFunc(list, wanted); i >= 0 {
+		return list[i]
+	}
+	return nil
+}
+
+func distinct[T comparable](list []T, compare func(a, b T) int) []T {
+	slices.SortFunc(list, compare)
+	return slices.Compact(list)
+}
