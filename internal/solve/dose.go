@@ -67,7 +67,7 @@ func pooled(doses []dose) (sum dose) {
 // dosed reports whether the harm is known to be a fault. Until it is named, each look judges afresh. If it turns out to be a limit, the trial ends.
 func (v *view) dosed() bool {
 	switch {
-	case v.Symptom == delay || v.Suspect.Kind == site:
+	case v.Symptom == delay || v.Suspect.Kind == site || v.Live && v.vouches(v.Suspect, v.p):
 		v.Dosed = true
 	case !v.Live:
 		v.Dosed = v.Dosed && (!v.testing() || v.heldLevel()) || v.p > 0.98 || !v.grewAtOnset() && !v.outgrewCalm() && !v.alwaysFull()

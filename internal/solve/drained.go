@@ -34,7 +34,9 @@ func (v *view) leftBehind() bool {
 		return false
 	}
 	left := keep(v.others, func(w *witness) bool {
-		drawnAcross := slices.ContainsFunc(w.Calls, func(i int) bool { return i < len(v.Calls) && v.Calls[i].Purpose == forPanel && v.Calls[i].Place == v.Suspect })
+		drawnAcross := slices.ContainsFunc(w.Calls, func(i int) bool {
+			return i < len(v.Calls) && v.Calls[i].Purpose == forPanel && v.Calls[i].Place == v.Suspect
+		})
 		return drawnAcross && w.Flow.Moved && w.Flow.Since > f.At
 	})
 	stayed := keep(v.panel, func(w *witness) bool { return w.Flow.Since <= f.At })

@@ -109,7 +109,10 @@ func narrate(run *lab.Virtual) *strings.Builder {
 			now[id] = "gone"
 		}
 		for _, v := range a.Verdicts {
-			now[v.ID] = fmt.Sprint(v.State, " ", v.Symptom, " ", v.Scope, " ", v.Links, " ", v.Reason)
+			now[v.ID] = fmt.Sprint(v.State, " ", v.Symptom, " ", v.Scope, " ", v.Links, " ", v.ReasonCode, " ", v.MergedInto)
+			if v.State == verdict.Cleared {
+				now[v.ID] += fmt.Sprintf(" %.0f-%.0f", v.Since.Sub(lab.VirtualStart).Seconds(), max(0, v.Ended.Sub(lab.VirtualStart).Seconds()))
+			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(now)) {
 			if now[id] != last[id] {

@@ -7,6 +7,7 @@ import (
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
 )
 
 const (
@@ -46,6 +47,8 @@ type Cut struct {
 	Blind []api.BlindSite `json:"blind,omitempty"`
 	// Forked marks the first cut after an accepted loss.
 	Forked bool `json:"forked,omitzero"`
+	// Closed tells the solver of the verdicts that an operator has closed.
+	Closed []verdict.Verdict `json:"-"`
 }
 
 // EvidenceThrough is the time by which half of the active sites' newest evidence was measured, or 0.
@@ -111,7 +114,7 @@ func (s *State) applyCut(body []byte) Outcome {
 	}
 	s.LastCut = now
 	s.TargetsProbed = min(s.TargetsProbed, now)
-	cut := &Cut{Time: now, Results: s.Totals.Results, Fingerprint: s.Fingerprint, TargetsProbed: s.TargetsProbed, Blind: s.blindSites(now)}
+	cut := &Cut{Time: now, Results: s.Totals.Results, Fingerprint: s.Fingerprint, TargetsProbed: s.TargetsProbed, Blind: s.blindSites(now), Closed: s.closedByHand()}
 	if len(in.Rest()) > 0 {
 		history := in.Uvarint()
 		cut.Forked, s.History = s.History != 0 && s.History != history, history

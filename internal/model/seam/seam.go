@@ -28,8 +28,13 @@ type Cut struct {
 	Globals *Globals
 	// Silent lists, in order, the sites that have stopped reporting and are expected back.
 	Silent []string
-	// Inherited are the verdicts that an earlier engine left open. Step adds to its own those that it proves cleared, or has measured anew.
+	// Afresh has the solver go on from the Inherited verdicts, which were published before, in place of those that it has.
+	Afresh    bool
 	Inherited []verdict.Verdict
+	// Closed holds the ID and the closing of each verdict that an operator has lately closed.
+	Closed []verdict.Verdict
+	// Suffix ends each new id, and keeps it apart from those of earlier solvers.
+	Suffix string
 }
 
 // Globals are what no shard can work out alone. New ones replace the old, under a higher Version if Routers differ.

@@ -150,7 +150,7 @@ func (c *Config) forWebhook(alerts []Alert, now clock.Time) any {
 		}
 		if a.Verdict != nil {
 			item.Verdict = new(*a.Verdict)
-			item.Verdict.Evidence = nil
+			item.Verdict.Evidence, item.Verdict.Record = nil, nil
 		}
 		body.Alerts = append(body.Alerts, item)
 	}

@@ -36,6 +36,7 @@ var advice = map[verdict.ReasonCode]string{
 	verdict.ClosedByHand: "Nothing is left to do. If the fault is still there and traffic meets it, it gets a new verdict.",
 	verdict.Expired:      "Have the place's operator confirm a repair before traffic goes back to it.",
 	verdict.NoFault:      "Close any ticket that you opened for it.",
+	verdict.Retesting:    "Leave it a minute, and keep any ticket open. Until then take the fault to be where it was last named.",
 	verdict.Restarted:    "Check on Health that the agents that saw it are running. It is named again or cleared within a few minutes.",
 }
 

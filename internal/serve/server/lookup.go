@@ -86,7 +86,7 @@ func (v *View) Links(ctx context.Context, q api.Query) (links api.LinkPage, err 
 		}
 	}
 	for i := range links.Incidents {
-		links.Incidents[i].Evidence = nil
+		links.Incidents[i].Evidence, links.Incidents[i].Record = nil, nil
 	}
 	links.Stamp = stamp
 	links.Links, links.Page = s.Find(q)

@@ -109,7 +109,7 @@ func (v *View) standing(q api.Query, x exposed, at clock.Time) api.Standing {
 			continue
 		}
 		brief := *found
-		brief.Evidence = nil
+		brief.Evidence, brief.Record = nil, nil
 		s.Incidents = append(s.Incidents, brief)
 	}
 	// One fresh witness shows how a link is, but each site has its own way to a prefix.
