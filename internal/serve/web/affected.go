@@ -30,6 +30,6 @@ func showAffected(p *page, r *http.Request, v *server.View) error {
 		q.Prefix, q.Site = guess.Prefix, guess.Site
 	}
 	rows := v.AffectedBy(&found, q)
-	p.Template, p.Title, p.Data = "affected", "What "+found.ID+" hurt", affectedRows{found.ID, rows, newPager(r, q, rows.Page)}
+	p.Template, p.Title, p.Data = "affected", "What "+found.ID+" hurt", &affectedRows{found.ID, rows, newPager(r, q, rows.Page)}
 	return err
 }

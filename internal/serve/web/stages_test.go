@@ -1,9 +1,11 @@
 package web
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 
+	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
@@ -63,4 +65,13 @@ func TestABlindSiteSaysWhy(t *testing.T) {
 	p := &page{Network: api.Answer{Answer: verdict.Answer{SitesBehind: []string{"ams"}}, Health: api.Partial, SitesBlind: []api.BlindSite{{Site: "ams", Why: "it stalls"}}}}
 	p.listIncidents(nil, 3, nil)
 	expectTexts(t, p, map[string]bool{"The agents at ams cannot measure: it stalls.": true, "Nothing for over a minute": false})
+}
+
+func TestTheWholeListSaysHowEachRowIsKnown(t *testing.T) {
+	rows := &affectedRows{ID: "v-1"}
+	rows.Summary = affected.Summary{Sites: []string{hostile}, Prefixes: 3, Measured: 1}
+	rows.Rows = []affected.Row{{Site: hostile, Measured: true}, {Site: hostile, Prefix: netip.MustParsePrefix("10.1.0.0/24")}}
+	expectTexts(t, &page{Template: "affected", Data: rows}, map[string]bool{
+		"3 prefixes, of which 2 by the map alone; there may be more": true, "other sites": true, ">10.1.0.0/24<": true, "Its probes met": true, "The map shows": true,
+	})
 }
