@@ -25,9 +25,9 @@ type Report struct {
 	Probes, Unplaced uint64
 	// Sites are its own, each with the time of its newest evidence.
 	Sites []topo.Site
-	// Flows counts those that are being probed, and Policed those across each policed place.
-	Flows   int
-	Policed []int
+	// Flows counts those that are being probed, Idle the recorded ones that lately were, and Policed those across each policed place.
+	Flows, Idle int
+	Policed     []int
 
 	Plans planner.Return
 	// Seen is its view of the paths. It is set every few seconds, and replaces the last.
@@ -48,9 +48,9 @@ type Directive struct {
 	Solved, Retell bool
 	// Resumed is set on the first after the shards have resumed.
 	Resumed bool
-	// Flows and Policed sum those of the reports.
-	Flows   int
-	Policed []int
+	// Flows, Idle and Policed sum those of the reports.
+	Flows, Idle int
+	Policed     []int
 
 	Terms planner.Terms
 	// Resolved is set if routers have been worked out again, and Aliases lists the addresses that this has changed.

@@ -120,6 +120,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	r := &Report{Now: s.tally.Now, Results: s.Results, Probes: s.tally.Probes, Unplaced: s.tally.Unplaced, Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}
 	r.Report, s.Mirrors, s.mirrored = s.desk.Report(), nil, nil
 	r.Flows, r.Policed, r.Errands, s.desk.Errands = s.desk.Rates.Flows, s.desk.Counted, s.desk.Errands, nil
+	r.Idle = s.desk.Rates.Idle
 	for _, site := range s.topo.Sites[1:] {
 		if site.Name != "" && s.owns(site.Name) {
 			r.Sites = append(r.Sites, site)
@@ -161,6 +162,7 @@ func (s *Shard) Obey(d *Directive) {
 		}
 		s.planner.Take(&d.Terms, s.chart)
 	})
+	s.desk.Rates.FleetIdle = d.Idle
 	if s.desk.Rates.Fleet, s.desk.Crossing = d.Flows, d.Policed; d.Retell {
 		s.desk.Retell()
 	}

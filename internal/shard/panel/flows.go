@@ -62,6 +62,14 @@ func (d *Desk) share(id topo.FlowID) float32 {
 	return d.Flows[id].Share
 }
 
+// censusShare is share, out of all the flows that a census counts. The steps' shares are out of those with a rate.
+func (d *Desk) censusShare(id topo.FlowID) float32 {
+	if r := &d.Rates; d.Flows[id].Planned == 0 && !d.Tally.Flows[id].Echo {
+		return 1 / float32(max(r.Fleet+r.FleetIdle, r.Flows+r.Idle, 1))
+	}
+	return d.Flows[id].Share
+}
+
 // view describes a flow. Equal calls share one value until the next CatchUp.
 func (d *Desk) view(id topo.FlowID) *seam.Flow {
 	if v := d.views[id]; v != nil {

@@ -192,7 +192,7 @@ func (d *Desk) census(ids []topo.FlowID) *seam.Reach {
 		}
 	}
 	for _, id := range ids {
-		f, share := &d.Map.Flows[id], d.share(id)
+		f, share := &d.Map.Flows[id], d.censusShare(id)
 		reach.Flows, reach.Share, sites[d.Map.Sites[f.Site].Name] = reach.Flows+1, reach.Share+float64(share), true
 		if !d.Tally.Flows[id].Peer {
 			if !agents[f.Tuple.Dst.Addr()] {

@@ -27,6 +27,8 @@ type Rates struct {
 	Looked clock.Time
 	// Flows is how many were being probed, and Fleet how many in all shards.
 	Flows, Fleet int
+	// Idle and FleetIdle are the same for recorded flows that have no rate, and that a census still counts.
+	Idle, FleetIdle int
 	// Links runs beside the map's. Ends holds the steps that are no one link of it.
 	Links []Load
 	Ends  map[End]Load
@@ -104,6 +106,7 @@ func (d *Desk) look() []seam.Rate {
 	d.sums, r.Links = topo.Grown(d.sums, len(m.Links)), topo.Grown(r.Links, len(m.Links))
 	clear(d.sums)
 	ends, lasts, flows := make(map[End]Load, len(r.Ends)), make([]Load, len(m.Addrs)), 0
+	idle := 0
 	add := func(e End, l Load) { ends[e] = ends[e].plus(l) }
 	// Nearly all flows of an agent share their first step, which spares them a look-up each.
 	type start struct {
@@ -121,9 +124,9 @@ func (d *Desk) look() []seam.Rate {
 		d.measure(id, seconds)
 		d.backOff(id)
 		if d.Flows[id].Rate == 0 || !d.shown(id) || d.stopped(id) {
-			// A census counts a recorded flow for some minutes after its last probe, so it is still a part of the whole.
+			// A census counts a recorded flow for some minutes after its last probe, so it is a part of that whole.
 			if m.Flows[id].Recorded && d.probed(id) {
-				flows++
+				idle++
 			}
 			continue
 		}
@@ -160,7 +163,7 @@ func (d *Desk) look() []seam.Rate {
 			add(End{Near: m.Addrs[id].IP, NearAt: d.locale(topo.AddrID(id))}, load)
 		}
 	}
-	r.Looked, r.Flows = d.Tally.Now, flows
+	r.Looked, r.Flows, r.Idle = d.Tally.Now, flows, idle
 	return r.tellEnds(d.tellLinks(add), ends)
 }
 
