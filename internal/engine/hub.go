@@ -142,6 +142,7 @@ func (h *Hub) direct(reports []*shard.Report) (answer *verdict.Answer, d *shard.
 	returns := make([]*planner.Return, len(reports))
 	for i, r := range reports {
 		returns[i], d.Stirs, d.Flows = &r.Plans, append(d.Stirs, r.Stirs...), d.Flows+r.Flows
+		d.Idle += r.Idle
 		for place, flows := range r.Policed {
 			if place == len(d.Policed) {
 				d.Policed = append(d.Policed, 0)
