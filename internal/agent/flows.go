@@ -58,8 +58,6 @@ type flow struct {
 	ordered               uint64
 	// A sibling was made on an order. A blind flow maps with probes that its target ignores.
 	sibling, blind bool
-	// A pattern is never probed. It stands in the queue of siblings for one with its very fields.
-	pattern bool
 	// inferred has a bit for each TTL of the path that was never measured.
 	// unheard has one for each that was asked and has never answered.
 	// shunned has one for those of them that a later job asked in vain too.

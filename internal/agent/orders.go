@@ -187,9 +187,6 @@ func (c *Core) obey(f *flow, order plan.Order, rates map[stream]float64) {
 	if order.Rate > 0 {
 		rates[stream{f, order.TTL}] += float64(order.Rate)
 	}
-	if order.Revive.SrcPort != 0 {
-		c.orderRevival(f, order.Revive)
-	}
 	if order.Siblings > 0 {
 		c.orderSiblings(f, int(order.Siblings))
 	}

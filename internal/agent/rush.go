@@ -62,9 +62,7 @@ func (c *Core) roomForSibling(t *target, count int) bool {
 
 func (c *Core) startSibling(of *flow) {
 	f := c.newFlowLike(of)
-	if f.sibling, f.slowest = true, of.slowest; of.pattern && of.key.Src == f.key.Src && of.key.Dst == f.key.Dst {
-		f.key = of.key
-	}
+	f.sibling, f.slowest = true, of.slowest
 	if of.dead() {
 		// It has waited long enough to rule out a delay.
 		f.misses, f.diedAt = deadAfter, c.now

@@ -145,13 +145,7 @@ func (w *writer) focus(f *Focus) {
 	writeList(w, f.Extra, w.lease)
 }
 
-// A revival travels in the fields of an order for a ref that no flow has, which agents of earlier releases skip.
-const revival = math.MaxUint32
-
 func (w *writer) order(o Order) {
-	if v := o.Revive; v.SrcPort != 0 {
-		o = Order{Flow: revival, Retrace: clock.Time(v.Label)<<32 | clock.Time(o.Flow), TTL: byte(v.SrcPort >> 8), Siblings: byte(v.SrcPort)}
-	}
 	w.uint(uint64(o.Flow))
 	w.rate(o.Rate)
 	w.uint(uint64(o.Retrace))
@@ -249,9 +243,5 @@ func (r *reader) focus() *Focus {
 }
 
 func (r *reader) order() Order {
-	o := Order{Flow: evidence.Ref(r.Uvarint()), Rate: r.rate(), Retrace: clock.Time(r.Uvarint()), TTL: r.Byte(), Siblings: r.Byte()}
-	if port := uint16(o.TTL)<<8 | uint16(o.Siblings); o.Flow == revival && port != 0 {
-		return Order{Flow: evidence.Ref(o.Retrace), Revive: Variant{port, uint32(o.Retrace >> 32)}}
-	}
-	return o
+	return Order{Flow: evidence.Ref(r.Uvarint()), Rate: r.rate(), Retrace: clock.Time(r.Uvarint()), TTL: r.Byte(), Siblings: r.Byte()}
 }

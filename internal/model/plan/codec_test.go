@@ -22,7 +22,7 @@ func sample() Update {
 			Leases: []Lease{{v6, 20}},
 			Notes:  []Note{{Flow: 3, TTL: 4, Addr: v4, AnchorTTL: 2, Anchor: v6, Next: v4}, {TTL: 1, Kind: Verify, Addr: v6, Stamp: 1e18, Span: 2}},
 		},
-		Focus: &Focus{Version: 3, Restate: 77, Orders: []Order{{4, 16, 5, 1e18, 8, Variant{}}, {Flow: 7, Revive: Variant{61234, 0xfffff}}}, Extra: []Lease{{v4, 16}}},
+		Focus: &Focus{Version: 3, Restate: 77, Orders: []Order{{4, 16, 5, 1e18, 8}, {Flow: 7}}, Extra: []Lease{{v4, 16}}},
 	}
 }
 

@@ -144,12 +144,4 @@ type Order struct {
 	// Siblings asks the agent to hold at least this many traced flows to the
 	// flow's destination, on fresh ports. A new one is kept even if its trace stops short.
 	Siblings uint8 `json:"s,omitempty"`
-	// Revive asks for one such flow that an earlier start of the agent had. The order then asks for nothing else.
-	Revive Variant `json:"revive,omitzero"`
-}
-
-// Variant is what tells a flow from the others to its destination.
-type Variant struct {
-	SrcPort uint16 `json:"src_port"`
-	Label   uint32 `json:"label,omitempty"`
 }

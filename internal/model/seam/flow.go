@@ -12,9 +12,6 @@ import (
 // FlowID names a flow on every node, and is never used for another. Its top byte is its shard.
 type FlowID uint64
 
-// Unnamed is the first of the ids that no shard gives. They stand for flows that are known only by their tuples.
-const Unnamed FlowID = 255 << 56
-
 // Shard returns the shard that owns the flow.
 func (id FlowID) Shard() int { return int(id >> 56) }
 
@@ -47,8 +44,6 @@ type Flow struct {
 	// Traced is the time of its last trace, and Moved is set if it had another path before.
 	Since, Traced clock.Time
 	Moved         bool
-	// Lent is set by the solver on a revived flow that stops short, and has been given the path that it had before.
-	Lent bool
 	// Usual is its round trip in good times, or 0 if not yet known. Jitter is the mean deviation.
 	Usual, Jitter time.Duration
 }

@@ -38,7 +38,6 @@ type Order struct {
 	Probes   []Probe
 	Traces   []Trace
 	Siblings []Siblings
-	Revivals []Revival
 	// Census asks once for the Reach of the flows that cross any of these.
 	Census []Match
 	// CensusTo asks instead for that of the flows to a destination.
@@ -118,14 +117,6 @@ type Siblings struct {
 	Flow  FlowID
 	Count uint8
 	Rate  float32
-}
-
-// Revival asks the agent of a flow that has gone to hold one with the same fields. It is drawn at the next asking after that.
-type Revival struct {
-	Tag   uint32
-	Flow  FlowID
-	Agent string
-	Tuple evidence.Flow
 }
 
 // Policed is a place that forwards at most PerSecond of the fleet's probes.

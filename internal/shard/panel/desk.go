@@ -72,7 +72,6 @@ type Trial struct {
 	Probes   []Probe
 	Traces   []Trace
 	Siblings []Siblings
-	Revivals []Revival
 	// News goes into the next report.
 	News seam.Panel
 }
@@ -85,7 +84,7 @@ func (s *State) Clone() State {
 	c.Errands, c.Favours = slices.Clone(s.Errands), slices.Clone(s.Favours)
 	c.Rates.Links, c.Rates.Ends = slices.Clone(s.Rates.Links), maps.Clone(s.Rates.Ends)
 	for _, t := range s.Trials {
-		c.Trials = append(c.Trials, &Trial{t.ID, slices.Clone(t.Flows), slices.Clone(t.Probes), slices.Clone(t.Traces), slices.Clone(t.Siblings), slices.Clone(t.Revivals), t.News})
+		c.Trials = append(c.Trials, &Trial{t.ID, slices.Clone(t.Flows), slices.Clone(t.Probes), slices.Clone(t.Traces), slices.Clone(t.Siblings), t.News})
 	}
 	return c
 }

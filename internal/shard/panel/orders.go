@@ -108,9 +108,6 @@ func (d *Desk) obey(t *Trial, o *seam.Order) {
 			t.Siblings = append(t.Siblings, Siblings{id, s.Tag, d.Groups, s.Rate, d.Tally.Now, had, uint8(min(len(had)+int(s.Count), math.MaxUint8))})
 		}
 	}
-	for i := range o.Revivals {
-		d.revive(t, &o.Revivals[i])
-	}
 	if len(o.Census) > 0 {
 		t.News.Reach = d.census(d.place(o.Census).flows())
 	} else if o.CensusTo.IsValid() {
@@ -230,7 +227,6 @@ func (d *Desk) Requests() (requests []planner.Request) {
 		for _, s := range t.Siblings {
 			probes = append(probes, planner.Probe{Flow: s.Flow, Siblings: s.Total})
 		}
-		probes = d.revivals(probes, t)
 		for _, p := range t.Probes {
 			if d.Tally.Flows[p.Flow].Echo {
 				if p.Flow = d.Map.Flows[p.Flow].Mirror; p.Flow == 0 || p.TTL != 0 {

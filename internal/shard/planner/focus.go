@@ -56,9 +56,8 @@ type focus struct {
 }
 
 type orderKey struct {
-	flow   topo.FlowID
-	ttl    uint8
-	revive plan.Variant
+	flow topo.FlowID
+	ttl  uint8
 }
 
 type order struct {
@@ -171,7 +170,7 @@ func (g *grants) serve(wishes []wish, share float32) {
 
 // wish finds or makes the order for a probe, with everything but its rate.
 func (g *grants) wish(m Map, probe Probe) {
-	key := orderKey{probe.Flow, probe.TTL, probe.Revive}
+	key := orderKey{probe.Flow, probe.TTL}
 	i, ok := g.orderOf[key]
 	if !ok {
 		if i = int32(len(g.orders)); !g.addOrder(m, key) {
@@ -180,8 +179,8 @@ func (g *grants) wish(m Map, probe Probe) {
 		g.orderOf[key] = i
 	}
 	o := &g.orders[i]
-	if traces := probe.TTL == 0 && (probe.Retrace != 0 || probe.Siblings > 0 || probe.Revive.SrcPort != 0); !traces || g.purses[o.purse].admit(o) {
-		o.Retrace, o.Siblings, o.Revive = max(o.Retrace, probe.Retrace), max(o.Siblings, probe.Siblings), probe.Revive
+	if traces := probe.TTL == 0 && (probe.Retrace != 0 || probe.Siblings > 0); !traces || g.purses[o.purse].admit(o) {
+		o.Retrace, o.Siblings = max(o.Retrace, probe.Retrace), max(o.Siblings, probe.Siblings)
 	}
 	g.purses[o.purse].wanted += probe.Rate
 	g.wishes = append(g.wishes, wish{i, probe.Rate})
@@ -302,7 +301,7 @@ func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease, pins
 	extra = append(extra, g.focuses[f].leases...)
 	for _, i := range g.focuses[f].orders {
 		o := &g.orders[i]
-		if o.Rate = plan.Round(o.Rate); o.Rate > 0 || o.Retrace != 0 || o.Siblings > 0 || o.Revive.SrcPort != 0 {
+		if o.Rate = plan.Round(o.Rate); o.Rate > 0 || o.Retrace != 0 || o.Siblings > 0 {
 			orders = append(orders, o.Order)
 		}
 		if o.leased > 0 && o.end.IsValid() {

@@ -4,7 +4,6 @@ package planner
 
 import (
 	"hopscope/internal/model/clock"
-	"hopscope/internal/model/plan"
 	"hopscope/internal/shard/topo"
 )
 
@@ -27,5 +26,4 @@ type Probe struct {
 	TTL      uint8
 	Retrace  clock.Time
 	Siblings uint8
-	Revive   plan.Variant
 }
