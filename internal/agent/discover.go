@@ -5,8 +5,6 @@ import (
 
 	"hopscope/internal/agent/graph"
 	"hopscope/internal/agent/pace"
-	"hopscope/internal/model/clock"
-	"hopscope/internal/model/evidence"
 )
 
 // finder decides which new flows to trace.
@@ -15,8 +13,6 @@ type finder struct {
 	needy pace.Queue[*target]
 	// siblings holds a flow once for each sibling that it is owed.
 	siblings pace.Queue[*flow]
-	// revived holds when flows were last made on an order to revive them.
-	revived map[evidence.Flow]clock.Time
 	// cursor goes round the graph's fans, and stops once idle, the count of those
 	// passed, makes a lap. Between laps only the fans being scouted are looked at again.
 	cursor, idle int
