@@ -38,6 +38,7 @@ That takes the loss of a majority of disks, which is outside the promises.
 
 `hopscope close` is a command like a list's: it carries `Hopscope-After`, dies with its author's credential, and a repeat is confirmed without a second effect.
 Its first test failed: the answer's encoding was cached by watermark, and a close changes the answer without moving that. The cache's key now counts the open verdicts.
+Reading the new life cycle showed a race: the solver can clear a verdict just after it was closed, and the alert's summary would then have crashed the node. A closed episode now takes no later version.
 A close is not salvaged from a stray log. The id may mean another fault in the surviving history, and a verdict that stays open is the safe side.
 
 **Tests that changed.** Two expected failures are now plain tests against a real HTTP receiver. Two cases in `delivery_test.go` expected a webhook to show only the warning, and now expect the fault beside it.

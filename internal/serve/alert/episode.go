@@ -64,6 +64,9 @@ func (e *episode) takes(v *verdict.Verdict) bool {
 
 // follow takes the next version. One that is not logged among the changes has a time that moves with each answer.
 func (e *episode) follow(v *verdict.Verdict, logged bool) {
+	if e.latest != nil && e.latest.Closed != nil {
+		return // A solver that has yet to hear of a close may still clear it.
+	}
 	switch e.latest = v; {
 	case v.Closed != nil:
 		e.end(v.Closed.At, cmp.Or(closings[v.ReasonCode], outcomeUnconfirmed))

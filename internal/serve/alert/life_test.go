@@ -203,3 +203,17 @@ func TestACredentialWarnsAndThenPagesBeforeItExpires(t *testing.T) {
 		l.shows("")
 	})
 }
+
+// The solver had cleared it by the time that it heard of the command.
+func TestAVerdictThatClearsJustAfterItWasClosedStaysClosed(t *testing.T) {
+	h := newHook(newStory(t).become(verdict.Named).become(verdict.Undetermined, closed(verdict.ClosedByHand, "")).become(verdict.Cleared))
+	h.shows("resolved critical closed_by_hand")
+}
+
+func TestAWebhookGetsNoEvidenceOrRecord(t *testing.T) {
+	h := newHook(newStory(t).become(verdict.Named, hurting(0.1, 8), func(v *verdict.Verdict) { v.Record = new(verdict.Record) }))
+	h.shows("firing critical")
+	if v := h.items["/"+Fault+"/v-1"].Verdict; v.Evidence != nil || v.Record != nil {
+		t.Errorf("it gets %+v", v)
+	}
+}
