@@ -79,7 +79,7 @@ func TestOutageAndOverload(t *testing.T) {
 }
 
 const (
-	addLive  = "s.addLive(b, offset)"
+	addLive  = "s.addLive(b, offset, route, before)"
 	someCuts = "s.tally.Now/250e6%3 == 0"
 )
 
