@@ -146,7 +146,7 @@ func (t *tracker) tieUp(v *version) {
 		v.about, v.tie = covered, byName
 	case len(covered) > 0 && v.tie <= bySuspects:
 		// A sick agent gets any link suspected.
-		v.about, v.tie = append(covered, agents...), bySuspects
+		v.about, v.tie = slices.Concat(covered, agents), bySuspects
 	case len(around) > 0 && v.tie <= byTime && v.State != verdict.Named:
 		v.about, v.tie = around, byTime
 	}
