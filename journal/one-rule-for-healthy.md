@@ -37,3 +37,8 @@ Each read gathers facts, and the server sends the result as `health`. Commands a
 - **`/v1/watch`** promised a line a second, but a heartbeat of 1 s and a read of 1.25 s came in turn. A shorter heartbeat alone gives 2 s at best. A read that is still waiting now writes a refusal. Repeating the last answer would not have been linearizable. The cost is 2.5 reads a second for each watcher, where it was 1.
 
 All of these are done in the first way: fixed, with tests in `api/health_test.go`, `server/health_test.go`, `web/stages_test.go` and `test/oncall`.
+
+## A lone reader was throttled
+
+On an overloaded machine, one reader of `/v1/paths` in a calm cluster got 429. Surveys take no turn, so they were not the cause. From the code: the rest after a look lasts up to 1 s, and a reader gave up after 1.25 s, so a late timer is enough. I did not reproduce it under load.
+The first three in the queue now wait as long as it takes, and only those behind them are throttled. Test: `TestOnlyALookUpBehindAQueueIsThrottled`.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -22,6 +23,8 @@ const (
 	restFactor  = 9
 	maxRest     = time.Second
 	lookTimeout = 3 * time.Second
+	// patientLooks may wait as long as it takes: one reader's, and the two that its last look-up may have left to be retaken.
+	patientLooks = 3
 	// atlasKey is that of the one glance that asks no shard, and so needs no turn.
 	atlasKey = "atlas"
 )
@@ -31,7 +34,8 @@ const (
 type glances struct {
 	flights singleflight.Group
 	// turn is full during a look and the rest after it.
-	turn chan struct{}
+	turn    chan struct{}
+	waiting atomic.Int32
 
 	mu   sync.Mutex
 	kept map[string]glimpse
@@ -74,9 +78,7 @@ func glance[T any](ctx context.Context, v *View, key string, look func(engine.Lo
 func (g *glances) take(v *View, key string, look func(engine.Lookup) any) (seen glimpse, err error) {
 	var took time.Duration
 	if key != atlasKey {
-		select {
-		case g.turn <- struct{}{}:
-		case <-time.After(quorumTimeout):
+		if !g.awaitTurn() {
 			return seen, throttled(1, "this node has too many look-ups waiting")
 		}
 		defer func() { time.AfterFunc(min(restFactor*took, maxRest), func() { <-g.turn }) }()
@@ -88,6 +90,21 @@ func (g *glances) take(v *View, key string, look func(engine.Lookup) any) (seen 
 	took = time.Since(began)
 	g.keep(key, seen)
 	return seen, err
+}
+
+// awaitTurn gives up only behind a queue. On a busy machine, one look and the rest after it can outlast quorumTimeout.
+func (g *glances) awaitTurn() bool {
+	var impatient <-chan time.Time
+	if g.waiting.Add(1) > patientLooks {
+		impatient = time.After(quorumTimeout)
+	}
+	defer g.waiting.Add(-1)
+	select {
+	case g.turn <- struct{}{}:
+		return true
+	case <-impatient:
+		return false
+	}
 }
 
 // look is host.Look with a time limit, and a refusal for its failure.

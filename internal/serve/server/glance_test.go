@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"hopscope/internal/engine"
 )
@@ -33,5 +34,23 @@ func TestReadersShareAGlanceUntilItIsTooOld(t *testing.T) {
 	view.Time = view.Time.Add(2 * usableFor)
 	if err := read(); err == nil || looks.Load() != 1 {
 		t.Errorf("after %d looks, a glance too old to serve gave %v", looks.Load(), err)
+	}
+}
+
+func TestOnlyALookUpBehindAQueueIsThrottled(t *testing.T) {
+	t.Parallel()
+	g, served := newGlances(), make(chan bool)
+	g.turn <- struct{}{}
+	for range patientLooks + 1 {
+		go func() { served <- g.awaitTurn() }()
+	}
+	if <-served {
+		t.Fatal("a look-up took a turn that was not free")
+	}
+	time.Sleep(quorumTimeout / 4)
+	for range patientLooks {
+		if <-g.turn; !<-served {
+			t.Fatal("a look-up at the head of the queue was throttled")
+		}
 	}
 }
