@@ -15,8 +15,9 @@ const (
 	// DefaultFullShare is weighed in journal/which-flows-are-large.md.
 	DefaultFullShare = 0.33
 	// MinFullSize is the least MTU of IPv6, which tunnels take care to carry.
-	MinFullSize, MaxFullSize = 1280, 9216
-	MaxExtraKinds            = 8
+	MinFullSize   = 1280
+	MaxFullSize   = 9216
+	MaxExtraKinds = 8
 	// NoPadding is the FullShare that pads no flow.
 	NoPadding = -1
 )

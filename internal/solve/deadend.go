@@ -94,7 +94,7 @@ func (v *view) stop(w *witness) int {
 
 // findDeadEnd returns the router at which most of the panel's harm ends, if those flows may have left it by a branch that their paths do not show.
 func (v *view) findDeadEnd() (router netip.Addr) {
-	if v.Symptom != loss || !v.Live {
+	if !v.tracesMayStop() {
 		return router
 	}
 	ends, stopped := map[netip.Addr]int{}, 0
@@ -139,6 +139,11 @@ func (v *view) adrift(router netip.Addr) bool {
 	if unsure < leastAdrift || certain > unsure && ownCertain > 0 {
 		return false
 	}
+	for next, o := range outlets {
+		if o.stopped >= leastAdrift && v.mayHaveGainedABranch(router, next) {
+			return true
+		}
+	}
 	_, dark := v.branches(router)
 	return sick > 1 || dark > 0 || v.wasDeadEnd(router) || len(v.faultsOut[faultyRouter{loss, router}]) > 0 || v.mayHaveRehashed(router, outlets)
 }
@@ -174,8 +179,7 @@ func (v *view) mayHaveRehashed(router netip.Addr, outlets map[netip.Addr]outlet)
 	for i := 0; i < len(untraced) && v.mayTrace(); i++ {
 		v.trace(untraced[i], 0)
 	}
-	// With no other branch, nothing can show that the router has not gained a dead one.
-	return 4*len(untraced) > len(beside) || len(beside) == 0
+	return 4*len(untraced) > len(beside)
 }
 
 func (v *view) outlets(router netip.Addr) map[netip.Addr]outlet {

@@ -199,7 +199,8 @@ func (v *view) isLimit(all dose, outage float64, fresh, mapping bool) bool {
 	// Heavy loss may be more than a swing can move. It is then taken for a limit, and tried again once the traces have died down.
 	// Loss that struck a settled place before the trial did gets the whole test, and is shown by its end.
 	// So does what looks like an outage. The calm after it would pass for the swing's doing, and the next one settles it.
-	struck := fresh && !mapping && v.Alarmed > heavy || outage >= v.Bracket
+	// An alarm at a busier place, which the trial has since left, shows only a part of the loss.
+	struck := fresh && !mapping && (v.Alarmed > heavy || v.Tried[0] != v.Suspect) || outage >= v.Bracket
 	giveUpAt := v.Bracket
 	if fresh {
 		giveUpAt = -v.Witness // The place was well, and a limit gets no verdict. One unlucky swing must not hide a fault.

@@ -40,11 +40,11 @@ func (a *alarm) likelyKind() evidence.Kind {
 	for _, kind := range kindsOf(flows) {
 		odds := 0.0
 		for _, f := range flows {
-			if f.Peer {
-				continue
-			} else if kind.Has(&f.Tuple) {
+			switch {
+			case f.Peer:
+			case kind.Has(&f.Tuple):
 				odds += math.Log(singledOut / usual)
-			} else {
+			default:
 				odds += math.Log((1 - singledOut) / (1 - usual))
 			}
 		}
@@ -104,7 +104,7 @@ func (v *view) singledOut(kind evidence.Kind, flows []*witness) float64 {
 	}
 	cell, gain := in.best()
 	lesser := 0.0
-	for i := range len(rates) {
+	for i := range rates {
 		if 4*rates[i] <= rates[cell%len(rates)] {
 			lesser = max(lesser, out[i])
 		}

@@ -28,8 +28,6 @@ const (
 	leastBase, mostBase = 0.002, 0.008
 	// A flow's own past excuses no more loss than mostChronic, so that a black hole which returns still rings.
 	mostChronic = 0.08
-	// surelyWell is the evidence that shows a known rate to have ended.
-	surelyWell = 6
 	// keptWitnesses is how many flows a ringing gauge keeps to start a trial with.
 	keptWitnesses = 24
 )
@@ -45,8 +43,6 @@ type meter struct {
 	Elsewhere float64
 	// Level is an added rate that is no news: it was tried and not placed, or has long been there. The meter rings only above it.
 	Level float64
-	// Well is a CUSUM for the end of that rate. Level itself takes half a minute to sink.
-	Well float64
 	// Since is the onset of what was tried.
 	Since     clock.Time
 	Witnesses []seam.Harm
@@ -143,9 +139,6 @@ func (m *meter) own() count { return count{m.Lately.N, max(0, m.Lately.K-m.Elsew
 
 func (m *meter) strength() float64 { return max(m.Sums[0], m.Sums[1]) }
 
-// raised reports whether harm that is no news still goes on.
-func (m *meter) raised() bool { return m.Level > 0 && m.Well < surelyWell }
-
 // base is the meter's background, drawn towards the fleet's while it has seen little.
 func (m *meter) base(s symptom, fleet float64) float64 {
 	if s == delay {
@@ -189,7 +182,6 @@ func (m *meter) tick(s symptom, slowly float64) {
 		return
 	}
 	m.level(s, own.K > 0)
-	m.Well = min(2*surelyWell, max(0, m.Well+own.versus(base, min(base+0.7*m.Level, 0.99)))) * oneIf(m.Level > 0)
 	for i := range m.Sums {
 		if m.Sums[i] == 0 {
 			m.Began[i] = m.FirstAt

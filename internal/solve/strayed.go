@@ -13,8 +13,16 @@ import (
 
 // strayedAt returns the router at which the dead flows of a claim stop, if they may have left it by another branch.
 func (v *view) strayedAt(c *claim) netip.Addr {
-	if v.Symptom != loss || !v.Live {
+	if !v.tracesMayStop() {
 		return netip.Addr{}
+	}
+	// These do not wait for each flow to be seen dead, since a claim can be ready after one lost probe a flow.
+	dying := 4*counted(keep(v.panel, func(w *witness) bool { return w.K == w.N })).K > 3*counted(v.panel).K && v.p > 0.7
+	for ttl := max(1, c.along.from); ttl < c.along.to && dying; ttl++ {
+		router, next := c.along.path[ttl].Kin, c.along.path[ttl+1].addr
+		if v.drainedBesideDead(router, next) || v.mayHaveGainedABranch(router, next) {
+			return router
+		}
 	}
 	dead := keep(v.panel, (*witness).dead)
 	if 2*counted(dead).K <= counted(v.panel).K {
@@ -23,9 +31,6 @@ func (v *view) strayedAt(c *claim) netip.Addr {
 	traced := keep(dead, func(w *witness) bool { return v.stop(w) > 0 })
 	for ttl := max(1, c.along.from); ttl < c.along.to; ttl++ {
 		router, next := c.along.path[ttl].Kin, c.along.path[ttl+1].addr
-		if v.drainedBesideDead(router, next) {
-			return router
-		}
 		stopped := keep(traced, func(w *witness) bool { return w.path[v.stop(w)].Kin == router })
 		if len(stopped) >= leastAdrift && 2*len(stopped) > len(traced) && (v.movedUnseen(router, stopped) || v.overtaken(router, next, stopped)) {
 			return router

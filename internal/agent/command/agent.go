@@ -100,7 +100,7 @@ func (c *Agent) Run(ctx context.Context) error {
 	}
 	core := agent.NewCore(cfg, clock.Now())
 	slog.Info("agent started", "name", c.Name, "site", c.Site, "addrs", cfg.Addrs, "targets", core.Watched(), "rate", c.Rate,
-		"full_size", cfg.Kinds.FullSize, "full_share", c.FullShare, "also_probe", fmt.Sprint(c.AlsoProbe))
+		"full_size", cfg.Kinds.FullSize, "full_share", c.FullShare, "also_probe", fmt.Sprintf("%v", c.AlsoProbe))
 	if left := len(cfg.Targets) - core.Watched(); left > 0 {
 		slog.Warn("some targets are left out: they repeat, are forbidden, have no route, or are more than --rate can watch", "count", left)
 	}
