@@ -301,7 +301,7 @@ func (s *Solver) settle(closings []*closing) {
 	for _, c := range closings {
 		rest := func(g *gauge) {
 			m := &g.Meters[c.Symptom]
-			m.Since, m.Level, m.Well, m.RestUntil = m.onset(), 0, 0, s.Now.Add(time.Second)
+			m.Since, m.Level, m.RestUntil = m.onset(), 0, s.Now.Add(time.Second)
 			if c.hurt {
 				m.Level = m.rise(m.base(c.Symptom, fleet))
 			}

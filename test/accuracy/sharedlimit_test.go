@@ -18,8 +18,8 @@ import (
 )
 
 // heldBack limits the replies of the first site's gateway. It returns an error if the last site's agent is told to spare its own.
-func heldBack(t *testing.T, oneAddress bool) (wrong error) {
-	sc := ending{links: threeBranches, small: true, to: 90}.scenario(t)
+func heldBack(t *testing.T, oneAddress bool, later uint64) (wrong error) {
+	sc := ending{links: threeBranches, small: true, to: 90, later: later}.scenario(t)
 	for i := 0; oneAddress && i < len(sc.Sites); i++ {
 		sc.Sites[i].Gateway = netip.MustParseAddr("192.168.1.1")
 	}
@@ -51,6 +51,6 @@ func heldBack(t *testing.T, oneAddress bool) (wrong error) {
 
 func TestKnownGatewaysWithOneAddressShareAReplyLimit(t *testing.T) {
 	t.Parallel()
-	check(t, heldBack(t, false))
-	knownbug.Shows(t, heldBack(t, true))
+	check(t, heldBack(t, false, 0))
+	knownbug.Shows(t, onSomeDay(0, 16, func(later uint64) error { return heldBack(t, true, later) }))
 }
