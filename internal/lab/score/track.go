@@ -97,7 +97,8 @@ func (j *Judge) track(history []verdict.Line) *tracker {
 			}
 			next := version{listed[tr], read, before.about, before.tie}
 			if next.open() {
-				if !before.open() {
+				// One that was only not read for a while, and gives its last name, is still about what it named.
+				if !before.open() && (before.Verdict != nil || next.LastNamed == nil) {
 					next.about, next.tie = nil, untied
 				}
 				t.tieUp(&next)
