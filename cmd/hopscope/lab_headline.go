@@ -60,13 +60,17 @@ func (c *labHeadlineCommand) Run(ctx context.Context) error {
 	if result == nil || len(result.History.Lines) == 0 {
 		return err
 	}
-	// A run that failed at its end still took minutes, so its figures are shown before its error.
-	report := score.NewJudge(sc).Score(result.History.Lines)
+	// Scoring takes a while, so all else is shown and saved first, even of a run that failed at its end.
+	fmt.Println(sc.Name)
+	err = errors.Join(err, headline.WriteCosts(os.Stdout, sc, result), c.keepHistory(result))
+	judge := score.NewJudge(sc)
+	judge.Prepare()
+	report := judge.Score(result.History.Lines)
 	for _, problem := range report.Problems() {
 		fmt.Fprintln(os.Stderr, problem)
 	}
-	fmt.Println(sc.Name)
-	return errors.Join(err, headline.Write(os.Stdout, sc, result, report), c.keepHistory(result))
+	headline.WriteScore(os.Stdout, sc, report)
+	return err
 }
 
 func (c *labHeadlineCommand) stage() (*scenario.Scenario, error) {

@@ -52,8 +52,8 @@ func Peak(sc *scenario.Scenario) time.Duration {
 	return scenario.Seconds(max(0, peak-first))
 }
 
-// Write prints a run's figures. It returns an error if the run is spoilt, and a poor score is none.
-func Write(w io.Writer, sc *scenario.Scenario, result *lab.Result, report score.Report) error {
+// WriteScore prints how many faults were named, and how soon.
+func WriteScore(w io.Writer, sc *scenario.Scenario, report score.Report) {
 	open, hidden := split(sc, report)
 	fmt.Fprintf(w, "%-14s %7s %7s %8s %9s %6s %6s %6s\n", "", "faults", "named", "in 15 s", "one link", "p50 s", "p90 s", "p99 s")
 	writeRow(w, "all", report)
@@ -61,8 +61,11 @@ func Write(w io.Writer, sc *scenario.Scenario, result *lab.Result, report score.
 	writeRow(w, "other links", hidden)
 	s := report.Summary()
 	fmt.Fprintf(w, "claims: %d right, %d vague, %d false blame; %d false all-clears\n", s.Right, s.Vague, s.FalseBlame, s.FalseAllClear)
-	result.WriteFigures(w)
+}
 
+// WriteCosts prints what a run carried and used. It returns an error if the run is spoilt.
+func WriteCosts(w io.Writer, sc *scenario.Scenario, result *lab.Result) error {
+	result.WriteFigures(w)
 	idled := result.Fleet.Idled.Seconds() / float64(len(sc.Agents())) / max(result.Warm.Seconds, 1)
 	// A cold fleet costs twice as much. If that makes packets late, agents set their probes aside, and no fault is yet being timed.
 	timed := *result

@@ -51,7 +51,8 @@ func TestOpenLinksAreApartAndOnlyOverloadSpoils(t *testing.T) {
 		var out strings.Builder
 		result := &lab.Result{Warm: lab.Warm{Seconds: 100}}
 		spoil(&result.Fleet)
-		if err := Write(&out, network.Scenario, result, report); (err != nil) != (name != "") {
+		WriteScore(&out, network.Scenario, report)
+		if err := WriteCosts(&out, network.Scenario, result); (err != nil) != (name != "") {
 			t.Errorf("%q: %v", name, err)
 		}
 		if text := strings.Join(strings.Fields(out.String()), " "); !strings.Contains(text, "open links 1 1 0 0 16.0 16.0 16.0 other links 1 0 0 0 miss") {
