@@ -27,7 +27,7 @@ type labHeadlineCommand struct {
 	Nodes      int             `default:"5" help:"Nodes of the cluster."`
 	Workers    int             `placeholder:"N" help:"Nodes to start besides, without a vote."`
 	NodeCores  int             `default:"4" help:"Cores that each node is held to. The agents get the rest. With 0, all share."`
-	Spill      bool            `help:"Let the agents use the nodes' cores too, while the nodes leave them idle."`
+	Rate       float64         `default:"667" help:"Probes a second from each agent. Kestrel load is the default."`
 	RoundTrips []time.Duration `default:"20ms,100ms,200ms" help:"From the sites, in turn, to the nodes."`
 	Kill       int             `placeholder:"N" help:"Crash N nodes, the leader first, when the most faults are open."`
 	Skew       bool            `help:"Give the n'th site a share of 1/n of the agents."`
@@ -36,8 +36,8 @@ type labHeadlineCommand struct {
 
 func (c *labHeadlineCommand) Validate() error {
 	switch {
-	case c.Faults < 1 || c.Nodes < 1 || c.Hold <= 0:
-		return errors.New("--faults, --nodes and --hold must be above 0")
+	case c.Faults < 1 || c.Nodes < 1 || c.Hold <= 0 || c.Rate < 1:
+		return errors.New("--faults, --nodes and --rate must be at least 1, and --hold above 0")
 	case c.Gap < 0 || c.Warm < 0 || c.Workers < 0 || c.NodeCores < 0:
 		return errors.New("--gap, --warm, --workers and --node-cores must be at least 0")
 	case c.Kill < 0 || 2*c.Kill >= c.Nodes:
@@ -54,7 +54,7 @@ func (c *labHeadlineCommand) Run(ctx context.Context) error {
 	debug.FreeOSMemory()
 	slog.Info("staged", "scenario", sc.Name, "agents", len(sc.Agents()), "takes", sc.Duration())
 	result, err := lab.Live{
-		Scenario: sc, Nodes: c.Nodes, Workers: c.Workers, NodeCores: c.NodeCores, Spill: c.Spill, TLS: true, RoundTrips: c.RoundTrips,
+		Scenario: sc, Nodes: c.Nodes, Workers: c.Workers, NodeCores: c.NodeCores, TLS: true, RoundTrips: c.RoundTrips,
 		Kill: c.Kill, KillAfter: headline.Peak(sc), Log: slog.Default(),
 	}.Run(ctx)
 	if result == nil || len(result.History.Lines) == 0 {
@@ -78,7 +78,7 @@ func (c *labHeadlineCommand) stage() (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Skew {
+	if network.ProbesPerAgentPerS = c.Rate; c.Skew {
 		headline.Skew(network.Scenario)
 	}
 	err = gen.Schedule{Faults: c.Faults, GapS: c.Gap, HoldS: c.Hold}.Stage(network, gen.Options{WarmS: c.Warm, Decoys: 1})

@@ -41,8 +41,6 @@ type Live struct {
 	Nodes, Workers int
 	// NodeCores, if set, holds each node to so many cores of its own, and the agents to the rest.
 	NodeCores int
-	// Spill lets the agents use the nodes' cores too, while the nodes leave them idle.
-	Spill bool
 	// TLS gives the nodes that the run starts a secret, and so TLS.
 	TLS bool
 	// RoundTrips is as in Agents.
@@ -213,9 +211,6 @@ func (r *liveRun) startFleets(file, routers string, start clock.Time) error {
 		parts = min(parts, 1)
 	}
 	cores := proc.Cores{From: len(r.nodes) * r.NodeCores, To: runtime.NumCPU()}
-	if r.Spill {
-		cores.From, cores.WhenIdle = 0, true
-	}
 	for part := range parts {
 		name := fmt.Sprint("agents", part+1)
 		args := []string{

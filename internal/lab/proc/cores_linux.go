@@ -37,8 +37,5 @@ func (c Cores) holdThread() error {
 			}
 		}
 	}
-	if err := unix.SchedSetaffinity(0, &some); err != nil || !c.WhenIdle {
-		return err
-	}
-	return unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
+	return unix.SchedSetaffinity(0, &some)
 }

@@ -7,11 +7,7 @@ import (
 )
 
 // Cores is a range of this process's cores, counted from 0 and without To.
-type Cores struct {
-	From, To int
-	// WhenIdle lets a process use them only while no other wants to.
-	WhenIdle bool
-}
+type Cores struct{ From, To int }
 
 // CPU adds up the processor time that some processes have used so far, whether or not they have ended.
 func CPU(processes []*Process) (sum time.Duration) {
