@@ -21,5 +21,29 @@ Three scripts failed at their first seed after the agents' random stream changed
 | a name does not stand for a fault that takes over on the same flows | 4 | 6 | A router that answers once a second is claimed as a silent hop. |
 | a repair is not hidden by a later fault on the same flows | 2 | 1 | A segment with such a hop is named, or outlasts its fault. |
 
-So these are old faults, and none is fixed. For the first, the log shows no test of direction on the hold's slow probes. For the others, a hop passes for silent once it has been asked and has never answered that flow, which a limit on replies also causes.
-Listing the link from the router that other traces show before the far address would widen those claims. That was not tried.
+So these are old faults that a seed now hits. The first is not fixed: the log shows no test of direction once a finding is held. It passed at its first seed again after other changes.
+With the new life cycle the third fails on 6 seeds of 10, for another cause: the name outlasts its repair, since a later fault hurts the same flows. That is no matter of holes.
+
+## A limited router that is claimed as a silent hop
+
+A hop passes for silent once it has ignored a flow, and the claim then lists the ways that other traces show through the hole. With two limited routers in a row, hardly a trace shows both, so there is no such way.
+The map has A, B, a hole and D beside A, a hole, C and D. Or a trace did show both, and that step has faded with its flow.
+
+| option | false blames in 10 seeds of the second script | outcome |
+| --- | --- | --- |
+| As it was | 6 | |
+| Wait if a flow of the panel shows a router in the hole | 6 | The panel holds only flows with that very hole. |
+| List B-C as well | 1 | In three more runs the recount objected, as to a link that no trace shows. |
+| Wait, and ask the hole again, if the two halves interlock | 3 | |
+| Also try A's other addresses | 3 | No gain, so left out. |
+| Also wait and ask if a faded step leads through the hole | 0 | Chosen. |
+
+Seeds 5, 6 and 10 still have no name by 60 s, as before. On seed 5 a right claim also lists a link that the recount clears.
+On 58 faults of `plain`, `silent-hop` and `silent-router` (tiny, seed 8801), both versions name 27, and both make one false blame. One name became vague.
+Two real branches with a silent router each, at different hops, interlock too. A fault on one of their hidden links then stays undetermined. A router that has answered no flow at all still passes for silent.
+
+## One branch of the way back
+
+`TestNoFaultReadsAsAllClear` wants `return_path` for it, and gets `undetermined`. It does so on 8 seeds of 12 where the scripts were first run on packets, on 12 of 12 just before the new life cycle, and on 8 of 10 after it.
+In the run that was read, the harm was ripe and was put down to the way back. But every flow crosses one link on the way out, so no sibling can rule out a bad ECMP member there, and `mayBeOnWayOut` held the name back.
+The answer is true, and that guard prevents wrong names, so it was left. It needs a pair of flows with one way back.
