@@ -28,6 +28,8 @@ type claim struct {
 	awaited []place
 	// unfilled is set if its links cannot be listed yet: one of its hops is a guess, or a parallel link is in doubt.
 	unfilled bool
+	// askHoles is set if a hop that has ignored its flow may yet answer.
+	askHoles bool
 	// partial is set if its rival also stands for links from other routers, which it does not list.
 	partial bool
 }
@@ -358,6 +360,9 @@ func (v *view) addLink(c *claim, b bounds) {
 	}
 	// A fault that spares some flows may lie on a way that no trace has shown yet.
 	c.unfilled = c.unfilled || len(between) > 0 && !isEven(v.cell) && v.Live || v.mayHideRouters(link)
+	if len(between) == 0 && v.Live && v.interlocks(link) {
+		c.unfilled, c.askHoles = true, true
+	}
 	// An address stands for one link in, as a rule, so a router that other traces show right before it is what the last hole hides.
 	if far := &b.path[b.to]; link.HiddenHops > 0 && len(between) == 0 && far.oneLink() && b.to <= len(b.Flow.Hops) {
 		// If it stays a hole however often it is asked, the address stands for the whole router.

@@ -236,7 +236,7 @@ func (v *view) askHops(c *claim) {
 	turn := int(v.age()/time.Second) * 5 % len(c.ends)
 	for _, b := range append([]bounds{c.along}, c.ends[turn:min(len(c.ends), turn+5)]...) {
 		for ttl := b.from; ttl <= b.to; ttl++ {
-			if v.guessed(b.witness, ttl) {
+			if v.guessed(b.witness, ttl) || c.askHoles && b.path[ttl].hole() {
 				b.Traced &^= 1 << ttl
 				v.trace(b.witness, ttl)
 			}
