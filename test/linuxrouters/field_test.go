@@ -3,6 +3,7 @@
 package linuxrouters
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -147,8 +148,7 @@ func (f field) staysCalm(d time.Duration) {
 	})
 	var sent, lost uint64
 	for _, p := range f.sc.Prefixes {
-		var paths api.Paths
-		must(0, f.watcher.Client.Do(f.t.Context(), http.MethodGet, api.PathPaths+"?addr="+p.Target.String(), nil, &paths))
+		paths := f.pathsTo(p.Target)
 		sent, lost = sent+paths.Sent, lost+paths.Lost
 	}
 	if f.t.Logf("calm for %v: %d of %d lost", d, lost, sent); sent < 5000 || lost*1000 > sent {
@@ -156,24 +156,39 @@ func (f field) staysCalm(d time.Duration) {
 	}
 }
 
-// names requires that a link is named in time, and that no name leaves out all the links that have been harmed.
+// pathsTo waits while a busy node throttles look-ups.
+func (f field) pathsTo(target netip.Addr) (paths api.Paths) {
+	for start := time.Now(); ; time.Sleep(time.Second) {
+		err := f.watcher.Client.Do(f.t.Context(), http.MethodGet, api.PathPaths+"?addr="+target.String(), nil, &paths)
+		if err == nil {
+			return paths
+		}
+		if refusal, _ := errors.AsType[*api.Error](err); refusal == nil || refusal.Code != api.Throttled || time.Since(start) > time.Minute {
+			f.t.Fatal(err)
+		}
+	}
+}
+
+// names requires that a link is named in time, beside those that were harmed earlier and each by a verdict of its own, and that no name misses them all.
 func (f field) names(id string, limit time.Duration, earlier ...string) {
 	f.t.Helper()
-	covers := func(v verdict.Verdict, id string) bool {
-		link, _ := f.link(id)
-		return len(v.Links) <= 4 && slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return l.Far == link.BAddr || l.Far == link.BAddr6 })
-	}
 	var last verdict.Answer
-	took, named := f.await(limit, func(a verdict.Answer) (found bool) {
+	took, named := f.await(limit, func(a verdict.Answer) bool {
 		last = a
+		alone := map[string]bool{}
 		for _, v := range a.Verdicts {
-			right := covers(v, id) || slices.ContainsFunc(earlier, func(id string) bool { return covers(v, id) })
-			if v.State == verdict.Named && !right {
+			covered := slices.DeleteFunc(append([]string{id}, earlier...), func(id string) bool {
+				link, _ := f.link(id)
+				return !slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return l.Far == link.BAddr || l.Far == link.BAddr6 })
+			})
+			if v.State == verdict.Named && len(covered) == 0 {
 				f.t.Fatalf("false blame: %+v", v)
 			}
-			found = found || v.State == verdict.Named && covers(v, id)
+			if len(covered) == 1 && len(v.Links) <= 4 {
+				alone[covered[0]] = true
+			}
 		}
-		return found
+		return len(alone) == 1+len(earlier)
 	})
 	if !named {
 		f.t.Fatalf("%s is not named after %v: %+v", id, limit, last)
