@@ -142,7 +142,7 @@ func alikeInSize(p *problem, t *trial) bool {
 // the same link, router or silence that began with it.
 func (s *Solver) touches(p *problem, t *trial) bool {
 	f := &t.Finding
-	if p.Symptom != t.Symptom || !p.placed() || s.laterWayIn(p, t) {
+	if p.Symptom != t.Symptom || !p.placed() || s.laterWayIn(p, t) || s.anotherKind(p, t) {
 		return false
 	}
 	if p.holds(f) || anyPair(f.Links, p.Links, s.sameAsShown) {
@@ -153,6 +153,16 @@ func (s *Solver) touches(p *problem, t *trial) bool {
 	}
 	_, fits := s.listing(p, t)
 	return fits
+}
+
+// anotherKind reports whether a finding hurts other packets than an open problem, and far more or less, with no claim within the other.
+// Claims on two branches of a router often share a link at first, and the lighter fault would then hide the worse.
+func (s *Solver) anotherKind(p *problem, t *trial) bool {
+	inside := func(some, all []verdict.Link) bool {
+		return !slices.ContainsFunc(some, func(l verdict.Link) bool { return !anyPair([]verdict.Link{l}, all, s.atlas.sameLink) })
+	}
+	f := &t.Finding
+	return p.open() && p.verdict().Only != t.shownKind() && !alikeInSize(p, t) && !inside(f.Links, p.Links) && !inside(p.Links, f.Links)
 }
 
 // sameAsShown is sameLink where the second may come from a published verdict, whose gateways have lost their sites.
