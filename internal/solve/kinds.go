@@ -133,7 +133,7 @@ func (v *view) sortKinds() bool {
 		v.byKind = v.singledOut(k.Only, flows)
 		k.Shown = k.Shown || v.byKind >= v.Outward
 		// A first guess is dropped sooner than what was shown, and so is one that harm does not bear out.
-		idle := !k.Shown && v.testing() && v.gain >= v.Witness && v.byKind < v.Bracket && v.waited(v.Patience)
+		idle := !k.Shown && v.testing() && !v.onlyPaddingToOneHost() && v.gain >= v.Witness && v.byKind < v.Bracket && v.waited(v.Patience)
 		if v.byKind > -v.Bracket-v.Outward*oneIf(k.Shown) && !idle {
 			return false
 		}
@@ -216,8 +216,14 @@ func (v *view) refusesProbes(end *rival) (refuses, known bool) {
 		v.narrowTo(evidence.Large)
 		return false, false
 	}
-	// A host that answers nothing but UDP has no other flows.
-	others := counted(v.unlike)
-	refuses = others.versus(v.base, v.over(v.least/4)) >= v.Witness
-	return refuses, refuses || len(v.unlike) == 0 && v.waited(v.Patience) || end.drawable() != v.Suspect
+	// If small flows turn out to suffer after all, the trial widens and takes its finding back. A host that answers nothing but UDP has no others.
+	spared, waited := counted(v.unlike).versus(v.base, v.over(v.least/4)) >= v.Witness, v.waited(v.Patience)
+	refuses = spared || waited && v.Kinds.Only == evidence.Large
+	return refuses, refuses || waited && len(v.unlike) == 0 || end.drawable() != v.Suspect
+}
+
+// onlyPaddingToOneHost reports whether all flows that suffer are padded, and go to one host. They may be too few for a finding.
+func (v *view) onlyPaddingToOneHost() bool {
+	hurt := v.hurt(v.panel)
+	return len(hurt) > 0 && !slices.ContainsFunc(hurt, func(w *witness) bool { return w.Flow.Tuple.Size == 0 || w.Flow.Tuple.Dst != hurt[0].Flow.Tuple.Dst })
 }
