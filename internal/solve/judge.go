@@ -484,7 +484,7 @@ func (v *view) giveUp(open []*rival) {
 		return
 	}
 	switch {
-	case v.gain < v.enough() || !v.lasting() || w.Reach.Flows == 0:
+	case v.gain < v.enough() || !v.lasting() || w.Reach.Flows == 0, v.onlyPaddingToOneHost():
 		return
 	case v.dosed(), v.endsAt.IsValid() && v.wasDeadEnd(v.endsAt):
 	case v.Live && !v.overdue(v.now, w.Began):
