@@ -24,6 +24,13 @@ Three scripts failed at their first seed after the agents' random stream changed
 So these are old faults that a seed now hits. The first is not fixed: the log shows no test of direction once a finding is held. It passed at its first seed again after other changes.
 With the new life cycle the third fails on 6 seeds of 10, for another cause: the name outlasts its repair, since a later fault hurts the same flows. That is no matter of holes.
 
+## A name that outlasts its proof
+
+A held name was not tested for direction again. Once a fault on the way back hurt the flows across the place and their siblings alike, the evidence for the way out had fallen from 12 to about 0, and the name stood all the same.
+A held name is now reopened by the test that would have refused it: the siblings suffer, and nothing speaks for the way out. The test runs only while flows beside the suspect suffer.
+False blames fell from 6 seeds of 10 to 2 (6 and 10). Demanding evidence against the way out left 4. No other script changed its outcome at its own seed.
+The cost is that a right name is withdrawn while such a second fault hides it. That was not measured on the bench.
+
 ## A limited router that is claimed as a silent hop
 
 A hop passes for silent once it has ignored a flow, and the claim then lists the ways that other traces show through the hole. With two limited routers in a row, hardly a trace shows both, so there is no such way.
