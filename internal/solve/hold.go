@@ -87,7 +87,7 @@ func (v *view) review() {
 	}
 	all, open := v.eliminate()
 	// Another fault may hurt some of the same flows, and hide the repair of one that hurt them all.
-	if len(open) == 0 || !v.stands(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) {
+	if len(open) == 0 || !v.stands(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) || v.siblingsSufferAlike(all, open) {
 		v.Fell = 0
 		v.reopen()
 		return
