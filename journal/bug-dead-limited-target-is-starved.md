@@ -15,5 +15,7 @@ its siblings' traces run the agents 5 to 7 s into debt, and it is dismissed befo
 | What trials wanted of a limited target fades from its limit, not from their wish | 9 |
 | An alarm when three flows to one target have each lost two probes in a row | 5 or 6: starved flows get no second probe |
 | Both | 9 |
+| The shard reports a limited target that has ignored its last four probes, and that rings an alarm | 5 or 6 |
 
-None was kept. The planner already knows when a target that used to answer has gone silent, and telling the solver that is the next thing to try.
+None was kept. With the last, a trial on the target did open, at 122 s, but got 12 probes in 6 s and named nothing.
+So the alarm is only half of it. The next thing to try is to keep siblings' traces from running a limited target into debt.

@@ -15,6 +15,8 @@ The second condition is the one that is easy to miss. Without it, any window tha
 
 Two smaller ways to lose only losses went with it. The ring of probes could overwrite one that waited its 5 s, and now holds the sender back. A hop probe that a firewall refused was "not measured", and is now lost.
 
+A probe whose send takes over 3 ms is left out too, since its round trip would include the time that the agent did not run.
+
 Drops are now looked for at each step, not at each batch, and the socket's filter keeps other programs' pings out. The filter alone would have passed the reproduction, so it was also run with pings that pass the filter: named in 6 s.
 
 ## Saying so
@@ -28,7 +30,17 @@ An agent that leaves most probes out is truthful and useless. Each batch now car
 ## Where the probes go
 
 A starved run had sent 288 million probes and reported 116 million results. Every probe is now booked once, and `lab run` prints the sums.
-ACCOUNT
+With 240 agents, their routers and a node on one core for 45 s, a0bae613 sent 1,604,524 probes for 856,608 results, which is the same kind of gap. This agent sent 1,455,862 for 747,030:
+
+| what became of them | probes |
+| --- | --- |
+| Reported as probes | 268,133 |
+| Sent for traces. About 479,000 hops came of them; the rest were repeats, scouts, searches and traces not yet finished. | 992,144 |
+| Auxiliary: witnesses, soundings, challenges and tests | 173,305 |
+| Left out for stalls and drops | 11,720 |
+| Still waiting, or on flows that moved | 10,560 |
+
+I had guessed that stalls were the gap. Here they are under 1%: a starved fleet stays cold, and most of its probes go on mapping, of which half become results. That was not repeated at Kestrel size.
 
 ## Checksums
 
