@@ -41,10 +41,10 @@ func (s *Solver) publish() (verdicts []verdict.Verdict) {
 
 // describe returns what there is to say of a problem's harm, or nil.
 func (s *Solver) describe(p *problem) *incident.Finding {
-	switch named := p.placed() && (p.verdict().State == verdict.Named || p.verdict().LastNamed != nil); {
+	switch named := p.placed() && p.wasNamed(); {
 	case !p.open():
 		return nil
-	case p.proved():
+	case p.proved(), len(p.found) > 0 && p.found[0].Finding.Doubt == deadEnd && len(p.Harms) == 0:
 		return s.describeFound(p)
 	case !named && len(p.Harms) > 0:
 		return s.describeHarms(p)
@@ -131,7 +131,7 @@ func (s *Solver) describeHarms(p *problem) *incident.Finding {
 	}
 	rerouted := p.Symptom == delay && slices.ContainsFunc(p.Harms, func(h *harm) bool { return h.Rerouted })
 	p.BesideReroute = s.besideReroute(p, main)
-	p.Detour = p.Detour && !p.BesideReroute && (!main.Outward || p.Excess < 2*slightDetour)
+	p.Detour = p.Detour && !p.BesideReroute && (!main.Outward || main.Stirred && p.Excess < 2*slightDetour)
 	ripe := s.Now.Sub(p.Began.At) >= wayBackAfter && s.Now.Sub(p.Forward) >= wayBackAlone && s.Now.Sub(seen) <= wayBackAfter && p.life.Phase == incident.Hurt
 	enough := len(back.Prefixes) >= wayBackPrefixes || p.Symptom == delay && len(back.Prefixes) > 0
 	switch {

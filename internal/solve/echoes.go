@@ -187,13 +187,13 @@ func (s *Solver) coincide(in *problem, w *harm) bool {
 		return true // Its figure may be that of round trips which cross it twice.
 	}
 	// A reroute may bring replies to an old fault, and the pauses between bursts hide when harm began.
-	worsened := in.Worsened != 0 && w.Began.meets(period{in.Worsened, in.Worsened, in.Worsened})
-	return in.beganWith(w) || worsened || w.Rerouted || in.Bursts && (!w.total() || w.Bursts)
+	return in.beganWith(w) || w.Rerouted || in.Bursts && (!w.total() || w.Bursts)
 }
 
 // beganWith takes a delay of the same size for the same one, since a delay's onset is known only from a gauge.
 func (in *problem) beganWith(w *harm) bool {
-	return in.Began.meets(w.Began) || w.Symptom == delay && in.asLateAs(w.Excess)
+	again := in.Worsened != 0 && w.Began.meets(period{in.Worsened.Add(-pastStep / 2), in.Worsened, in.Worsened})
+	return in.Began.meets(w.Began) || again || w.Symptom == delay && in.asLateAs(w.Excess)
 }
 
 func (in *problem) asLateAs(excess time.Duration) bool {
@@ -238,7 +238,8 @@ func (s *Solver) isEcho(w *harm) bool {
 		// Its date is that of the echo which it has come on top of.
 		w.Began = period{w.Partial.Add(-s.params.Window / 2), w.Partial, w.Seen}
 	}
-	w.Rerouted = w.Rerouted || s.stirred(w.Began.At) || w.Symptom == delay && !w.Even && s.stirredBefore(w.Began.At)
+	w.Stirred = w.Stirred || s.stirred(w.Began.At)
+	w.Rerouted = w.Rerouted || w.Stirred || w.Symptom == delay && !w.Even && s.stirredBefore(w.Began.At)
 	causes := s.echoed(w)
 	w.Echo, w.BesideFault = len(causes) > 0 && w.Echo && !w.total() || s.passesForEcho(w, causes), len(causes) > 0 && !w.Outward
 	if w.Echo && len(causes) == 1 && w.wide() {

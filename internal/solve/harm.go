@@ -32,6 +32,8 @@ type harm struct {
 	Sure bool
 	// Rerouted is set if routes changed as it began, and Echo if it is taken for the replies that cross a placed fault.
 	Rerouted, Echo bool
+	// Stirred is set if they changed just then, and not only in the minutes before.
+	Stirred bool
 	// OneAgent is set if only one agent's flows suffer, and its site has others. That hurts no traffic.
 	OneAgent bool
 	// Unsteady is set if only some of each flow's replies are late, as where a balancer sprays them over ways of unequal length.
@@ -88,7 +90,7 @@ const (
 func (v *view) harmOf() *harm {
 	sufferers := v.hurt(v.panel)
 	w := &harm{
-		Symptom: v.Symptom, Trial: v.ID, Tried: v.Tried, Reason: v.why, AtLast: v.atLast, Outward: v.bearing.outward() >= v.Witness, Rerouted: v.rerouted(),
+		Symptom: v.Symptom, Trial: v.ID, Tried: v.Tried, Reason: v.why, AtLast: v.atLast, Outward: v.bearing.outward() >= v.Witness, Rerouted: v.rerouted(), Stirred: v.rerouted(),
 		WayBack: v.fitsNoWayOut(), Even: isEven(v.cell), Whole: v.sum.evenness() >= v.Witness, Sure: v.bearing.outward() >= v.Outward,
 		Began: v.date(sufferers), First: v.now, Seen: v.lastHurt(), Rate: v.p, Excess: v.Excess, Reach: reachOf(sufferers), Stranded: v.stranded(), Place: v.Suspect, Only: v.shownKind(), Bursts: v.recurs || v.Surged,
 	}
@@ -319,7 +321,7 @@ func (w *harm) group() uint32 { return groupOf(w.Place) }
 
 // mayBeDetour reports whether a delay may be how its flows are from now on.
 func (w *harm) mayBeDetour() bool {
-	return w.Symptom == delay && w.Rerouted && (!w.Outward || w.Excess < 2*slightDetour)
+	return w.Symptom == delay && w.Rerouted && (!w.Outward || w.Stirred && w.Excess < 2*slightDetour)
 }
 
 // follow keeps what an earlier look has shown of the same harm. A trial that moves on starts its tests afresh.

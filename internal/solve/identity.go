@@ -231,7 +231,7 @@ func (s *Solver) joinHarm(t *trial) {
 	own := s.problem(t.Problem)
 	for _, p := range s.Problems {
 		p.Harms = slices.DeleteFunc(p.Harms, func(old *harm) bool {
-			if old.Symptom != t.Symptom || old.Trial != t.ID && old.Place != t.Suspect {
+			if old.Symptom != t.Symptom || old.Adrift && (h == nil || !h.Adrift) || old.Trial != t.ID && old.Place != t.Suspect {
 				return false
 			}
 			switch {
@@ -302,7 +302,7 @@ func (s *Solver) shares(h *harm, p *problem) bool {
 	switch {
 	case p.Symptom != h.Symptom:
 		return false
-	case p.placed() && (anyPair(h.suspects(), p.Links, s.alike) || h.about(p.Holds)), !p.placed() && p.life.Has(h.group()):
+	case p.placed() && (anyPair(h.suspects(), p.Links, s.alike) || h.about(p.Holds) || s.endsAtPlace(h, p)), !p.placed() && p.life.Has(h.group()):
 		return true
 	}
 	return (!p.verdict().OutOfSight() || p.placed()) && p.life.Mostly(func(f *seam.Flow) bool { return s.acrossAny(f, []place{h.Place}) })
@@ -336,10 +336,15 @@ func (p *problem) mayBeFirstSignOf(h *harm) bool {
 
 // outgrows reports whether a harm is a later fault than the placed problem, on flows that mostly avoid its place.
 func (s *Solver) outgrows(h *harm, p *problem) bool {
-	if !p.placed() || !p.open() || p.beganWith(h) && p.couldCause(h.Rate, h.Excess) || h.Adrift && anyPair(h.suspects(), p.Links, s.alike) {
+	if !p.placed() || !p.open() || p.beganWith(h) && p.couldCause(h.Rate, h.Excess) || s.endsAtPlace(h, p) {
 		return false
 	}
 	return p.atHost() && len(h.Reach.Prefixes) > 1 || len(h.Sufferers) > 0 && !slices.ContainsFunc(p.Holds, func(o place) bool { return s.mostlyAcross(h.Sufferers, o) })
+}
+
+// endsAtPlace reports whether a harm's flows end at a router from which a problem's links lead on.
+func (s *Solver) endsAtPlace(h *harm, p *problem) bool {
+	return h.Adrift && (anyPair(h.suspects(), p.Links, s.alike) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return s.kin(l.Near, h.Place.Far) }))
 }
 
 // apart reports whether a harm and others that came before it each suffer on a way out of their own.
@@ -355,7 +360,7 @@ func (s *Solver) reconsider(p *problem) {
 	p.Harms = nil
 	for _, h := range harms {
 		switch by, explained := s.explanation(p, h.Sufferers); {
-		case p.life.Phase == incident.Hurt && p.life.Recovered(h.group()), s.Now.Sub(h.Seen) > harmFor:
+		case p.life.Phase == incident.Hurt && p.life.Recovered(h.group()), s.Now.Sub(h.Seen) > harmFor && !h.Adrift:
 		case explained:
 			s.release(p, h.group(), by)
 		case s.isEcho(h):
@@ -373,7 +378,7 @@ func (s *Solver) reconsider(p *problem) {
 	if left := p.life.Keep(func(_ uint32, placed bool, flows []*seam.Flow) bool {
 		o, explained := s.explanation(p, flows)
 		elsewhere = elsewhere || explained && o != nil && o != p
-		if explained = explained && !placed && o != p; explained {
+		if explained = explained && (!placed || p.atHost() && !p.wasNamed() && o != nil && p.Began.meets(o.Began)) && o != p; explained {
 			by = cmp.Or(by, o)
 		}
 		return !explained

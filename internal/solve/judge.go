@@ -358,6 +358,9 @@ func (v *view) convict(all, open []*rival) {
 		v.why = deadEnd
 		return
 	}
+	if v.why = deadEnd; v.p > 0.9 && !isEven(v.cell) && v.feedsDeadLink(c.along.path[c.along.from].addr) {
+		return
+	}
 	v.askHops(&c)
 	b := v.direction(&c, all, open)
 	v.bearing, v.Leaning = b, b.outward() >= v.Witness

@@ -45,7 +45,7 @@ func (v *view) diedUnseen(end *rival) bool {
 		}
 	}
 	excused := (masked.N > 0 || v.maskedWithNoPast(end)) && seen.K <= heavy*seen.N
-	return v.Live && counted(v.panel).rate() == 1 && (excused || v.wasWitness(end.Far) || v.wellBeforeOutage(end))
+	return v.Live && counted(v.panel).rate() == 1 && (excused || v.wellBeforeOutage(end))
 }
 
 // maskedWithNoPast reports whether none of a target's flows has a past, and its loss began under a fault on their way.

@@ -71,6 +71,12 @@ func (s *Solver) masks(a *alarm) (masks []cure) {
 		for _, h := range in.Harms {
 			places = including(places, h.Place)
 		}
+		for _, h := range a.witnesses {
+			// A host whose flows are its witnesses was not always lossy.
+			if host := h.Flow.Tuple.Dst; in.Symptom == loss && in.Wide && in.News && h.Lost == h.Sent && in.life.Watches(host) {
+				masks = append(masks, cure{seam.Draw{Dest: host}, in.Began.At.Add(-pastStep), s.Now})
+			}
+		}
 		for _, p := range places {
 			if d := s.atlas.selector(p); in.Symptom == loss && in.Wide && p.Kind <= stub && a.crosses(d) {
 				masks = append(masks, cure{d, in.Began.At.Add(-pastStep), cmp.Or(in.verdict().Ended, s.Now)})
@@ -82,7 +88,7 @@ func (s *Solver) masks(a *alarm) (masks []cure) {
 
 // remask looks again for the masks of a trial that has just moved to a target. Other flows may have rung its alarm.
 func (s *Solver) remask(t *trial) {
-	if t.Masks != nil || t.Symptom != loss || t.Suspect.Kind != target || t.Aimed != s.Now {
+	if t.Symptom != loss || t.Suspect.Kind != target || t.Aimed != s.Now {
 		return
 	}
 	var a alarm
@@ -91,7 +97,7 @@ func (s *Solver) remask(t *trial) {
 			a.witnesses = append(a.witnesses, seam.Harm{Flow: m.Flow})
 		}
 	}
-	t.Masks = s.masks(&a)
+	t.Masks = append(t.Masks, s.masks(&a)...)
 }
 
 // wasFault reports whether a flow's loss at some time is put down to a fault that has ended.

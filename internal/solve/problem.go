@@ -64,9 +64,11 @@ func (p *problem) open() bool                { return p.life.Open() }
 func (p *problem) placed() bool              { return len(p.Holds) > 0 }
 func (p *problem) atHost() bool              { return p.placed() && p.Holds[0].Kind == target }
 
+func (p *problem) wasNamed() bool { return p.verdict().Scope != "" || p.verdict().LastNamed != nil }
+
 // proved reports whether a trial has its place in sight.
 func (p *problem) proved() bool {
-	return slices.ContainsFunc(p.found, func(t *trial) bool { return !outOfSight(t.Finding.Doubt) })
+	return slices.ContainsFunc(p.found, func(t *trial) bool { return !outOfSight(t.Finding.Doubt) && t.Finding.Doubt != deadEnd })
 }
 
 // unplaced reports whether it has never had a place, or has lost it while its flows suffer.

@@ -111,7 +111,7 @@ func inBlocks(n int, do func(i int)) {
 }
 
 func (s *Solver) court() *court {
-	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, wasDeadEnd: s.wasDeadEnd, wasWitness: s.wasWitness, vouches: s.vouches, logger: s.Log}
+	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, wasDeadEnd: s.wasDeadEnd, feedsDeadLink: s.feedsDeadLink, vouches: s.vouches, logger: s.Log}
 }
 
 func (s *Solver) indexFindings() {

@@ -33,11 +33,11 @@ type court struct {
 	// busy is set while so many trials run that only the promising ones are looked at in every cut.
 	busy bool
 	// echoes reports whether a named fault may be what hurts the replies of a trial's flows.
-	echoes                 func(*harm) bool
-	wasDeadEnd, wasWitness func(router netip.Addr) bool
-	vouches                func(at place, rate float64) bool
-	logger                 func(string)
-	explained              func(symptom, *seam.Flow, *trial) bool
+	echoes                    func(*harm) bool
+	wasDeadEnd, feedsDeadLink func(router netip.Addr) bool
+	vouches                   func(at place, rate float64) bool
+	logger                    func(string)
+	explained                 func(symptom, *seam.Flow, *trial) bool
 }
 
 // A view is a trial's evidence as it stands at one look.

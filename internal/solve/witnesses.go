@@ -344,11 +344,6 @@ func (s *Solver) forgetCleared(p *problem) {
 	}
 }
 
-// wasWitness reports whether a flow to a host was taken on as a witness of wider loss. It was not always lossy, then.
-func (s *Solver) wasWitness(host netip.Addr) bool {
-	return slices.ContainsFunc(s.Problems, func(p *problem) bool { return p.Symptom == loss && p.Wide && p.News && p.life.Watches(host) })
-}
-
 // vouches reports whether loss at a place is on the witnesses of a problem that was shown to be no limit, and is as large as theirs.
 // Their past holds the fault by now, so a new test would take it for a place that was always full.
 func (s *Solver) vouches(at place, rate float64) bool {
@@ -358,5 +353,14 @@ func (s *Solver) vouches(at place, rate float64) bool {
 		alike := func(to float64) bool { return rate < 1.5*to && to < 1.5*rate }
 		return p.Symptom == loss && p.Dosed && p.life.Phase == incident.Hurt && at.isEnd() == p.atHost() && (alike(size) || alike(p.Rate)) &&
 			p.life.Mostly(func(f *seam.Flow) bool { _, crosses := locate(&across, f); return crosses })
+	})
+}
+
+// feedsDeadLink reports whether the witnesses of a drained link out of a router have died again. Flows that move onto it keep their old paths.
+func (s *Solver) feedsDeadLink(router netip.Addr) bool {
+	return slices.ContainsFunc(s.Problems, func(p *problem) bool {
+		v := p.verdict()
+		return v.Loss > 0.9 && v.State != verdict.Named && p.life.Phase == incident.Hurt &&
+			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return s.kin(l.Near, router) })
 	})
 }

@@ -50,9 +50,10 @@ type Witness struct {
 	// Echo is set if the flow is the way back of one between agents.
 	Echo bool `json:"echo,omitempty"`
 	// Path is the one that it had when it was taken on. The fault lies between the TTLs From and To, or anywhere if both are 0.
-	Path Hops `json:"path"`
-	From int  `json:"from"`
-	To   int  `json:"to"`
+	Path      Hops       `json:"path"`
+	PathSince clock.Time `json:"path_since"`
+	From      int        `json:"from"`
+	To        int        `json:"to"`
 	// Suffered is set if the flow itself was shown to suffer. The others only cross the same stretch.
 	Suffered bool `json:"suffered,omitempty"`
 	// RTTMs is its round trip without the delay, and HopRTTMs that to the hop at To. Both hold while replies travel Back hops.

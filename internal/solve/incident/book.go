@@ -74,6 +74,9 @@ func (b *Book) Advance(cut *seam.Cut, world *World) {
 	gap := now.Sub(cmp.Or(b.Now, now))
 	b.Now = now
 	b.Incidents = slices.DeleteFunc(b.Incidents, func(in *Incident) bool {
+		if gap > longestCut && !in.Open() {
+			in.Entered = in.Entered.Add(gap) // Nobody could read it meanwhile, or see the fault come back.
+		}
 		return in.Phase == Cleared && now.Sub(in.Entered) > clearedFor || in.Phase == Closed && now.Sub(in.Entered) > closedFor
 	})
 	b.observe(cut, world)

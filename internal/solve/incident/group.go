@@ -272,7 +272,7 @@ func (g *group) rebase(now clock.Time) bool {
 			to = slices.Index(path, w.farHop()) + 1
 			from = max(0, to-w.To+w.From)
 		}
-		if w.Path, w.From, w.To, w.Position = path, from, to, onStretch; g.AddedMs > 0 && w.RTTMs > 0 {
+		if w.Path, w.PathSince, w.From, w.To, w.Position = path, w.Flow.Since, from, to, onStretch; g.AddedMs > 0 && w.RTTMs > 0 {
 			w.RTTMs, w.HopRTTMs, w.RoomMs, w.Back, w.Estimated = max(w.RTTMs+w.LateMs-g.AddedMs, 0.001), 0, 0, w.Flow.Back, true
 			g.Rerouted = now
 		}

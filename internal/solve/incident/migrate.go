@@ -59,7 +59,7 @@ func listedFlows(e *verdict.Evidence, links []verdict.Link, g *verdict.Group) (l
 		g.Rate, g.Share = 1, g.Rate
 	}
 	for _, f := range e.Flows {
-		w := verdict.Witness{Agent: f.Agent, Site: f.Site, Path: f.Path, Suffered: g.Share == 1 && g.Placed || f.Bad > 0}
+		w := verdict.Witness{Agent: f.Agent, Site: f.Site, Path: f.Path, PathSince: f.PathSince, Suffered: g.Share == 1 && g.Placed || f.Bad > 0}
 		w.Tuple = verdict.Tuple{Src: f.Src.Addr(), Dst: f.Dst.Addr(), SrcPort: f.Src.Port(), DstPort: f.Dst.Port()}
 		for _, proto := range []evidence.Proto{evidence.TCP, evidence.UDP, evidence.ICMP} {
 			if proto.String() == f.Proto {

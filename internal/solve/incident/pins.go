@@ -58,7 +58,7 @@ func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time
 			pin.TTL, pin.HopRate = uint8(ttl+shift), coarse(min(hopRate, world.allowed(w.Flow))/float64(len(g.Doubted)))
 		}
 		if due != 0 && traces > 0 && w.traceable() && (w.crosses() || g.Lost) && g.reports(w, now) {
-			pin.Retrace, traces = due, traces-1
+			pin.Retrace, traces = max(due, w.Flow.Since), traces-1
 		}
 		pins = append(pins, pin)
 	}

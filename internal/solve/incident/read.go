@@ -270,7 +270,7 @@ func (g *group) represented(ws []*witness) bool {
 // retraced reports whether the witnesses have been traced on their stretch since a time. A reroute ends harm too, and repairs nothing.
 func retraced(ws []*witness, since clock.Time) bool {
 	ws = keep(ws, (*witness).traceable)
-	return len(keep(ws, func(w *witness) bool { return w.Flow.Traced >= since })) >= min(tracedEnough, len(ws))
+	return len(keep(ws, func(w *witness) bool { return w.Flow.Traced >= max(since, w.Flow.Since) })) >= min(tracedEnough, len(ws))
 }
 
 // lateness returns the median delay, in ms, of the witnesses that are late.

@@ -50,7 +50,7 @@ type witness struct {
 
 func newWitness(f *seam.Flow, from, to int) *witness {
 	w := &witness{Flow: f}
-	w.Witness = verdict.Witness{Agent: f.Agent, Site: f.Site, Tuple: verdict.Tuple(f.Tuple), Echo: f.Echo, Path: pathOf(f), From: from, To: to, Back: f.Back}
+	w.Witness = verdict.Witness{Agent: f.Agent, Site: f.Site, Tuple: verdict.Tuple(f.Tuple), Echo: f.Echo, Path: pathOf(f), PathSince: f.Since, From: from, To: to, Back: f.Back}
 	return w
 }
 
@@ -101,7 +101,8 @@ func (w *witness) find(f *seam.Flow, router func(netip.Addr) seam.Router) (shift
 	alike := func(a netip.Addr, b seam.Hop) bool {
 		return !a.IsValid() || !b.Addr.IsValid() || a == seam.Plain(b.Addr)
 	}
-	if f.Tuple == evidence.Flow(w.Tuple) && slices.EqualFunc(w.Path, f.Hops, alike) {
+	// A hop that has not answered is taken to be the same, unless the flow is known to have moved.
+	if moved := f.Moved && f.Since > w.PathSince; f.Tuple == evidence.Flow(w.Tuple) && !moved && slices.EqualFunc(w.Path, f.Hops, alike) {
 		return 0, true
 	}
 	for shift := -w.From; w.From+shift <= len(f.Hops); shift++ {
@@ -176,7 +177,7 @@ func (w *witness) update(f *seam.Flow, g *group, world *World) (lost bool) {
 	lost = moved || f.Back != w.Back && min(f.Back, w.Back) > 0 || w.Estimated && w.LateMs > w.RoomMs/2 && w.room(g, world) < w.RoomMs/2
 	if lost {
 		shift, _ := w.find(f, world.Router)
-		w.Path, w.From, w.To, w.Back = pathOf(f), w.From+shift, w.To+shift, f.Back
+		w.Path, w.PathSince, w.From, w.To, w.Back = pathOf(f), f.Since, w.From+shift, w.To+shift, f.Back
 		w.loseBaseline(g, max(f.Since, f.Traced))
 	}
 	return lost
