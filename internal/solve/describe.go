@@ -67,7 +67,7 @@ func (s *Solver) describe(p *problem) *incident.Finding {
 		// A trial that has yet to finish, at the same place, speaks for neither.
 		if h.Adrift {
 			f.Reason = deadEnd
-		} else if !h.WayBack && anyPair(h.suspects(), p.Links, s.alike) || h.about(p.Holds) && p.atHost() {
+		} else if there := !h.WayBack && anyPair(h.suspects(), p.Links, s.alike) || h.about(p.Holds) && p.atHost(); there && !p.unplaced() {
 			f.Reason = verdict.Retesting
 		}
 		if f.Reason == verdict.Retesting && p.verdict().State == verdict.Named {
@@ -158,8 +158,10 @@ func (s *Solver) reasonOf(p *problem, main *harm, share float64) verdict.ReasonC
 		return verdict.MayBeEcho
 	case main.Reason == verdict.Rerouted && p.BesideReroute:
 		return onWayBack
-	case main.Reason == mayBeLimit && slices.ContainsFunc(p.Harms, func(h *harm) bool { return h.UnlikeALimit && h.wide() && p.News }):
+	case main.Reason == mayBeLimit && slices.ContainsFunc(p.Harms, func(h *harm) bool { return (h.UnlikeALimit || p.Dosed) && h.wide() && p.News }):
 		return verdict.UnlikeALimit
+	case main.Reason == pathsUnsure && !main.Retracing && s.Now.Sub(p.Began.At) > stirLag:
+		return verdict.LinksAlike // Traces have had their time.
 	case main.Reason == mayBeEnds:
 		return cmp.Or(main.AtLast, mayBeEnds)
 	}

@@ -192,8 +192,7 @@ func (s *Solver) coincide(in *problem, w *harm) bool {
 
 // beganWith takes a delay of the same size for the same one, since a delay's onset is known only from a gauge.
 func (in *problem) beganWith(w *harm) bool {
-	again := in.Worsened != 0 && w.Began.meets(period{in.Worsened.Add(-pastStep / 2), in.Worsened, in.Worsened})
-	return in.Began.meets(w.Began) || again || w.Symptom == delay && in.asLateAs(w.Excess)
+	return in.Began.meets(w.Began) || in.strikesWith(w.Began) || w.Symptom == delay && in.asLateAs(w.Excess)
 }
 
 func (in *problem) asLateAs(excess time.Duration) bool {

@@ -32,6 +32,8 @@ type harm struct {
 	Sure bool
 	// Rerouted is set if routes changed as it began, and Echo if it is taken for the replies that cross a placed fault.
 	Rerouted, Echo bool
+	// Retracing is set while its flows are known to have moved, or may have unseen.
+	Retracing bool
 	// Stirred is set if they changed just then, and not only in the minutes before.
 	Stirred bool
 	// OneAgent is set if only one agent's flows suffer, and its site has others. That hurts no traffic.
@@ -128,7 +130,7 @@ func (v *view) harmOf() *harm {
 	for _, x := range sufferers {
 		before.add(x.Before, 1)
 	}
-	w.News = v.wereWell(before)
+	w.News, w.Retracing = v.wereWell(before), mostlyUnsure(sufferers) || v.rerouted() && !v.waited(v.Window)
 	w.UnlikeALimit = v.Dosed || v.Unloaded && !v.Chronic && len(v.Swing.Doubted) == 0 && len(v.Swing.Turns) >= fairSwings
 	if v.endsAt.IsValid() {
 		v.strand(w)

@@ -148,8 +148,12 @@ func (s *Solver) touches(p *problem, t *trial) bool {
 	if p.holds(f) || anyPair(f.Links, p.Links, s.sameAsShown) {
 		return true
 	}
-	if !p.open() || !p.Began.meets(t.Began) || !alikeInSize(p, t) {
+	if !alikeInSize(p, t) {
 		return false
+	}
+	if !p.open() || !p.Began.meets(t.Began) {
+		// Each spell at a silent router may be named between other neighbours.
+		return (!p.open() || p.strikesWith(t.Began)) && anyPair(f.Links, p.Links, s.oneSilence)
 	}
 	_, fits := s.listing(p, t)
 	return fits
@@ -228,6 +232,36 @@ func (s *Solver) joinHarm(t *trial) {
 	if h != nil && t.Harm != nil {
 		h.follow(t.Harm)
 	}
+	own := s.dropRejudged(t, h)
+	// A trial's counts outlast the harm that a verdict was cleared of.
+	stale := func(p *problem) bool {
+		return p.Symptom == h.Symptom && !p.open() && h.Seen <= p.life.LastHurt.Add(settled) && s.Now.Sub(h.Seen) > settled
+	}
+	if h == nil || (own == nil || !own.open()) && slices.ContainsFunc(s.Problems, stale) {
+		return
+	}
+	if t.Harm, t.Problem = h, ""; s.isEcho(h) {
+		if causes := s.echoed(h); own != nil && len(causes) > 0 {
+			s.release(own, h.group(), causes[0])
+		}
+		return
+	}
+	if own == nil || !own.open() || own.proved() || s.outgrows(h, own) {
+		own = nil
+	}
+	if p := s.host(h, own); p != nil {
+		t.Problem, p.Dosed = p.ID, p.Dosed || t.Dosed && h.Even
+		p.News = p.News || h.News
+		current := t.sight != notSuffering && s.Now.Sub(h.Seen) <= t.stretched(settled)
+		if t.panel != nil && (!p.placed() || h.Adrift) && (len(p.life.Groups) == 0 || current && (p.Detour || !h.mayBeDetour())) {
+			t.panel.ID, t.panel.Placed = h.group(), false
+			p.life.Watch(t.panel, s.Now)
+		}
+	}
+}
+
+// dropRejudged drops the harms that a trial has judged anew as h, which may be nil. It returns the problem that they or the trial belong to.
+func (s *Solver) dropRejudged(t *trial, h *harm) *problem {
 	own := s.problem(t.Problem)
 	for _, p := range s.Problems {
 		p.Harms = slices.DeleteFunc(p.Harms, func(old *harm) bool {
@@ -247,29 +281,7 @@ func (s *Solver) joinHarm(t *trial) {
 			return true
 		})
 	}
-	// A trial's counts outlast the harm that a verdict was cleared of.
-	stale := func(p *problem) bool {
-		return p.Symptom == h.Symptom && !p.open() && h.Seen <= p.life.LastHurt.Add(settled) && s.Now.Sub(h.Seen) > settled
-	}
-	if h == nil || (own == nil || !own.open()) && slices.ContainsFunc(s.Problems, stale) {
-		return
-	}
-	if t.Harm, t.Problem = h, ""; s.isEcho(h) {
-		if causes := s.echoed(h); own != nil && len(causes) > 0 {
-			s.release(own, h.group(), causes[0])
-		}
-		return
-	}
-	if own == nil || !own.open() || own.proved() || s.outgrows(h, own) {
-		own = nil
-	}
-	if p := s.host(h, own); p != nil {
-		t.Problem, p.Dosed = p.ID, p.Dosed || t.Dosed && h.Even
-		if p.News = p.News || h.News; t.panel != nil && (len(p.life.Groups) == 0 || t.sight != notSuffering && s.Now.Sub(h.Seen) <= t.stretched(settled)) && (!p.placed() || h.Adrift) && (p.Detour || !h.mayBeDetour() || len(p.life.Groups) == 0) {
-			t.panel.ID, t.panel.Placed = h.group(), false
-			p.life.Watch(t.panel, s.Now)
-		}
-	}
+	return own
 }
 
 // host adds a harm to its problem, which may be a new one, and returns that. It returns nil for harm that is no news.
@@ -316,6 +328,8 @@ func (s *Solver) mayBePartOf(h *harm, p *problem) bool {
 		return false
 	case !p.open() && h.Seen <= p.life.LastHurt.Add(s.params.Patience):
 		return false
+	case !p.open() && h.Symptom == delay && !p.asLateAs(h.Excess):
+		return false // A queue that comes back is as deep as it was.
 	case !p.open() && s.shares(h, p):
 		return true
 	case !p.open() && p.placed():

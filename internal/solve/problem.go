@@ -66,6 +66,11 @@ func (p *problem) atHost() bool              { return p.placed() && p.Holds[0].K
 
 func (p *problem) wasNamed() bool { return p.verdict().Scope != "" || p.verdict().LastNamed != nil }
 
+// strikesWith reports whether its harm came back, or grew much worse, at about a time.
+func (p *problem) strikesWith(began period) bool {
+	return p.Worsened != 0 && began.meets(period{p.Worsened.Add(-pastStep / 2), p.Worsened, p.Worsened})
+}
+
 // proved reports whether a trial has its place in sight.
 func (p *problem) proved() bool {
 	return slices.ContainsFunc(p.found, func(t *trial) bool { return !outOfSight(t.Finding.Doubt) && t.Finding.Doubt != deadEnd })
@@ -107,7 +112,7 @@ func (s *Solver) newProblem(sym symptom, began period) *problem {
 func (s *Solver) relapse(p *problem, began period) {
 	if !p.open() {
 		p.life.Relapse(began.At, s.Now)
-		p.Began, p.Forward, p.BesideReroute = began, s.Now, false
+		p.Began, p.Forward, p.Worsened, p.BesideReroute = began, s.Now, began.At, false
 	}
 }
 

@@ -121,8 +121,14 @@ func (at *atlas) stretchOver(f *seam.Flow, links []verdict.Link) (s stretch) {
 // baseline returns the rate of bad probes that flows had before a fault of the given rate, or else the background.
 // It is taken high, but far under the fault's own: their past may hold an earlier spell. Only a host is always very lossy.
 func (v *view) baseline(ws []*witness, fault float64) float64 {
-	if v.Symptom == delay || v.recurs {
+	if v.Symptom == delay {
 		return v.base
+	}
+	// A gauge learns light loss that comes in clumps as its background.
+	const usual, prior = 0.005, 300
+	base := min(v.base, usual)
+	if v.recurs {
+		return base
 	}
 	var before count
 	began, most := v.date(v.hurt(ws)), 2*mostBase
@@ -132,8 +138,7 @@ func (v *view) baseline(ws []*witness, fault float64) float64 {
 	if v.Suspect.isEnd() {
 		most = mostChronic
 	}
-	const prior = 300 // A short past says little.
-	return max(v.base, min((before.K+math.Sqrt(before.K)+prior*v.base)/(before.N+prior), fault/4, most))
+	return max(base, min((before.K+math.Sqrt(before.K)+prior*base)/(before.N+prior), fault/4, most))
 }
 
 // watch gives each placed problem the witnesses of its findings, in place of those that it had while it had no place or a wider one.

@@ -16,6 +16,7 @@ const (
 	TooWide      ReasonCode = "too_wide"
 	HopsDisagree ReasonCode = "hops_disagree"
 	PathsUnsure  ReasonCode = "paths_unsure"
+	LinksAlike   ReasonCode = "links_alike"
 	MayBeLimit   ReasonCode = "may_be_limit"
 	UnlikeALimit ReasonCode = "unlike_a_limit"
 	MayBeEnds    ReasonCode = "may_be_ends"
@@ -59,6 +60,7 @@ var texts = map[ReasonCode]string{
 	TooWide:      "the same flows cross all the suspects, whose routers answer too little to tell them apart",
 	HopsDisagree: "the replies of the suspect's own routers do not bear it out yet",
 	PathsUnsure:  "paths near the suspect have changed or have missing hops, and are being traced again",
+	LinksAlike:   "traces cannot tell which link it is: one address there may stand for several links, or a router is silent or sends each packet its own way",
 	MayBeLimit:   "the loss may be a limit on probes, which ordinary traffic does not meet",
 	UnlikeALimit: "the loss began on flows that were well and has not followed their load, so it is unlikely to be a limit on probes",
 	MayBeEnds:    "no probe tells the suspected links from the hosts at the ends of their paths",

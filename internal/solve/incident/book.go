@@ -136,7 +136,7 @@ func (b *Book) prepare(in *Incident, world *World) {
 		}
 	}
 	for _, g := range in.Groups {
-		g.echoes = echoes
+		g.echoes, g.clumps = echoes, g.inClumps(in)
 		in.Stale = g.rebase(b.Now) || g.allowDetour(b.Now) || in.Stale
 		for _, w := range g.Members {
 			if w.Flow != nil {

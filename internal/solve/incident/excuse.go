@@ -59,7 +59,7 @@ func (g *group) excuse(ws []*witness, now clock.Time) (excused, doubted []*witne
 	return append(excused, hosts...), doubted
 }
 
-// holdouts returns the witnesses that go on suffering while most of those that suffered are nearly well, and since when.
+// holdouts returns the witnesses that go on suffering while a third of those that suffered, or more, are nearly well, and since when.
 func (g *group) holdouts(ws []*witness) (holdouts []*witness, from clock.Time) {
 	all := make([]series, len(ws))
 	for i, w := range ws {
@@ -78,17 +78,17 @@ func (g *group) holdouts(ws []*witness) (holdouts []*witness, from clock.Time) {
 	recovered, suffered := 0, 0
 	for _, w := range ws {
 		own := w.counts().from(from).sum()
-		if own.Sent > 0 && w.Suffered {
+		if own.Sent > 0 && (w.Suffered || g.Share == 1) {
 			suffered++
 		}
 		if own.Bad >= 3 && own.exceeds(g.Baseline) >= changeCost {
 			holdouts = append(holdouts, w)
 			theirs.add(own)
-		} else if rest.add(own); own.Sent >= 3 && w.Suffered {
+		} else if rest.add(own); own.Sent >= 3 && (w.Suffered || g.Share == 1) {
 			recovered++
 		}
 	}
-	if 5*recovered < 2*suffered || recovered == 0 || rest.rate() > min(theirs.rate()/5, g.over(2*g.floor(g.Rate))) {
+	if 3*recovered < suffered || recovered == 0 || rest.rate() > min(theirs.rate()/5, g.over(2*g.floor(g.Rate))) {
 		return nil, 0
 	}
 	return holdouts, from

@@ -45,7 +45,8 @@ type group struct {
 	Doubted      []int
 	Asked, Split clock.Time
 
-	// echoes are those of the other incidents, at this reading.
+	// These are of this reading: whether it is light loss that comes in clumps, and the echoes of the other incidents.
+	clumps bool
 	echoes []echo
 }
 
@@ -97,8 +98,13 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 	switch {
 	case !in.Open() || len(p.Flows) == 0, g == nil && len(in.Groups) >= mostGroups:
 		return
+	case g == nil && !p.Placed && in.covers(p):
+		return
 	case g == nil:
 		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now}
+		if in.Pause > 0 && p.Added == 0 {
+			g.Baseline = min(g.Baseline, usualLoss) // The flows' past holds earlier spells.
+		}
 		if in.Groups = append(in.Groups, g); p.Bursts && len(in.Groups) == 1 {
 			in.paused(time.Second)
 		}
@@ -120,6 +126,17 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 		fresh = append(fresh, w)
 	}
 	in.fill(g, fresh, now)
+}
+
+// covers reports whether a panel is only a lesser harm to hosts that already have witnesses. That may be what is left of theirs, or an echo.
+func (in *Incident) covers(p *Panel) bool {
+	watched := 0
+	for _, c := range p.Flows {
+		if in.Watches(c.Tuple.Dst) {
+			watched++
+		}
+	}
+	return 4*watched > 3*len(p.Flows) && slices.ContainsFunc(in.Groups, func(g *group) bool { return g.Sight != readUnseen && g.Rate*g.Share > 1.5*p.Rate*p.Share })
 }
 
 // Keep drops the groups for which it is told so, by their ids and the flows that suffered, and returns how many are left.
@@ -311,3 +328,5 @@ func (g *group) record() verdict.Group {
 	}
 	return r
 }
+
+func (g *group) inClumps(in *Incident) bool { return in.Pause > 0 && g.AddedMs == 0 && g.Rate < 0.2 }

@@ -245,6 +245,9 @@ func (in *Incident) resume(gap time.Duration, now clock.Time) {
 	if lost {
 		in.unname(verdict.Unproven, now.Add(-gap))
 	}
+	for w := range in.witnesses() {
+		w.Pinned = now
+	}
 	for _, g := range in.Groups {
 		if g.Seen, g.Started, g.Settled = now, now, now.Add(lately); lost {
 			g.Sight, g.Lost = readUnseen, true

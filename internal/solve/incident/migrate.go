@@ -11,7 +11,7 @@ import (
 // migrate gives a record to a verdict of a release that kept none. Its witnesses are the flows that its evidence lists.
 // Where that has none, each link gives a stretch on which to find some.
 func migrate(v *verdict.Verdict) {
-	const usualLoss, usualLate, echoShare = 0.005, 0.03, 0.25
+	const usualLate, echoShare = 0.03, 0.25
 	if len(v.Candidates) == 1 && v.LastNamed == nil && (v.OutOfSight() || v.ReasonCode == verdict.Restarted || v.ReasonCode == verdict.Unproven) {
 		v.LastNamed = &verdict.LastNamed{Place: v.Candidates[0], At: max(v.Measured, v.Since)}
 	}

@@ -35,7 +35,7 @@ func (b *Book) Pins(world *World) (pins []seam.Pin) {
 func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time) []seam.Pin {
 	crossing, rate := keep(g.Members, (*witness).crosses), watchRate/float64(len(in.Groups))
 	// Few probes would miss most bursts of a light loss.
-	if g.Eased && g.Sight != readWell && !in.Verdict.Unconfirmed || in.Pause > 0 && g.Rate < 0.1 && g.Sight == readHurt {
+	if g.Eased && g.Sight != readWell && !in.Verdict.Unconfirmed || g.inClumps(in) && g.Sight == readHurt {
 		rate = proofRate
 	}
 	if rate *= world.Plenty; g.AddedMs > 0 {
@@ -145,26 +145,33 @@ func (in *Incident) Offer(flows []*seam.Flow, world *World, now clock.Time) {
 			if slices.ContainsFunc(g.Members, func(w *witness) bool { return w.key() == f.Key() && w.crosses() }) {
 				continue
 			}
-			for _, w := range g.Members {
-				ends := f.Site == w.Site && f.Tuple.Dst == w.Tuple.Dst
-				kind := f.Tuple.Proto == w.Tuple.Proto && f.Tuple.Class == w.Tuple.Class && (f.Tuple.Size == 0) == (w.Tuple.Size == 0)
-				if w.Agent != "" && (!w.Suffered || !kind) || !ends && (!g.Placed || w.To == 0) {
-					continue
-				}
-				if shift, ok := w.find(f, world.Router); ok {
-					fresh = append(fresh, newWitness(f, w.From+shift, w.To+shift))
-					break
-				}
-				// The router before a delay may show another address. A flow that may not cross it must then fall by all of its size.
-				if to := slices.Index(pathOf(f), w.farHop()) + 1; g.AddedMs > 0 && g.Placed && g.Sight == readUnseen && w.farHop().IsValid() && to > 0 {
-					fresh = append(fresh, newWitness(f, max(0, to-w.To+w.From), to))
-					fresh[len(fresh)-1].Unmatched, fresh[len(fresh)-1].Estimated = true, true
-					break
-				}
+			if w := g.enlist(f, world); w != nil {
+				fresh = append(fresh, w)
 			}
 		}
 		if len(fresh) > 0 {
 			in.fill(g, fresh, now)
 		}
 	}
+}
+
+// enlist returns a witness for a flow that is like one of the group's, or nil.
+func (g *group) enlist(f *seam.Flow, world *World) *witness {
+	for _, w := range g.Members {
+		ends := f.Site == w.Site && f.Tuple.Dst == w.Tuple.Dst
+		kind := f.Tuple.Proto == w.Tuple.Proto && f.Tuple.Class == w.Tuple.Class && (f.Tuple.Size == 0) == (w.Tuple.Size == 0)
+		if w.Agent != "" && (!w.Suffered || !kind) || !ends && (!g.Placed || w.To == 0) {
+			continue
+		}
+		if shift, ok := w.find(f, world.Router); ok {
+			return newWitness(f, w.From+shift, w.To+shift)
+		}
+		// The router before a delay may show another address. A flow that may not cross it must then fall by all of its size.
+		if to := slices.Index(pathOf(f), w.farHop()) + 1; g.AddedMs > 0 && g.Placed && g.Sight == readUnseen && w.farHop().IsValid() && to > 0 {
+			guess := newWitness(f, max(0, to-w.To+w.From), to)
+			guess.Unmatched, guess.Estimated = true, true
+			return guess
+		}
+	}
+	return nil
 }

@@ -17,6 +17,10 @@ const (
 	settling = 2 * time.Second
 	// leastLoss is the least added loss that is told from a calm, unless the fault itself was lighter. leastLate is its like for delay.
 	leastLoss, leastLate = 0.01, 0.2
+	// Loss under light strikes one witness too seldom to single it out.
+	light = 0.08
+	// usualLoss is taken for the baseline where the flows' own past cannot be trusted.
+	usualLoss = 0.004
 	// A calm must have sure nats against that least harm. Probes may be scarce, so this sinks to fairlySure over proofTakes.
 	sure, fairlySure, proofTakes = 5, 2, 25 * time.Second
 	// tracedEnough witnesses, seen on their stretch since the harm stopped, show that it was not drained.
@@ -90,10 +94,10 @@ func (g *group) read(t terms) Reading {
 	if measured := keep(crossing, func(w *witness) bool { return !w.Estimated && g.reports(w, t.now) }); g.AddedMs > 0 && g.represented(measured) {
 		crossing = measured
 	}
-	clear := keep(crossing, func(w *witness) bool { return w.Cover == 0 })
-	excused, doubted := g.excuse(clear, t.now)
-	r := g.judge(keep(clear, func(w *witness) bool { return !slices.Contains(excused, w) }), (*witness).counts, t)
-	if r.doubted = doubted; r.sight == readUnseen && len(clear) < len(crossing) {
+	uncovered := keep(crossing, func(w *witness) bool { return w.Cover == 0 })
+	excused, doubted := g.excuse(uncovered, t.now)
+	r := g.judge(keep(uncovered, func(w *witness) bool { return !slices.Contains(excused, w) }), (*witness).counts, t)
+	if r.doubted = doubted; r.sight == readUnseen && len(uncovered) < len(crossing) {
 		r = g.readCovered(crossing, t)
 	}
 	// A calm that rests on excuses, or on a backlog that has just begun to come, is given time to be shown wrong.
@@ -163,6 +167,9 @@ func (g *group) judge(ws []*witness, counts func(*witness) series, t terms) Read
 		return r
 	}
 	watched := calm.watched(g.blindAfter() / 3)
+	if !g.Placed && g.AddedMs == 0 && g.Rate < light {
+		r.struck = min(cmp.Or(r.struck, 1), 1.0/3) // Light loss that got no name has often come in clumps.
+	}
 	hold := holdDown(cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since), max(t.pause, r.Pause), cmp.Or(r.struck, 1))
 	heard = keep(heard, func(w *witness) bool { return counts(w).newest() >= r.Calm && !w.Unsure })
 	needed := max(fairlySure, sure*(1-watched.Seconds()/proofTakes.Seconds()))
@@ -228,13 +235,17 @@ func (g *group) follow(ws []*witness, counts func(*witness) series, floor, share
 }
 
 // floor is the least added rate that counts as harm, after a fault that added the given one.
+// Clumps make a light loss seem to hurt more flows than it does, so they lower it.
 // Light loss elsewhere takes the replies of a few witnesses, too seldom to single them out. It raises the floor of a far heavier fault.
 func (g *group) floor(rate float64) float64 {
-	const light, echoed = 0.125, 0.6
+	const echoed = 0.6
 	if g.AddedMs > 0 {
 		return min(leastLate, rate)
 	}
 	floor := max(min(leastLoss, rate/2), g.Baseline, min(2*g.Baseline, 1.5*leastLoss), leastLoss/3)
+	if g.clumps {
+		floor = max(floor/2, g.Baseline)
+	}
 	for _, e := range g.echoes {
 		if e.rate < light && g.Placed && g.Share == 1 {
 			floor = max(floor, min(echoed*e.rate, rate/4, 3*leastLoss))
