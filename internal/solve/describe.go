@@ -56,6 +56,9 @@ func (s *Solver) describe(p *problem) *incident.Finding {
 		return nil
 	}
 	f := &incident.Finding{Reason: refuted, Only: p.verdict().Only}
+	if len(p.Harms) == 0 && !p.unplaced() && p.life.Returned(s.Now) {
+		f.Reason = verdict.Retesting // Its trial has had too few probes since to speak against it.
+	}
 	if len(p.Harms) > 0 {
 		// The figures decide whether it pages.
 		h := slices.MaxFunc(p.Harms, func(a, b *harm) int { return cmp.Compare(a.Rate*a.Reach.Share, b.Rate*b.Reach.Share) })

@@ -290,7 +290,7 @@ func (s *Solver) host(h *harm, p *problem) *problem {
 	if p == nil {
 		p = first(s.Problems, func(p *problem) bool { return p.open() && !p.proved() && s.shares(h, p) && !s.outgrows(h, p) })
 	}
-	if p == nil && (h.background(s.Now) || h.mayBeDetour() && s.Now.Sub(s.Detoured) < history) {
+	if p == nil && (h.background(s.Now) || h.mayBeDetour() && s.Now.Sub(s.Detoured) < history || s.detourOfAnother(h)) {
 		return nil
 	}
 	if p == nil {
@@ -307,6 +307,14 @@ func (s *Solver) host(h *harm, p *problem) *problem {
 	s.relapse(p, h.Began)
 	p.Wide, p.Harms = p.Wide || h.wide() || h.WayBack, append(p.Harms[max(0, len(p.Harms)+1-mostHarms):], h)
 	return p
+}
+
+// detourOfAnother reports whether a delay is on flows to the hosts of a far larger one, whose witnesses were just rerouted.
+func (s *Solver) detourOfAnother(h *harm) bool {
+	return h.Symptom == delay && slices.ContainsFunc(s.Problems, func(p *problem) bool {
+		elsewhere := slices.DeleteFunc(slices.Clone(h.Sufferers), func(f *seam.Flow) bool { return p.life.Watches(f.Tuple.Dst) })
+		return p.open() && p.life.Detoured(s.Now.Add(-history), 2*h.Excess) && 2*len(elsewhere) < len(h.Sufferers)
+	})
 }
 
 // shares reports whether a harm is on a problem's witnesses: most of them cross its suspect, or it suspects the place that they are for.
@@ -349,7 +357,11 @@ func (p *problem) mayBeFirstSignOf(h *harm) bool {
 }
 
 // outgrows reports whether a harm is a later fault than the placed problem, on flows that mostly avoid its place.
+// A delay that is no detour outgrows a smaller one that may be, which will be closed as no fault.
 func (s *Solver) outgrows(h *harm, p *problem) bool {
+	if p.Detour && !h.mayBeDetour() && 2*h.Excess > 3*p.Excess {
+		return true
+	}
 	if !p.placed() || !p.open() || p.beganWith(h) && p.couldCause(h.Rate, h.Excess) || s.endsAtPlace(h, p) {
 		return false
 	}
@@ -388,10 +400,10 @@ func (s *Solver) reconsider(p *problem) {
 		}
 	}
 	var by *problem
-	had, elsewhere := len(p.life.Groups), false
+	had, elsewhere := len(p.life.Groups), true
 	if left := p.life.Keep(func(_ uint32, placed bool, flows []*seam.Flow) bool {
 		o, explained := s.explanation(p, flows)
-		elsewhere = elsewhere || explained && o != nil && o != p
+		elsewhere = elsewhere && explained && o != nil && o != p
 		if explained = explained && (!placed || p.atHost() && !p.wasNamed() && o != nil && p.Began.meets(o.Began)) && o != p; explained {
 			by = cmp.Or(by, o)
 		}
@@ -399,7 +411,7 @@ func (s *Solver) reconsider(p *problem) {
 	}); left == 0 && had > 0 {
 		s.end(p, by)
 	}
-	if elsewhere && !p.proved() {
+	if had > 0 && elsewhere && !p.proved() {
 		p.life.Retract(s.Now)
 	}
 	if p.Detour && s.Now.Sub(p.Began.At) > history+2*s.params.Patience {

@@ -59,6 +59,9 @@ func (v *view) nominate(on []crossing, even bool) {
 			others = append(others, c.witness)
 		}
 	}
+	if len(sufferers)+len(others) == 0 && v.Symptom == loss {
+		others = slices.Clone(v.hurt(v.panel)) // Poor witnesses can end a verdict, and none cannot.
+	}
 	most := incident.MostWitnesses
 	if !even {
 		most /= 2 // What is left of such a fault may be on other flows.

@@ -20,6 +20,7 @@ const (
 )
 
 // excuse returns the witnesses whose harm is not this fault's, and those whose hops should be asked to find out.
+// It marks those whose hops have shown that it is.
 func (g *group) excuse(ws []*witness, now clock.Time) (excused, doubted []*witness) {
 	holdouts, from := g.holdouts(ws)
 	if len(holdouts) == 0 {
@@ -45,6 +46,7 @@ func (g *group) excuse(ws []*witness, now clock.Time) (excused, doubted []*witne
 		switch itself, others := missing([]*witness{w}, c.rate(), from), missing(beside, c.rate(), from); {
 		case itself >= fairlySure && others <= -fairlySure:
 			lost++
+			w.Remnant = true
 			continue
 		case itself > 0 && others <= 0:
 			missed++
@@ -113,7 +115,7 @@ func (g *group) sickHosts(holdouts, rest []*witness, from clock.Time) (excused [
 			}
 		}
 		// Two hosts of either sort that are sick at once are less likely than what is left of the fault.
-		sufferers := len(keep(rest, func(w *witness) bool { return w.Suffered }))
+		sufferers := len(keep(rest, func(w *witness) bool { return w.Suffered || g.Share == 1 }))
 		if (len(worst) > 1 || len(worst)+len(excused) == len(holdouts)) && sufferers >= max(fewest, len(worst)) {
 			excused = append(excused, worst...)
 		}

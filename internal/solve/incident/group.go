@@ -172,6 +172,11 @@ func (in *Incident) Watches(host netip.Addr) bool {
 	return false
 }
 
+// Detoured reports whether the witnesses of a delay of at least some size have changed their way since a time.
+func (in *Incident) Detoured(since clock.Time, size time.Duration) bool {
+	return slices.ContainsFunc(in.Groups, func(g *group) bool { return g.Rerouted > since && g.AddedMs >= size.Seconds()*1000 })
+}
+
 // Has reports whether it has a group with the id.
 func (in *Incident) Has(id uint32) bool { return in.group(id) != nil }
 

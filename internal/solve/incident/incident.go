@@ -61,9 +61,9 @@ const (
 type Incident struct {
 	Verdict verdict.Verdict
 	Phase   Phase
-	// Entered is when the phase began.
-	Entered clock.Time
-	Groups  []*group
+	// Entered is when the phase began, and Sighted when it last ceased to be unseen.
+	Entered, Sighted clock.Time
+	Groups           []*group
 	// Pause is the longest calm after which the harm came back.
 	Pause time.Duration
 	// Former is the spell that had cleared, until a relapse is placed.
@@ -99,11 +99,19 @@ type Finding struct {
 // Open reports whether the incident has neither cleared nor been closed.
 func (in *Incident) Open() bool { return in.Phase < Cleared }
 
+// Returned reports whether its witnesses have only just come back into sight.
+func (in *Incident) Returned(now clock.Time) bool {
+	return in.Sighted != 0 && now.Sub(in.Sighted) < nameFor
+}
+
 // on makes the transition for an event, and reports whether there is one.
 func (in *Incident) on(e event, now clock.Time) bool {
 	next := transitions[in.Phase][e]
 	if next != 0 && next != in.Phase {
 		in.Stale = in.Stale || next == Unseen || in.Phase == Unseen
+		if in.Phase == Unseen {
+			in.Sighted = now
+		}
 		in.Phase, in.Entered, in.Idle, in.Deserted = next, now, 0, false
 		in.Verdict.Unconfirmed = in.Verdict.Unconfirmed && next == Closed
 	}

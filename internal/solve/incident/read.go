@@ -67,7 +67,7 @@ type terms struct {
 }
 
 // read says how an incident's place is: hurt if any group is, else unseen if any is, and well only if all are.
-// It changes nothing but each group's note of its own reading.
+// It changes nothing but the groups' notes of their own readings.
 func read(groups []*group, since, lastHurt clock.Time, pause time.Duration, now clock.Time) Reading {
 	all, rank := Reading{sight: readWell}, [...]int{readHurt: 3, readUnseen: 2, readCalm: 1, readWell: 0}
 	if len(groups) == 0 {
@@ -138,6 +138,7 @@ func (g *group) readCovered(ws []*witness, t terms) Reading {
 }
 
 // judge reads some of a group's witnesses. Those that suffered are also read apart, since the others would dilute their harm.
+// So are those that one agent's counts would drown, and those on which the fault has been shown to remain.
 func (g *group) judge(ws []*witness, counts func(*witness) series, t terms) Reading {
 	heard := keep(ws, func(w *witness) bool { return t.now.Sub(counts(w).newest()) <= g.blindAfter() })
 	if len(heard) == 0 {
@@ -157,6 +158,12 @@ func (g *group) judge(ws []*witness, counts func(*witness) series, t terms) Read
 			}
 		}
 	}
+	for _, few := range [][]*witness{outshouted(ws, counts), keep(ws, func(w *witness) bool { return w.Remnant })} {
+		if own, _ := g.follow(few, counts, floor, g.Share); r.sight != readHurt && own.sight == readHurt && t.now.Sub(own.LastHurt) <= g.blindAfter() {
+			r = own
+			r.Size = 0
+		}
+	}
 	if r.sight == readHurt {
 		if g.AddedMs > 0 && !slices.ContainsFunc(heard, func(w *witness) bool { return !w.Estimated }) {
 			return Reading{sight: readUnseen, reason: verdict.Unproven}
@@ -166,8 +173,10 @@ func (g *group) judge(ws []*witness, counts func(*witness) series, t terms) Read
 		}
 		return r
 	}
+	// The hold-down starts again after a time in which nothing was probed.
+	calm = calm.unbroken(2 * g.blindAfter())
 	watched := calm.watched(g.blindAfter() / 3)
-	if !g.Placed && g.AddedMs == 0 && g.Rate < light {
+	if !g.Placed && g.AddedMs == 0 && (g.Rate < light || g.Lost && g.Rate < 2*light) {
 		r.struck = min(cmp.Or(r.struck, 1), 1.0/3) // Light loss that got no name has often come in clumps.
 	}
 	hold := holdDown(cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since), max(t.pause, r.Pause), cmp.Or(r.struck, 1))
@@ -187,6 +196,21 @@ func (g *group) judge(ws []*witness, counts func(*witness) series, t terms) Read
 		r.sight, r.reason = readUnseen, verdict.Unproven
 	}
 	return r
+}
+
+// outshouted returns the witnesses of the other agents, if there are several and one agent has reported most of all probes.
+func outshouted(ws []*witness, counts func(*witness) series) []*witness {
+	sent, all := map[string]float64{}, 0.0
+	for _, w := range ws {
+		n := counts(w).sum().Sent
+		sent[w.Agent] += n
+		all += n
+	}
+	others := keep(ws, func(w *witness) bool { return sent[w.Agent] <= 0.75*all })
+	if len(others) == len(ws) || distinct(others, agentOf) < 2 {
+		return nil
+	}
+	return others
 }
 
 // follow finds the spells in the witnesses' pooled counts, of which a share suffered. It returns the counts since the last one too.
@@ -218,7 +242,7 @@ func (g *group) follow(ws []*witness, counts func(*witness) series, floor, share
 	if len(calm) > 0 {
 		r.Calm = calm[0].At
 	}
-	if r.eased = c.calm; !c.calm || s.newest().Sub(r.LastHurt) < settling {
+	if r.eased = c.calm || s.newest().Sub(r.LastHurt) > 2*settling; !c.calm || s.newest().Sub(r.LastHurt) < settling {
 		r.sight = readHurt
 	}
 	if g.Lost && s.from(s.newest().Add(-g.blindAfter())).sum().exceeds(g.Baseline) < changeCost {

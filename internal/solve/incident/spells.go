@@ -89,6 +89,16 @@ func (s series) watched(gap time.Duration) (sum time.Duration) {
 	return sum
 }
 
+// unbroken returns the slots after the last gap that is longer than the given one.
+func (s series) unbroken(gap time.Duration) series {
+	for i := len(s) - 1; i > 0; i-- {
+		if s[i].At.Sub(s[i-1].At) > gap {
+			return s[i:]
+		}
+	}
+	return s
+}
+
 // pool sums several series.
 func pool(all []series) (sum series) {
 	var spare series

@@ -44,6 +44,8 @@ type witness struct {
 	Unsure bool
 	// Cover is the size of the worst other fault that it crosses.
 	Cover float64
+	// Remnant is set once the hop past its stretch has shown that it still suffers there, while others have recovered.
+	Remnant bool
 	// Unmatched is set if it is only known to enter the stretch's last router by the same address.
 	Unmatched bool
 }
