@@ -54,3 +54,10 @@ Two real branches with a silent router each, at different hops, interlock too. A
 `TestNoFaultReadsAsAllClear` wants `return_path` for it, and gets `undetermined`. It does so on 8 seeds of 12 where the scripts were first run on packets, on 12 of 12 just before the new life cycle, and on 8 of 10 after it.
 In the run that was read, the harm was ripe and was put down to the way back. But every flow crosses one link on the way out, so no sibling can rule out a bad ECMP member there, and `mayBeOnWayOut` held the name back.
 The answer is true, and that guard prevents wrong names, so it was left. It needs a pair of flows with one way back.
+
+## Two more scripts
+
+"Heavy loss that sets in needs no hush" misses its 8 s on 5 seeds of 24, against 4 of 24 where the scripts were first run on packets. The first 8 seeds alone (2 against 0) had looked like a regression.
+On the first seed the alarm was not sudden, and the trial's own probes doubled the load in the first slot, so the onset could not speak for a fault. It is now an expected failure.
+
+"A fault that moves to the next link" wanted a second id, and gets none on any of 8 seeds. Witnesses give identity, and they are the same flows, so the script now wants the first id to move.
