@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/verdict"
 )
 
@@ -32,7 +31,9 @@ func TestASiteWhoseOnlyAgentLosesMostProbesStaysShown(t *testing.T) {
 	}
 }
 
-func TestKnownASiteWhoseOnlyAgentLosesMostProbesCanLoseItsVerdict(t *testing.T) {
+func TestASiteWhoseOnlyAgentLosesMostProbesDoesNotLoseItsVerdictLater(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, dimAgent(t, 6))
+	if err := dimAgent(t, 6); err != nil {
+		t.Error(err)
+	}
 }
