@@ -166,6 +166,27 @@ func TestALinkShowsItsFaultInEitherOrder(t *testing.T) {
 	}
 }
 
+func TestADrainedLinkIsStillListedWithItsProviderAfterTenMinutes(t *testing.T) {
+	t.Parallel()
+	drain := scenario.Event{AtS: 65, Kind: scenario.LinkCost, Link: "atl0", CostAB: 5000, CostBA: 5000}
+	sc := threeTransits(700, linkLoss(30, "atl0", "a-lon", 0.2), drain)
+	sc.ProbesPerAgentPerS = 200
+	r := read(t, sc, func(int, *reader) {})
+	if len(r.open()) != 1 {
+		t.Fatalf("want one open verdict, of %+v", r.seen)
+	}
+	v := r.open()[0]
+	if !v.Unconfirmed || !v.KeepsPlace() || !slices.Equal(v.ASNs, []uint32{64501}) || v.LastNamed.Links[0].Far != netip.MustParseAddr(far) {
+		t.Fatalf("got %+v", v)
+	}
+	link := v.LastNamed.Links[0]
+	for _, q := range []api.Query{{Near: link.Near, Far: link.Far}, {Addr: link.Near}, {Prefix: netip.MustParsePrefix("10.13.10.0/24")}} {
+		if s := r.standing(q); s.Health != api.Unconfirmed {
+			t.Errorf("%+v is %s", q, s.Health)
+		}
+	}
+}
+
 func (r *reader) coverageAgreesWithLookUps(t *testing.T) {
 	survey := r.engine.Survey()
 	coverage, watched := survey.Coverage(), 0

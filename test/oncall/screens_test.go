@@ -3,6 +3,7 @@
 package oncall_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -32,6 +33,65 @@ func (r *rig) awaitVerdict(what string, fits func(verdict.Verdict) bool) (found 
 		return at >= 0
 	})
 	return found
+}
+
+func TestNoScreenCallsAFaultyOrDrainedLinkHealthy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.startCluster(1)
+	b := r.openBrowser("https://" + r.addrs[0])
+	drain := scenario.Event{AtS: 65, Kind: scenario.LinkCost, Link: "atl0", CostAB: 5000, CostBA: 5000}
+	r.probe(threeTransits(600, linkLoss(30, "atl0", "a-lon", 0.2), drain))
+	named := r.awaitVerdict("the link's name", func(v verdict.Verdict) bool { return v.Scope == verdict.ScopeLink })
+	link := named.Links[0]
+	orders := []string{fmt.Sprint(link.Near, " ", link.Far), fmt.Sprint(link.Far, " ", link.Near), fmt.Sprint(link.Far, " ", verdict.Mates(link.Far)[0])}
+	for _, typed := range orders {
+		b.lookUp(typed)
+		b.see("#health.named", "open incident")
+		b.see(".verdicts", named.ID)
+	}
+	b.shoot("other-order")
+
+	var hurt api.AffectedPage
+	r.eventually("the whole list", func() bool {
+		return r.reader.Do(r.Context(), http.MethodGet, api.PathVerdicts+"/"+named.ID+"/affected", nil, &hurt) == nil && hurt.Prefixes > 0
+	})
+	prefix := hurt.Rows[len(hurt.Rows)-1].Prefix.String()
+	b.visit("/incidents/"+named.ID+"/affected", wide)
+	b.see("table", prefix)
+	b.shoot("affected")
+
+	r.awaitVerdict("the drain to show", func(v verdict.Verdict) bool { return v.ID == named.ID && v.ReasonCode == verdict.Drained })
+	b.visit("/", wide)
+	b.see("#unconfirmed", "not confirmed")
+	b.see(".verdicts", "last named on link")
+	b.see(".verdicts", "AS64501")
+	if b.shoot("drained"); b.isGreen() {
+		t.Error("the page is green")
+	}
+	b.visit("/incidents/"+named.ID, wide)
+	b.see("h1", "AS64501")
+	b.see("#culprit", link.Far.String())
+	b.shoot("drained-incident")
+	for _, typed := range append(orders, link.Near.String(), link.Far.String(), prefix) {
+		b.lookUp(typed)
+		b.see("#health.undetermined", "Not confirmed")
+		r.expect("paths "+typed, r.ask("paths", typed), "Not confirmed", named.ID+" ")
+	}
+	b.shoot("drained-lookup")
+	r.expect("explain", r.ask("explain", named.ID), "Repair not confirmed", "AS64501", "-> "+link.Far.String())
+	r.expect("verdicts", r.ask("verdicts", "--near", link.Near.String()), "last named on link", "AS64501", "not an all clear")
+
+	r.run(program, "close", named.ID, "--note", "card swapped", "--server", r.addrs[0], "--secret-file", "secret")
+	b.visit("/incidents/"+named.ID, wide)
+	b.see("h1", "Closed, with no repair seen")
+	b.see(".headline", "card swapped")
+	b.shoot("closed")
+	b.visit("/history?q="+url.QueryEscape(prefix), wide)
+	b.see("table", "closed, no repair seen")
+	b.shoot("closed-history")
+	b.visit("/", wide)
+	b.see("#calm", "No open faults")
 }
 
 func TestASickAgentAndADeadHostAreShownAsWhatTheyAre(t *testing.T) {

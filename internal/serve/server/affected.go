@@ -135,7 +135,7 @@ func (v *View) Reach(found *verdict.Verdict) *api.Reach {
 	if record == nil {
 		return nil
 	}
-	reach := &api.Reach{Summary: record.Summary, Whole: record.Whole() && (record.Covers(found) || !found.Open())}
+	reach := &api.Reach{Summary: record.Summary, Whole: record.Whole() && (!found.Open() || record.Covers(found) && !affected.Untraceable(found))}
 	reach.Sites = append([]string{}, reach.Sites...)
 	return reach
 }
