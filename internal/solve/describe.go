@@ -134,7 +134,7 @@ func (s *Solver) describeHarms(p *problem) *incident.Finding {
 	}
 	rerouted := p.Symptom == delay && slices.ContainsFunc(p.Harms, func(h *harm) bool { return h.Rerouted })
 	p.BesideReroute = s.besideReroute(p, main)
-	p.Detour = p.Detour && !p.BesideReroute && (!main.Outward || main.Stirred && p.Excess < 2*slightDetour)
+	p.Detour = p.Detour && !p.BesideReroute && (!main.Outward || (main.Stirred || !main.Even) && p.Excess < 2*slightDetour)
 	ripe := s.Now.Sub(p.Began.At) >= wayBackAfter && s.Now.Sub(p.Forward) >= wayBackAlone && s.Now.Sub(seen) <= wayBackAfter && p.life.Phase == incident.Hurt
 	enough := len(back.Prefixes) >= wayBackPrefixes || p.Symptom == delay && len(back.Prefixes) > 0
 	switch {

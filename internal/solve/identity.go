@@ -44,7 +44,10 @@ func (f *finding) vague() bool { return f.Kind == atEnd && f.Reason != "" && f.R
 // engulfed reports whether a target began to suffer with wider harm, and no more than that could make it.
 // A target has few flows, and by chance the replies of all of them may take one bad way.
 func (s *Solver) engulfed(t *trial) bool {
-	if own := s.problem(t.Problem); t.Finding.Kind != atEnd || own != nil && own.placed() && own.holds(&t.Finding) {
+	known := func(p *problem) bool {
+		return (p.ID == t.Problem || p.life.Phase == incident.Hurt) && p.holds(&t.Finding)
+	}
+	if t.Finding.Kind != atEnd || slices.ContainsFunc(s.Problems, known) {
 		return false
 	}
 	return slices.ContainsFunc(s.Problems, func(p *problem) bool {
@@ -253,7 +256,9 @@ func (s *Solver) joinHarm(t *trial) {
 		t.Problem, p.Dosed = p.ID, p.Dosed || t.Dosed && h.Even
 		p.News = p.News || h.News
 		current := t.sight != notSuffering && s.Now.Sub(h.Seen) <= t.stretched(settled)
-		if t.panel != nil && (!p.placed() || h.Adrift) && (len(p.life.Groups) == 0 || current && (p.Detour || !h.mayBeDetour())) {
+		// A host that may always have been lossy would hold a wider fault's verdict open for good.
+		chronic := p.Wide && !h.News && h.Place.isEnd()
+		if t.panel != nil && (!p.placed() || h.Adrift) && (len(p.life.Groups) == 0 || current && !chronic && (p.Detour || !h.mayBeDetour())) {
 			t.panel.ID, t.panel.Placed = h.group(), false
 			p.life.Watch(t.panel, s.Now)
 		}
@@ -290,7 +295,7 @@ func (s *Solver) host(h *harm, p *problem) *problem {
 	if p == nil {
 		p = first(s.Problems, func(p *problem) bool { return p.open() && !p.proved() && s.shares(h, p) && !s.outgrows(h, p) })
 	}
-	if p == nil && (h.background(s.Now) || h.mayBeDetour() && s.Now.Sub(s.Detoured) < history || s.detourOfAnother(h)) {
+	if p == nil && (h.background(s.Now) || h.mayBeDetour() && s.Now.Sub(s.Detoured) < history) {
 		return nil
 	}
 	if p == nil {
@@ -302,18 +307,17 @@ func (s *Solver) host(h *harm, p *problem) *problem {
 	}
 	if p == nil {
 		p = s.newProblem(h.Symptom, h.Began)
-		p.Detour, p.Rate, p.Excess = h.mayBeDetour(), h.Rate, h.Excess
+		p.Detour, p.Rate, p.Excess = h.mayBeDetour() || s.besideDetour(h), h.Rate, h.Excess
 	}
 	s.relapse(p, h.Began)
 	p.Wide, p.Harms = p.Wide || h.wide() || h.WayBack, append(p.Harms[max(0, len(p.Harms)+1-mostHarms):], h)
 	return p
 }
 
-// detourOfAnother reports whether a delay is on flows to the hosts of a far larger one, whose witnesses were just rerouted.
-func (s *Solver) detourOfAnother(h *harm) bool {
-	return h.Symptom == delay && slices.ContainsFunc(s.Problems, func(p *problem) bool {
-		elsewhere := slices.DeleteFunc(slices.Clone(h.Sufferers), func(f *seam.Flow) bool { return p.life.Watches(f.Tuple.Dst) })
-		return p.open() && p.life.Detoured(s.Now.Add(-history), 2*h.Excess) && 2*len(elsewhere) < len(h.Sufferers)
+// besideDetour reports whether a delay on some of a place's flows has come up just after the witnesses of a far larger one were rerouted.
+func (s *Solver) besideDetour(h *harm) bool {
+	return h.Symptom == delay && !h.Even && slices.ContainsFunc(s.Problems, func(p *problem) bool {
+		return p.open() && p.life.Detoured(s.Now.Add(-history), 2*h.Excess)
 	})
 }
 

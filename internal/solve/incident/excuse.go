@@ -76,6 +76,13 @@ func (g *group) holdouts(ws []*witness) (holdouts []*witness, from clock.Time) {
 	if g.Split != 0 {
 		from = min(from, max(g.Split, s.newest().Add(-holdoutsOver))) // Probing them harder changes the pooled rate.
 	}
+	// A lossy target may have too few probes on each flow to single any out.
+	targets := map[netip.Addr]count{}
+	for _, w := range ws {
+		c := targets[w.Tuple.Dst]
+		c.add(w.counts().from(from).sum())
+		targets[w.Tuple.Dst] = c
+	}
 	var theirs, rest count
 	recovered, suffered := 0, 0
 	for _, w := range ws {
@@ -83,7 +90,7 @@ func (g *group) holdouts(ws []*witness) (holdouts []*witness, from clock.Time) {
 		if own.Sent > 0 && (w.Suffered || g.Share == 1) {
 			suffered++
 		}
-		if own.Bad >= 3 && own.exceeds(g.Baseline) >= changeCost {
+		if own.Bad >= 3 && own.exceeds(g.Baseline) >= changeCost || !g.Placed && len(targets) > 2 && targets[w.Tuple.Dst].exceeds(g.Baseline) >= changeCost {
 			holdouts = append(holdouts, w)
 			theirs.add(own)
 		} else if rest.add(own); own.Sent >= 3 && (w.Suffered || g.Share == 1) {
