@@ -137,33 +137,17 @@ func (g *group) readCovered(ws []*witness, t terms) Reading {
 	return r
 }
 
-// judge reads some of a group's witnesses. Those that suffered are also read apart, since the others would dilute their harm.
-// So are those that one agent's counts would drown, and those on which the fault has been shown to remain.
+// judge reads some of a group's witnesses, and says whether their calm is proved.
 func (g *group) judge(ws []*witness, counts func(*witness) series, t terms) Reading {
 	heard := keep(ws, func(w *witness) bool { return t.now.Sub(counts(w).newest()) <= g.blindAfter() })
 	if len(heard) == 0 {
 		return Reading{sight: readUnseen, reason: verdict.Unprobed}
 	}
-	sufferers, floor := keep(ws, func(w *witness) bool { return w.Suffered }), g.floor(g.Rate)
+	floor := g.floor(g.Rate)
 	if len(keep(heard, func(w *witness) bool { return w.Suffered })) < tracedEnough {
 		floor = g.floor(g.Rate * g.Share)
 	}
-	r, calm := g.follow(ws, counts, floor, g.Share)
-	if g.Share < 1 && len(sufferers) > 0 && len(sufferers) < len(ws) {
-		own, ownCalm := g.follow(sufferers, counts, g.floor(g.Rate), 1)
-		if own.Size *= g.Share; own.LastHurt > r.LastHurt || own.sight == readHurt && r.sight != readHurt && t.now.Sub(own.LastHurt) <= g.blindAfter() {
-			r, calm = own, calm.from(own.Calm)
-			if own.sight == readHurt {
-				calm = ownCalm
-			}
-		}
-	}
-	for _, few := range [][]*witness{outshouted(ws, counts), keep(ws, func(w *witness) bool { return w.Remnant })} {
-		if own, _ := g.follow(few, counts, floor, g.Share); r.sight != readHurt && own.sight == readHurt && t.now.Sub(own.LastHurt) <= g.blindAfter() {
-			r = own
-			r.Size = 0
-		}
-	}
+	r, calm := g.followParts(ws, counts, floor, t)
 	if r.sight == readHurt {
 		if g.AddedMs > 0 && !slices.ContainsFunc(heard, func(w *witness) bool { return !w.Estimated }) {
 			return Reading{sight: readUnseen, reason: verdict.Unproven}
@@ -176,7 +160,7 @@ func (g *group) judge(ws []*witness, counts func(*witness) series, t terms) Read
 	// The hold-down starts again after a time in which nothing was probed.
 	calm = calm.unbroken(2 * g.blindAfter())
 	watched := calm.watched(g.blindAfter() / 3)
-	if !g.Placed && g.AddedMs == 0 && (g.Rate < light || g.Lost && g.Rate < 2*light) {
+	if !g.Placed && g.AddedMs == 0 && g.Rate < light {
 		r.struck = min(cmp.Or(r.struck, 1), 1.0/3) // Light loss that got no name has often come in clumps.
 	}
 	hold := holdDown(cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since), max(t.pause, r.Pause), cmp.Or(r.struck, 1))
@@ -196,6 +180,29 @@ func (g *group) judge(ws []*witness, counts func(*witness) series, t terms) Read
 		r.sight, r.reason = readUnseen, verdict.Unproven
 	}
 	return r
+}
+
+// followParts follows the witnesses together, and then apart those whose harm the rest would dilute: the ones that suffered,
+// the ones that one agent's counts would drown, and the ones on which the fault has been shown to remain.
+func (g *group) followParts(ws []*witness, counts func(*witness) series, floor float64, t terms) (Reading, series) {
+	sufferers := keep(ws, func(w *witness) bool { return w.Suffered })
+	r, calm := g.follow(ws, counts, floor, g.Share)
+	if g.Share < 1 && len(sufferers) > 0 && len(sufferers) < len(ws) {
+		own, ownCalm := g.follow(sufferers, counts, g.floor(g.Rate), 1)
+		if own.Size *= g.Share; own.LastHurt > r.LastHurt || own.sight == readHurt && r.sight != readHurt && t.now.Sub(own.LastHurt) <= g.blindAfter() {
+			r, calm = own, calm.from(own.Calm)
+			if own.sight == readHurt {
+				calm = ownCalm
+			}
+		}
+	}
+	for _, few := range [][]*witness{outshouted(ws, counts), keep(ws, func(w *witness) bool { return w.Remnant })} {
+		if own, _ := g.follow(few, counts, floor, g.Share); r.sight != readHurt && own.sight == readHurt && t.now.Sub(own.LastHurt) <= g.blindAfter() {
+			r = own
+			r.Size = 0
+		}
+	}
+	return r, calm
 }
 
 // outshouted returns the witnesses of the other agents, if there are several and one agent has reported most of all probes.
