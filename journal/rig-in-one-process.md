@@ -48,17 +48,22 @@ Its speed at Kestrel size on a quiet machine, and how well a lag predicts the wa
 
 ## At Kestrel size
 
-Each row is one run on a 32-core sandbox, with 20 faults, from the first fault on. **Every one was spoilt.** The host had other tenants, and the sandbox's cores waited 50 to 440 s for it in a run.
+Each row is one run on a 32-core sandbox, with 20 faults, from the first fault on. **Every one was spoilt.** The host had other tenants, and the sandbox's cores waited 3 to 440 s for it in a run.
 
 | | results/s | rig's cores | late packets | agents' time lost | nodes' cores | watermark, p50 |
 | --- | --- | --- | --- | --- | --- | --- |
 | 12 cores, before the last two changes above (two seeds) | 1.04M; 1.16M | 11.3; 11.7 | 32,462; 42,833 | 40%; 34% | 12.9; 12.7 | 3.4 s; 3.3 s |
 | 12 cores, after them | 1.30M | 11.8 | 11,984 | 30% | 12.8 | 3.1 s |
 | also the nodes' cores, at idle priority (twice) | 1.32M; 1.10M | 13.6; 12.6 | 26,031; 9,187 | 23%; 39% | 15.6; 14.7 | 3.7 s; 3.5 s |
+| 12 cores at half the rate, with the new life cycle of verdicts (three times) | 0.87M | 10.7 to 11.1 | 34,916 to 55,401 | 1.4% to 1.5% | 12.0 to 12.5 | 2.2 to 2.4 s |
 
 I expected the seven cores that the nodes leave idle to close the gap. The rig got one or two of them, and the nodes' own costs rose by a fifth, so that option was removed. It is in the commit "Keep links beside their runs, and let the rig use idle cores".
-The last run named 13 of 20 faults that lasted 40 s, one within 15 s, with 6 false blames. Scoring still takes about a minute at this size, and ignores an interrupt.
+The second of those runs named 13 of 20 faults that lasted 40 s, one within 15 s, with 6 false blames. Scoring still takes one to two minutes at this size, and ignores an interrupt; my timeouts cut it off in four of the last six runs.
+
+I also expected half the rate to halve the cost and give a clean run. It saved one core, so much of the cost must go with agents, steps and batches, and not with probes.
+Those runs kept pace but for stalls of over half a second, which were **not diagnosed**. The collector on a 23 GiB heap is my first suspect, and many agents taking new plans at once the second.
 
 ## Next
 
+Find the stalls with an execution trace at full size. Then try steps of 50 ms, which halve the cost of visiting each agent.
 Agents and their uplinks are now two thirds of the rig, in a flat profile, and were not changed. The largest single items are looking up every lease by address at each new plan (2%), reading a flow's target when judging a probe (1.5%), and HTTP and spooling (about 15%).
