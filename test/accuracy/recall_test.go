@@ -49,7 +49,12 @@ func inheritDeadFlows(t *testing.T, later uint64, repair float64, listed bool) f
 		t.Fatalf("the link was not named in time:%s", d.story)
 	}
 	return float64(max(0, slices.IndexFunc(d.seconds, func(vs []verdict.Verdict) bool {
-		return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.ID == id && !v.Open() })
+		return slices.ContainsFunc(vs, func(v verdict.Verdict) bool {
+			if v.ID == id && v.Closed != nil {
+				t.Errorf("it was closed as %s, and not cleared", v.ReasonCode)
+			}
+			return v.ID == id && !v.Open()
+		})
 	})))
 }
 

@@ -34,7 +34,12 @@ func clearedAt(t *testing.T, left verdict.Verdict, events ...object) int {
 		solver: func() engine.Solver { return heir{solving.New(solving.Defaults()), left} },
 	}.run(t)
 	return slices.IndexFunc(answers, func(all []verdict.Verdict) bool {
-		return slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.ID == "old" && !v.Open() })
+		return slices.ContainsFunc(all, func(v verdict.Verdict) bool {
+			if v.ID == "old" && v.Closed != nil {
+				t.Errorf("it was closed as %s, and not cleared", v.ReasonCode)
+			}
+			return v.ID == "old" && !v.Open()
+		})
 	})
 }
 

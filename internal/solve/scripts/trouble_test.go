@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/verdict"
 )
@@ -59,15 +58,8 @@ func TestNoFaultReadsAsAllClear(t *testing.T) {
 			}
 			_, lines := live(t, sc)
 			got := shown(lines)
-			var wrong error
 			if len(got) != 1 || string(got[0].Scope) != c.want && !strings.Contains(got[0].Reason, c.want) {
-				wrong = fmt.Errorf("want one verdict with %q, got %+v", c.want, got)
-			}
-			// Every flow crosses one link on the way out, and no sibling can rule that out.
-			if c.links == branchesBack && len(got) == 1 {
-				knownbug.Shows(t, wrong)
-			} else if wrong != nil {
-				t.Error(wrong)
+				t.Errorf("want one verdict with %q, got %+v", c.want, got)
 			}
 			for _, v := range lines[len(lines)-1].Verdicts {
 				if v.State != verdict.Cleared {
