@@ -42,13 +42,36 @@ Only the last was built. With it 80 calm seconds open nothing, and in `TestAChoi
 
 ## What it cost
 
-BENCH
+`lab bench --loop --class plain --runs 48 --seed 771000`, 194 faults. The second build also has the changes to [leaving probes out](leaving-probes-out.md) and to [challenges](who-answered.md), but not the last corrections to them.
+
+| | named in 90 s | one link where it allows | no verdict in 30 s | false blame | median |
+| --- | --- | --- | --- | --- | --- |
+| before | 72.7% | 58.7% | 26 | 0 | 9.3 s |
+| after | 72.7% | 60.3% | 33 | 0 | 9.1 s |
+
+The rise from 26 to 33 was not looked into, and may be chance. Behind a NAT, auxiliary probes of all kinds were 0.25% of those sent.
 
 Two tests with fixed seeds failed once the order of packets changed. Over 60 seeds the old agent failed them too, 8 and 3 times, so the causes were mended and the seeds kept.
 A retrace kept a hop that it had no allowance to ask, though the flow had left it: 10 of 60 became 0. And a learnt reply limit was forgotten whole when answers passed it by its own margin, which cost 28 more false losses to learn again.
 
 ## The main job
 
-MAIN
+`TestFaultsAreNamedFromStallingHostsBehindNATs -calm 9m20s`: three nodes, and three agents that are paused for 0.6 s in about every 4, behind Linux NATs, 100 ms from 16 targets.
+Ten calm minutes, then 3% loss on one branch, then an MTU hole on another. It had three cores of a machine at a load of 100 to 200. These are all the full runs that started.
 
-All three bugs are done in the first way: fixed, with tests on the emulator and on Linux routers.
+| run | outcome | what was done |
+| --- | --- | --- |
+| 1 to 5 | A delay verdict in the calm, after 40 to 200 s: 5 to 290 ms, with the lab's slow link among its suspects. | That link was late with 1% to 2% of packets, where it was counted. See below. |
+| 6 and 7 | Calm, with 0 of 164,369 and 0 of 160,759 lost. 3% named in 9.7 and 4.5 s. The hole was not named in 30 s. | Two faults in the solver. See below. |
+| 8 | One agent was gone after about 30 s, with nothing in its log. Its site was rightly listed as behind. | The cause was not found. It looked like a SIGKILL from outside. |
+| 9 | Calm, with 0 of 165,607 lost. 3% named in 6.9 s, and the hole in 2.4 s. | This is the one full run that passed. Four short ones beside it named the 3% in 10 to 17 s, and the hole in 3 to 5 s. |
+
+**The lab's own delay.** The slow link was a goroutine in the test. A nice value did not help, since it ranks a thread only within its session. Nor did a real-time thread, or turning the collector off.
+A real-time Python loop on the same cores was never 11 ms late, which pointed at Go's scheduler: it takes its processor from any goroutine that has run for 10 ms, and an ordinary, starved thread has to give it back.
+The link is now a real-time process. About 0.2% of its packets are still over 2 ms late, and no delay verdict has opened since. That the earlier verdicts were true is likely, not proved.
+
+**The hole.** Its padded flows were taken for flows that end at a router, though their small traces get through. With that mended, a script on the emulator showed the second fault in 4 seeds of 8:
+the first claims on the two branches shared a link, so the hole joined the lighter fault's verdict and was never shown. A finding on another kind of packet, and of another size, now gets a verdict of its own (`sizes.txt`).
+The test had accepted any verdict that listed the hole's link for a moment, so some of its early passes may have been that merge. It now wants both named at once, by two verdicts.
+
+All three bugs are done in the first way: fixed, with tests on the emulator and on Linux routers. a0bae613 fails those on Linux, but for the one with listeners behind a NAT.

@@ -53,5 +53,6 @@ On Linux routers, damage to 30% of resets now opens a verdict with that loss. Th
 Linux routes a raw socket's packets as if both ports were 0, so one of two equal uplinks was never probed. A note in `trace` would have satisfied the reproduction, and left the uplink unwatched.
 The agent now asks the kernel which member a connection would take, only for multipath routes, and sends by that device and gateway. Of 100 connections 47 and 53 took the two uplinks, and `trace` shows both.
 Naming the device alone failed for two gateways on one device. Sending to the gateway's address works, unless both are `onlink` with no route of their own.
+My first test of this passed on a0bae613 too: its 16 targets hashed apart with no ports. It now has one target of each IP version.
 
 All of these are done in the first way: fixed, with a test that fails without the fix.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -206,7 +207,12 @@ func TestTraceLeavesByEveryUplinkOfItsHost(t *testing.T) {
 				nft 'table inet every { chain c { type filter hook output priority 0;
 					meta nfproto ipv4 tcp flags == syn counter; meta nfproto ipv6 tcp flags == syn counter; }; }'`,
 				second, site.Agents[0], site.Gateway, site.Gateway6), "sh", "-e"))
-			f.trace(16)
+			// Targets hash apart even with no ports, so there is one of each version. One trace's first flows may all take the dead uplink.
+			var traces sync.WaitGroup
+			for range 12 {
+				traces.Go(func() { f.trace(2) })
+			}
+			traces.Wait()
 			n := f.counters(f.Agent(0))
 			for version := range 2 {
 				if bySecond, all := n[version], n[2+version]; bySecond < all/10 || bySecond > all*9/10 {
