@@ -29,7 +29,7 @@ All are in virtual time, with real agents and all quirks. "Before" is the old li
 | with a second id | 10% | 8% |
 
 The names are level: 18 faults were named only before, and 16 only after. The days are not paired, and the later ones were unseen. An earlier build failed 16 of 128 other days, so small samples differ widely.
-Both "after" columns come from before the last fixes below. The aim was no failed day, and it is missed.
+Both "after" columns come from before the last fixes below. With those, 7 of 48 fresh days failed, 1 with a false all-clear. The aim was no failed day, and it is missed.
 
 Two outside scenarios, of 31 lasting faults and of 40 plain ones among real equipment's habits, each still gave 1 false all-clear, in one run. They gave 1 and 6 false names, whose cause I did not find.
 
