@@ -1,0 +1,56 @@
+# Generated days, as an outside check of the new life cycle
+
+## Problem
+
+The life cycle was being replaced, and its goal was 500 days with no false all-clear, stuck verdict or second id. The test that existed drew one fault and one of three upsets, and checked two things.
+It had no flaps, drains, reroutes, restarts or crashes. `lab days` has them all, and was written apart from the life cycle.
+
+## Choices
+
+| choice | other option | why |
+| --- | --- | --- |
+| Six agents | 48 | A day costs 8 to 13 CPU-seconds. One shorter run with 48 agents cost about 70. Six agents also leave more faults with no name, which is where lives go wrong. |
+| The solver really panics for 3 s | Swapping it for a fresh one | The hub's own way of starting afresh is then what is tested. |
+| Every answer is read | The verdict history | A history has no line when a verdict just goes or changes its suspects. |
+
+## Figures
+
+Each row has other seeds, except that the third has the first 128 of the first's. A day can fail in several ways.
+
+| build | days | failed | false all-clear | stuck | second id | false claims |
+| --- | --- | --- | --- | --- | --- | --- |
+| the old life cycle, with flows that outlive restarts | 500 | 123 (25%) | 53 | 28 | 52 | 18 |
+| the new one, first draft | 75 | 14 (19%) | 6 | 3 | 7 | 2 |
+| the new one, before it was merged | 128 | 16 (13%) | 4 | 6 | 9 | 2 |
+| 6136f6c3, as merged | 302 | 59 (20%) | 22 | 17 | 23 | 7 |
+| d3872276, after fixes from the row above | 345 | 61 (18%) | 10 | 20 | 27 | 15 |
+
+The first row is unfair to the old life cycle. It got over a crash by way of the ledger, which virtual time lacks, so 43 of its 84 days with a crash failed.
+Without those days it failed 80 of 416 (19%), with 20 false all-clears. The last row, also without them, failed 54 of 300 (18%), with 8.
+So **false all-clears fell from about 5 to 3 in 100 days, and days fail about as often as before.** Clears in a flap's pause fell from 91 in 500 days to 29 in 345.
+`since` was within 5 s for 81% before, and for 91% now. A few more fixes came after the last row, and were not measured. The last two runs were stopped by the clock, not by their results.
+
+I took the 13% of the third row for the true rate, and said that it was better on nearly every count. Unseen seeds gave 20%. 128 days are too few.
+
+## What the days found
+
+- A hole in a fresh trace passed for the witness's old hop, so a rerouted dead link cleared with not one address of its stretch seen.
+- A clock closed true delays as "no fault", 110 s after their onset. That was all 3 false all-clears left on the long outside scenario.
+- A verdict on a lone uplink cleared and reopened about 30 times, a second or two apart.
+- Verdicts cleared 2 to 11 s after their agents came back from a long pause.
+- A verdict with no name had no check of its paths, so a drain cleared it even on a link whose routers answer.
+- A drain of one of several parallel links into a silent router looks just like a repair.
+
+The days also found two errors in the scorer. It read claims during an outage of the cluster, when nobody could, and it let a reused id inherit the faults of the verdict before.
+
+## Plain faults
+
+| | faults | named in 90 s | median of those | false claims |
+| --- | --- | --- | --- | --- |
+| 6 agents, just without the new life cycle | 341 | 159 | 17.8 s | 3 |
+| the same, with it | 341 | 157 | 13.8 s | 2 |
+| 48 agents, a0bae613 | 271 | 206 | 7.0 s | 1 |
+| 48 agents, 6136f6c3 | 271 | 201 | 6.3 s | 2 |
+
+In the first pair 18 names were lost and 16 won, and in the second 12 and 7. Both are within luck, though the second cannot rule out a loss of a few points. Fault for fault, the median time changed by 0 and by -0.25 s.
+In the first pair, false all-clears fell from 7 to 0 and second ids from 29 to 17. The machine was too busy for the 400 faults that were planned, and what each widened claim costs was not measured.
