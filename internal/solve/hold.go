@@ -28,7 +28,7 @@ func (v *view) hold() {
 		v.redraw()
 	}
 	if doubt := v.outOfSight(f.Measured); doubt != "" {
-		if f.Doubt = doubt; v.sight == noWitnesses && v.now.Sub(f.Measured) > verdict.UnprobedFor {
+		if f.Doubt = doubt; v.Sight == noWitnesses && v.now.Sub(f.Measured) > verdict.UnprobedFor {
 			v.end = hasHealed
 		}
 	} else if v.watched(0) > 0 || counted(v.panel).N > 0 {
@@ -58,12 +58,12 @@ func (v *view) review() {
 	since, eased := v.healed(max(rates[0], f.Rate*shares[v.cell/len(rates)]*0.8), f.Bursts || v.recurs)
 	faded := v.gain < v.Margin && v.lingered(f.Measured, fadesAfter)
 	switch {
-	case v.sight == notSuffering:
+	case v.Sight == notSuffering:
 		if v.now.Sub(f.Measured) > v.stretched(2*v.Patience) {
 			v.forget(v.now.Add(-settled)) // The next spell is weighed by itself.
 		}
 		return
-	case v.sight == noWitnesses && (eased || faded && v.gain < 0):
+	case v.Sight == noWitnesses && (eased || faded && v.gain < 0):
 		v.end, f.Ended = hasHealed, since
 		return
 	case eased && v.reading.LastHurt.Sub(since) < v.stretched(v.Patience)/2:

@@ -186,7 +186,7 @@ func (s *Solver) gather(p *problem) {
 	slices.SortStableFunc(p.found, func(a, b *trial) int { return cmp.Compare(a.Finding.At, b.Finding.At) })
 	for _, t := range s.list(p) {
 		// A finding whose flows have recovered says nothing of which are one fault.
-		if t.sight == suffering {
+		if t.Sight == suffering {
 			own := s.newProblem(t.Symptom, t.Began)
 			own.take(t)
 			t.Problem, own.found = own.ID, []*trial{t}
@@ -255,7 +255,7 @@ func (s *Solver) joinHarm(t *trial) {
 	if p := s.host(h, own); p != nil {
 		t.Problem, p.Dosed = p.ID, p.Dosed || t.Dosed && h.Even
 		p.News = p.News || h.News
-		current := t.sight != notSuffering && s.Now.Sub(h.Seen) <= t.stretched(settled)
+		current := t.Sight != notSuffering && s.Now.Sub(h.Seen) <= t.stretched(settled)
 		// A host that may always have been lossy would hold a wider fault's verdict open for good.
 		chronic := p.Wide && !h.News && h.Place.isEnd()
 		if t.panel != nil && (!p.placed() || h.Adrift) && (len(p.life.Groups) == 0 || current && !chronic && (p.Detour || !h.mayBeDetour())) {

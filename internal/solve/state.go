@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"reflect"
 	"slices"
 
 	"hopscope/internal/base/flat"
@@ -146,6 +147,7 @@ func (s *Solver) Restore(r io.Reader) error {
 	s.Gauges.link()
 	s.linkProblems()
 	for i, t := range s.Trials {
+		s.shareHarm(t)
 		t.members = map[seam.FlowID]*member{}
 		for _, m := range second.Members[:first.Members[i]] {
 			t.members[m.Flow.ID], t.Members = &m, append(t.Members, &m)
@@ -153,6 +155,15 @@ func (s *Solver) Restore(r io.Reader) error {
 		second.Members = second.Members[first.Members[i]:]
 	}
 	return nil
+}
+
+// shareHarm makes a trial's harm the very one that its problem holds, as it was before gob saved each by itself.
+func (s *Solver) shareHarm(t *trial) {
+	for _, p := range s.Problems {
+		if h := first(p.Harms, func(h *harm) bool { return h.Trial == t.ID && reflect.DeepEqual(h, t.Harm) }); h != nil {
+			t.Harm = h
+		}
+	}
 }
 
 // Resume comes before the Step whose reports give every rate. It ends the rates that they leave out.

@@ -107,8 +107,8 @@ type trial struct {
 	end   ending
 	harm  *harm
 	panel *incident.Panel
-	// sight and reading are of its problem's witnesses, at this cut.
-	sight   sight
+	// Sight and reading are of its problem's witnesses. Sight is saved, since the next cut asks for it before it is set again.
+	Sight   sight
 	reading incident.Reading
 }
 

@@ -148,7 +148,7 @@ func (v *view) baseline(ws []*witness, fault float64) float64 {
 func (s *Solver) watch() {
 	for _, p := range s.Problems {
 		for _, t := range p.found {
-			if t.panel == nil || len(t.panel.Flows) == 0 || t.sight == notSuffering {
+			if t.panel == nil || len(t.panel.Flows) == 0 || t.Sight == notSuffering {
 				continue
 			}
 			was := t.Group
@@ -202,7 +202,7 @@ func (s *Solver) cover(in *incident.Incident, f *seam.Flow, shadows *index[shado
 		return false
 	}
 	s.found[sym].any(f, func(t *trial) bool {
-		return note(t.Problem != v.ID && (t.sight == suffering || t.foundSickAgent() && named), t.Finding.Rate, t.Excess)
+		return note(t.Problem != v.ID && (t.Sight == suffering || t.foundSickAgent() && named), t.Finding.Rate, t.Excess)
 	})
 	// Harm with no place that began with a named fault, or lies on most of its flows, may be that fault's own.
 	shadows.any(f, func(sh shadow) bool {
@@ -230,16 +230,16 @@ func (s *Solver) brief() {
 		}
 	}
 	for _, t := range s.Trials {
-		t.sight, t.reading = noWitnesses, incident.Reading{}
+		t.Sight, t.reading = noWitnesses, incident.Reading{}
 		p := first(s.Problems, func(p *problem) bool { return p.ID == t.Problem })
 		switch {
 		case p == nil:
 			t.Problem = ""
 			continue
 		case p.life.Phase == incident.Hurt:
-			t.sight, t.reading = suffering, p.life.Reading
+			t.Sight, t.reading = suffering, p.life.Reading
 		case p.open() && !p.verdict().Unconfirmed:
-			t.sight = notSuffering
+			t.Sight = notSuffering
 		case t.Joined != 0 && p.verdict().ReasonCode != verdict.Merged:
 			t.end, t.Finding.Ended = hasHealed, p.life.LastHurt
 		default:
