@@ -26,6 +26,8 @@ These stand.
 - [Saving a batch costs mostly waking up](waking-up.md)
 - [How soon a restarted node is a standby again](warm-again.md)
 - [When is a log whole?](whole-logs.md)
+- [Four rows about clocks, and one rule](dating-by-proof.md)
+- [The solver grew for as long as it ran](memory-over-an-hour.md)
 
 ## Agents and the map
 
@@ -40,6 +42,11 @@ These stand.
 - [The fleet's map goes back to the agents as notes](sharing-the-map.md)
 - [A hop that cannot be checked is withdrawn](stale-paths.md)
 - [A router that a fleet is draining looks silent](unheard-routers.md)
+- [A probe is left out only for when it was sent](leaving-probes-out.md)
+- [SYNs through gateways that keep state](gateways-that-keep-state.md)
+- [An answer must come from as far away as the target](who-answered.md)
+- [Which flows are large](which-flows-are-large.md)
+- [A flow is its sender and its tuple](flows-outlive-restarts.md)
 
 ## Shards and plans
 
@@ -57,6 +64,7 @@ These stand.
 - [Shards on many nodes, joined by the log](sharded-tier.md)
 - [Each node stashes its own copies](stashing-copies.md)
 - [The engine as 16 site shards and a hub](site-shards.md)
+- [A probe is on its path, or it is counted as unplaced](unplaced-probes.md)
 
 ## The solver
 
@@ -67,7 +75,6 @@ These stand.
 - [Switching solvers](switching-solvers.md)
 - [When a link may be named in both directions](both-directions.md)
 - [One fault, one id](one-fault-one-id.md)
-- [The life of a name](life-of-a-name.md)
 - [Claims that name no link, and delay that is no fault](ends-and-ways-back.md)
 - [Telling a policer from a fault](policers.md)
 - [Naming a branch when routers ration their replies](rationed-routers.md)
@@ -76,6 +83,10 @@ These stand.
 - [Why trials missed faults at Kestrel size](alarms-at-kestrel-size.md)
 - [What trials cost at Kestrel size](trials-at-kestrel-size.md)
 - [Trials on recordings](trials-on-recordings.md)
+- [One life cycle: an incident is its witnesses](one-life-cycle.md)
+- [A trial for one kind of packet](one-kind-trials.md)
+- [What a trace that stops can prove](claims-at-a-dead-end.md)
+- [Four names were lost on recordings, and three scripts flipped](pinned-seeds-and-shares.md)
 
 ## Pages, alerts and files
 
@@ -88,6 +99,8 @@ These stand.
 - [Keeping a page current](live-pages.md)
 - [Paging by impact](paging-by-impact.md)
 - [Who runs a router](who-runs-a-router.md)
+- [One rule for "Healthy"](one-rule-for-healthy.md)
+- [Keeping all that an incident hurt](what-an-incident-hurt.md)
 
 ## The lab
 
@@ -103,10 +116,13 @@ These stand.
 - [Generated networks have the habits of real equipment](generator-quirks.md)
 - [The lab's heap lies in huge pages](huge-pages.md)
 - [The load source remembers each flow's odds](load-source.md)
-- [A model of flows, every fault in turn, and the ceiling](model-of-flows.md)
 - [Where `go test ./...` spent its time](test-time.md)
 - [The tunnel repeats lost datagrams](tunnel.md)
 - [Virtual time that is both parallel and repeatable](virtual-time.md)
+- [A rig that walks packets in the agents' process](rig-in-one-process.md)
+- [Deleting the model of flows](deleting-the-model-of-flows.md)
+- [Generated days, as an outside check of the new life cycle](generated-days.md)
+- [Scoring a verdict's life](scoring-a-verdicts-life.md)
 
 ## Past runs
 
@@ -137,13 +153,15 @@ It is [deleted](switching-solvers.md), and these decide nothing now.
 
 | decision | by |
 | --- | --- |
+| [A model of flows, every fault in turn, and the ceiling](model-of-flows.md) | [Deleting the model of flows](deleting-the-model-of-flows.md) |
+| [The life of a name](life-of-a-name.md) | [One life cycle: an incident is its witnesses](one-life-cycle.md) |
 | [Every node runs the whole engine](replicated-engine.md) | [Shards on many nodes, joined by the log](sharded-tier.md) |
 | [Rejoining with a disk that may have forgotten](safe-rejoin.md) | [When is a log whole?](whole-logs.md) |
 | [Listing a claim's links, and cutting a segment down](from-rivals-to-links.md) | [One posterior over the rivals](one-posterior.md) |
 
 ## Bugs
 
-Each gives who found it, how it showed, its cause, the fix, the test and the cost. The README lists those that are [still open](../README.md#known-issues).
+Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../docs/known-issues.md).
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
@@ -164,6 +182,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A dead branch was forgotten when agents restarted](bug-dead-branch-after-restart.md)
 - [A dead end's verdict waited for bursts that it never had](bug-dead-end-taken-for-bursts.md)
 - [A dead host named a prefix that is only probed at it](bug-dead-host-named-another-prefix.md)
+- [A dead target with a reply limit can go unseen](bug-dead-limited-target-is-starved.md)
 - [A delay of twice the size of a named one comes and goes](bug-double-delay-comes-and-goes.md)
 - [A delay that was repaired during an upgrade stayed open](bug-delay-repaired-during-an-upgrade.md)
 - [A delay was never named again after its agents had been away for 16 minutes](bug-delay-forgotten-on-the-shelf.md)
@@ -185,6 +204,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A fault that eased was cleared](bug-eased-fault-cleared.md)
 - [A fault that replies cross was put down to the site that saw it](bug-fault-on-replies-put-down-to-one-site.md)
 - [A fault that was lost from sight ended as `merged`](bug-unseen-fault-ends-as-merged.md)
+- [A fault that was lost from sight read as repaired, and a merge was guessed](bug-alerts-follow-fields.md)
 - [A fault waited a minute to page, as if it were a limit](bug-fault-waited-as-a-limit.md)
 - [A fault went a minute without its name after its agents came back](bug-slow-to-name-after-agents-return.md)
 - [A faulty link was clear under its router's other addresses](bug-all-clear-under-another-address.md)
@@ -237,6 +257,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A page resolved and fired every 30 s](bug-page-flaps-after-its-network-returns.md)
 - [A parallel link that no trace takes on the way out](bug-parallel-link-with-no-address.md)
 - [A paused leader posted `firing` after `resolved`](bug-paused-leader-fires-again.md)
+- [A paused page, route changes, a dead host and wrong impacts](bug-screens-that-misled.md)
 - [A peer on an agent's own list saw only loss](bug-peer-on-an-own-list.md)
 - [A plan could come from an abandoned history](bug-plan-from-another-history.md)
 - [A policer in a recording passed for a fault](bug-policer-in-a-recording.md)
@@ -341,6 +362,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Any revocation held back an old do-not-probe list](bug-revocation-held-back-a-forbidden-list.md)
 - [Atlas and scamper files were refused or misread](bug-other-tools-files.md)
 - [Batches within every limit filled a node's memory](bug-batches-fill-memory.md)
+- [Between regions a checkpoint came at 1 MB/s](bug-checkpoints-across-regions.md)
 - [Clumped loss was cleared on a calm that scarce probes had seen](bug-clumps-missed-by-scarce-probes.md)
 - [Cluster time ran ahead](bug-cluster-time-ahead.md)
 - [Commands and `audit` stopped at the wrong server](bug-commands-stop-at-one-server.md)
@@ -366,6 +388,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Less harm, or a pause in it, passed for a repair](bug-pause-taken-for-a-repair.md)
 - [Light loss in short clumps was cleared between them](bug-clumped-loss-cleared.md)
 - [Link totals went to the wrong link after a short outage with a reroute](bug-totals-after-a-short-outage.md)
+- [Lists: a mask under "Subnet", a row that starts with #N/A, and a site column](bug-cells-taken-by-their-header.md)
 - [Long lists, and lists in a row, stalled the cluster](bug-long-and-repeated-lists.md)
 - [Loss inside a router got its next link named](bug-loss-inside-a-router.md)
 - [Loss soon after an agent replaced its flows got no verdict](bug-loss-after-new-flows.md)
@@ -419,6 +442,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The cluster falls behind at Kestrel load](bug-falls-behind-at-full-load.md)
 - [The do-not-probe list was read as less than it said](bug-forbidden-list-read-as-less.md)
 - [The end of an outage passed for a limit that follows the load](bug-flaps-learnt-as-a-limit.md)
+- [The fault checker forgot what a verdict was about over an outage](bug-checker-forgot-a-verdict-over-an-outage.md)
 - [The graph and the ticket marked a healthy link](bug-healthy-link-marked.md)
 - [The healthy one of two parallel links was named](bug-parallel-link-named.md)
 - [The ids of imported records had no bound](bug-imported-ids-unbounded.md)
@@ -441,6 +465,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Twelve dead hosts of forty paged nobody](bug-suspected-hosts-not-counted.md)
 - [Two agents could answer each other for ever](bug-bench-run-never-ends.md)
 - [Two ways in which a verdict on light loss lost its harm](bug-verdict-lost-its-own-harm.md)
+- [Under overload `/metrics` gave no answer, and agents stayed on a slow node](bug-slow-node-and-silent-metrics.md)
 - [Verdicts were cleared with no proof of repair](bug-cleared-without-proof.md)
 - [Weights whose sum overflows made every fault small](bug-weights-whose-sum-overflows.md)
 - [What is left of a loss was misjudged beside another fault](bug-remnants-beside-other-faults.md)
