@@ -63,3 +63,14 @@ On the first seed the alarm was not sudden, and the trial's own probes doubled t
 "A fault that moves to the next link" wanted a second id, and gets none on any of 8 seeds. Witnesses give identity, and they are the same flows, so the first id moves to the second link. The script was first changed to want that. A check by another model pointed out that this loosened it, since the last release gave two ids, so it is an expected failure.
 
 The branch of the way back passed at its own seed again after later changes. `TestKnownOneBranchOfAWayBackStaysUndetermined` keeps one that misses.
+
+## An unplaced verdict held open by a later fault's echo
+
+Seen by test/oncall's random faults. 30% loss beside a site ends while 20% loss on a transit link goes on, and about a tenth of the first
+fault's witnesses have replies that cross the second. In virtual time 22 of 48 seeds ended with a verdict too many (a0bae613: 0 of 20).
+
+- `holdouts` summed each target's loss to find lossy targets. One echoed flow made all its target's witnesses holdouts, so too few had
+  "recovered" and none was excused. Flows that stand out alone are now left out of that sum: 3 of 48.
+- Those three cleared, and then the echo got a verdict of its own: its flows had suffered since the first fault, so it seemed older than its
+  cause. A date that fits a cleared, unplaced fault which overlapped the cause no longer rules the cause out (`datedByEarlier`): 0 of 48.
+  The price: a real fault on a way back that began with the cleared one can pass for that echo. The benchmark was not rerun.
