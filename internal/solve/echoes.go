@@ -180,14 +180,25 @@ func (s *Solver) causes(w *harm) (causes []*problem) {
 
 // coincide reports whether a fault inside the network began with a harm, and has not ended well before it.
 func (s *Solver) coincide(in *problem, w *harm) bool {
-	if v := in.verdict(); in.Symptom != w.Symptom || !in.InNetwork || in.Began.From > w.Began.To || v.Ended != 0 && w.Seen > v.Ended.Add(s.params.Window) {
+	if v := in.verdict(); in.Symptom != w.Symptom || !in.InNetwork || v.Ended != 0 && w.Seen > v.Ended.Add(s.params.Window) {
 		return false
+	}
+	if in.Began.From > w.Began.To {
+		return s.datedByEarlier(w, in)
 	}
 	if w.Symptom == delay && w.WayBack && !w.Even && in.asLateAs(2*w.Excess) {
 		return true // Its figure may be that of round trips which cross it twice.
 	}
 	// A reroute may bring replies to an old fault, and the pauses between bursts hide when harm began.
 	return in.beganWith(w) || w.Rerouted || in.Bursts && (!w.total() || w.Bursts)
+}
+
+// datedByEarlier reports whether loss on some flows of a place has its date from an unplaced fault that is over.
+// If the given fault began before that ended, the flows which suffered from both show no second onset.
+func (s *Solver) datedByEarlier(w *harm, in *problem) bool {
+	return w.Symptom != delay && !w.Outward && !w.Even && slices.ContainsFunc(s.Problems, func(o *problem) bool {
+		return o.Symptom == w.Symptom && o.verdict().State == verdict.Cleared && !o.placed() && o.Began.meets(w.Began) && in.Began.From <= o.life.LastHurt
+	})
 }
 
 // beganWith takes a delay of the same size for the same one, since a delay's onset is known only from a gauge.

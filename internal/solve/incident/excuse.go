@@ -76,11 +76,14 @@ func (g *group) holdouts(ws []*witness) (holdouts []*witness, from clock.Time) {
 	if g.Split != 0 {
 		from = min(from, max(g.Split, s.newest().Add(-holdoutsOver))) // Probing them harder changes the pooled rate.
 	}
-	// A lossy target may have too few probes on each flow to single any out.
+	// A lossy target may have too few probes on each flow to single any out. Those that are singled out say nothing of its others.
+	standsOut := func(c count) bool { return c.Bad >= 3 && c.exceeds(g.Baseline) >= changeCost }
 	targets := map[netip.Addr]count{}
 	for _, w := range ws {
 		c := targets[w.Tuple.Dst]
-		c.add(w.counts().from(from).sum())
+		if own := w.counts().from(from).sum(); !standsOut(own) {
+			c.add(own)
+		}
 		targets[w.Tuple.Dst] = c
 	}
 	var theirs, rest count
@@ -90,7 +93,7 @@ func (g *group) holdouts(ws []*witness) (holdouts []*witness, from clock.Time) {
 		if own.Sent > 0 && (w.Suffered || g.Share == 1) {
 			suffered++
 		}
-		if own.Bad >= 3 && own.exceeds(g.Baseline) >= changeCost || !g.Placed && len(targets) > 2 && targets[w.Tuple.Dst].exceeds(g.Baseline) >= changeCost {
+		if standsOut(own) || !g.Placed && len(targets) > 2 && targets[w.Tuple.Dst].exceeds(g.Baseline) >= changeCost {
 			holdouts = append(holdouts, w)
 			theirs.add(own)
 		} else if rest.add(own); own.Sent >= 3 && (w.Suffered || g.Share == 1) {
