@@ -123,6 +123,7 @@ These stand.
 - [Deleting the model of flows](deleting-the-model-of-flows.md)
 - [Generated days, as an outside check of the new life cycle](generated-days.md)
 - [Scoring a verdict's life](scoring-a-verdicts-life.md)
+- [CI in lanes](ci-in-lanes.md)
 
 ## Past runs
 

@@ -67,3 +67,8 @@ Those runs kept pace but for stalls of over half a second, which were **not diag
 
 Find the stalls with an execution trace at full size. Then try steps of 50 ms, which halve the cost of visiting each agent.
 Agents and their uplinks are now two thirds of the rig, in a flat profile, and were not changed. The largest single items are looking up every lease by address at each new plan (2%), reading a flow's target when judging a probe (1.5%), and HTTP and spooling (about 15%).
+
+## Virtual time at Kestrel size, measured afterwards
+
+0a21bfa7 on 32 quiet cores, with `lab gen --size kestrel --faults 25 --gap 1 --hold 90 --warm 55` cut to 100 s. Seeds 814401 to 814403 took 262, 242 and 238 s, so about 2.5 s for each second. Only about 9 cores were busy, so the serial part is the limit.
+They gave 1, 0 and 3 false claims, all before the first fault. The three of the last seed are on two links with `police_pps` 100, which the cold fleet's traces had filled.
