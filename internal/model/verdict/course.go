@@ -40,10 +40,7 @@ func (v *Verdict) Follow(old *Verdict) {
 		v.Severity = old.Graded()
 	}
 	if v.Site = old.Site; v.Evidence != nil {
-		v.Site = v.Evidence.Site
-		if sites := v.Evidence.Sites; v.Site == "" && !v.Evidence.BetweenSites && len(sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
-			v.Site = sites[0]
-		}
+		v.Site = v.soleSite(old.Site)
 	}
 	v.followSpells(old)
 	series := old.Held

@@ -141,7 +141,7 @@ type Verdict struct {
 	// A cluster adds these, by Follow. Severity never falls, and Shown is the verdict's first watermark.
 	Severity Severity   `json:"severity,omitempty"`
 	Shown    clock.Time `json:"shown,omitzero"`
-	// Site is set if one site alone sees the harm.
+	// Site is set if one site alone sees the harm, and its place is not in transit.
 	Site string `json:"site,omitempty"`
 	// Recurrences counts the times that it came back after clearing. Spells then has the first spell, and the latest.
 	Recurrences int     `json:"recurrences,omitempty"`
