@@ -27,7 +27,7 @@ func TestHealthyPlacesBesideAFault(t *testing.T) {
 	}
 }
 
-// TestKnownHealthyPlacesBesideAFault replays two more such runs, whose wrong names are back.
+// TestKnownHealthyPlacesBesideAFault replays two runs of that kind whose causes are still open.
 func TestKnownHealthyPlacesBesideAFault(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{

@@ -205,7 +205,8 @@ func (g *group) followParts(ws []*witness, counts func(*witness) series, floor f
 	return r, calm
 }
 
-// outshouted returns the witnesses of the other agents, if there are several and one agent has reported most of all probes.
+// outshouted returns the witnesses of the other agents, if one agent has reported most of all probes.
+// A single other agent may be sick, so it is read apart only if it is all but drowned.
 func outshouted(ws []*witness, counts func(*witness) series) []*witness {
 	sent, all := map[string]float64{}, 0.0
 	for _, w := range ws {
@@ -213,8 +214,12 @@ func outshouted(ws []*witness, counts func(*witness) series) []*witness {
 		sent[w.Agent] += n
 		all += n
 	}
-	others := keep(ws, func(w *witness) bool { return sent[w.Agent] <= 0.75*all })
-	if len(others) == len(ws) || distinct(others, agentOf) < 2 {
+	most := 0.75
+	if len(sent) == 2 {
+		most = 0.95
+	}
+	others := keep(ws, func(w *witness) bool { return sent[w.Agent] <= most*all })
+	if len(others) == len(ws) || len(others) == 0 {
 		return nil
 	}
 	return others
