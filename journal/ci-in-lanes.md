@@ -20,3 +20,4 @@
 - **`nice` between terminals.** With autogroups it ranks only within one session, so a run beside other people's work says little. The lanes share a session, where the idle class works.
 
 The floor is the sum of CPU: about 16,000 CPU-s, or over 8 minutes. `test/accuracy` is more than half of it.
+With the present lanes, a whole run took 888 s. `test/accuracy` took 849 of them, and for its last two minutes used under two cores, so its longest tests should start first.

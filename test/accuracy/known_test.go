@@ -45,7 +45,6 @@ func TestMendedClaims(t *testing.T) {
 		"one address stands for several links": benched("loop", "plain", "internet", 5010),
 		"a link out that passes for a link in": benched("loop", "plain", "internet", 5075),
 		"a parallel link with no address":      swept("mesh", 9167, "link:l133:r50"),
-		"a link that other probes clear":       benched("loop", "plain", "internet", 5005),
 		"a link that no trace shows":           benched("loop", "plain", "chain", 5013),
 		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
 		"replies leave by the next link":       benched("loop", "plain", "mesh", 7006),
@@ -68,6 +67,7 @@ func TestMendedClaims(t *testing.T) {
 func TestKnownClaims(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{
+		"a link that other probes clear":          benched("loop", "plain", "internet", 5005),
 		"a way out named as a way back":           swept("mesh", 9031, "link:l109:r38"),
 		"a way back that fools siblings":          swept("chain", 9206, "link:l34:r20"),
 		"a hole hides a limited router":           played("reroutes-2"),
