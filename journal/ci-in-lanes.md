@@ -17,6 +17,7 @@
 
 - **Four cores for the Linux routers.** Their mean load is under three, but about 35 labs start at once. The agents stalled, and rightly reported that they were blind. On 8 cores and on 32 all passed, so they now follow the fault tests on 16.
 - **Twelve cores for the fault tests.** One planted bug went uncaught: every node came back from the power loss as blank and refused to serve, so no loss was seen. Run by itself it was caught 3 times of 3, here and at a0bae613. My guess, not proved, is that a slow start let the power go before any segment had rolled.
+- **One lane of four cores for all of `test/server`.** A refusal that is due in 2 s came after 2.02, while about thirty clusters started beside it. That test now runs after the rest, with the lane to itself.
 - **`nice` between terminals.** With autogroups it ranks only within one session, so a run beside other people's work says little. The lanes share a session, where the idle class works.
 
 The floor is the sum of CPU: about 16,000 CPU-s, or over 8 minutes. `test/accuracy` is more than half of it.
