@@ -111,12 +111,22 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for i, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
+			// Nodes that see what a bug has lost refuse to serve. The checker reports that stall, but it is
+			// not the wrong answer that the bug was planted for, so the search goes on past it.
+			const mostStalls = 4
 			result := run(t, programs[i], "--rate=2000", "--faults="+bug.faults)
+			for stalls := 0; stalls < mostStalls && onlyStalled(result.Findings); stalls++ {
+				result = run(t, programs[i], "--rate=2000", "--faults="+bug.faults)
+			}
 			if !slices.ContainsFunc(result.Findings, func(f record.Finding) bool { return f.Promise == bug.breaks }) {
 				t.Errorf("nothing was found against %q", bug.breaks)
 			}
 		})
 	}
+}
+
+func onlyStalled(findings []record.Finding) bool {
+	return len(findings) > 0 && !slices.ContainsFunc(findings, func(f record.Finding) bool { return f.Promise != record.Recovers })
 }
 
 // plant returns an overlay in which a file under internal has one change.
