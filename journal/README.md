@@ -28,6 +28,7 @@ These stand.
 - [When is a log whole?](whole-logs.md)
 - [Four rows about clocks, and one rule](dating-by-proof.md)
 - [The solver grew for as long as it ran](memory-over-an-hour.md)
+- [Thinning steady probes under overload](thinning-under-overload.md)
 
 ## Agents and the map
 
@@ -47,6 +48,12 @@ These stand.
 - [An answer must come from as far away as the target](who-answered.md)
 - [Which flows are large](which-flows-are-large.md)
 - [A flow is its sender and its tuple](flows-outlive-restarts.md)
+- [Asking a TCP listener which way a probe was lost](asking-listeners.md)
+- [Borrowed sources, below the solver](borrowed-sources.md)
+- [Each egress is one more agent](egresses.md)
+- [A trace on demand rides on acknowledgements](traces-on-demand.md)
+- [Tracing what advice needs](tracing-for-advice.md)
+- [What a site's test of borrowing proves](what-a-borrowing-test-proves.md)
 
 ## Shards and plans
 
@@ -65,6 +72,8 @@ These stand.
 - [Each node stashes its own copies](stashing-copies.md)
 - [The engine as 16 site shards and a hub](site-shards.md)
 - [A probe is on its path, or it is counted as unplaced](unplaced-probes.md)
+- [Weights for each site, and searches that settle late](weights-at-sites.md)
+- [Series that outlive the log](series-beyond-the-log.md)
 
 ## The solver
 
@@ -87,6 +96,24 @@ These stand.
 - [A trial for one kind of packet](one-kind-trials.md)
 - [What a trace that stops can prove](claims-at-a-dead-end.md)
 - [Four names were lost on recordings, and three scripts flipped](pinned-seeds-and-shares.md)
+- [What may remove the link next to a claim](bounding-a-claim.md)
+- [Telling a drain from a repair, and a repair from other loss](drain-or-repair.md)
+- [The fixed way back](fixed-way-back.md)
+- [One test for a limit or a fault](limit-or-fault.md)
+- [Ties and anchors: which id a finding gets](ties-and-anchors.md)
+- [A baseline in place of a trial for each lossy host](baselines-for-lossy-hosts.md)
+- [Chasing the flows that suffer, and cutting flows](chasing-flows.md)
+- [An id stays with its harm](an-id-stays-with-its-harm.md)
+- [Only evidence that needs no guess removes a link](evidence-as-traced.md)
+- [Only the swing or the onset shows a fault](only-the-swing-counts.md)
+- [An echo has the size of its cause](an-echo-has-its-causes-size.md)
+- [What may end a verdict: excuses, drains and the step of a delay](excuses-and-steps.md)
+- [Storms](storms.md)
+- [A fault explains only its own loss](a-fault-explains-only-its-own-loss.md)
+- [A link that only an egress crosses](after-the-move.md)
+- [Trials wait by the clock of their orders](late-orders.md)
+- [A prior is no probe](only-probes-remove-a-link.md)
+- [What erases the signs of a drain](what-erases-a-drain.md)
 
 ## Pages, alerts and files
 
@@ -101,6 +128,11 @@ These stand.
 - [Who runs a router](who-runs-a-router.md)
 - [One rule for "Healthy"](one-rule-for-healthy.md)
 - [Keeping all that an incident hurt](what-an-incident-hurt.md)
+- [Maintenance windows are a list, and the log marks their verdicts](maintenance-windows.md)
+- [What an incident hurts, and which ways go round it](what-to-move.md)
+- [What a provider is charged with](a-providers-month.md)
+- [Charts, route changes, names and versions](charts-routes-and-names.md)
+- [One event, three pages](one-event-three-pages.md)
 
 ## The lab
 
@@ -124,6 +156,10 @@ These stand.
 - [Generated days, as an outside check of the new life cycle](generated-days.md)
 - [Scoring a verdict's life](scoring-a-verdicts-life.md)
 - [CI in lanes](ci-in-lanes.md)
+- [A full policer starved the near senders](even-policers.md)
+- [Emulated routers refused the agents of another release](lab-routers-and-other-releases.md)
+- [Many machines share tokens, and not routers](walking-on-many-machines.md)
+- [Where the rig's stalls and cores go](rig-stalls-and-cores.md)
 
 ## Past runs
 
@@ -136,6 +172,19 @@ These are records, and decide nothing.
 - [The engine at Kestrel size](kestrel-engine.md)
 - [Kestrel load with real packets, run by run](kestrel-runs.md)
 - [Planning, as first measured](planning-figures.md)
+- [An outside check of the promises, with borrowing and maintenance windows](promises-with-borrowing-and-windows.md)
+- [The first clean headline](first-clean-headline.md)
+- [An outside check of the promises and the upgrade, with history and partitions](promises-with-history-and-partitions.md)
+- [Changes to tests, judged by a checker](test-changes-judged.md)
+- [A throttled cluster stopped naming, and grew until it was killed](a-throttled-cluster-did-not-recover.md)
+- [Advice from an egress's flows to other prefixes](advice-from-many-prefixes.md)
+- [Backing off from policers](backing-off-from-policers.md)
+- [The headline with failures](headline-with-failures.md)
+- [A finding is listed, or gets an id of its own](listed-or-apart.md)
+- [An outside check of the promises and the upgrade, at a08e91ca](promises-with-weights-and-revocations.md)
+- [Five rules were switched off, and none went](rules-that-stayed.md)
+- [Which tests fail by chance](tests-that-fail-by-chance.md)
+- [An outside check of the promises and the upgrade, at 240534c6](promises-with-pauses-and-first-batches.md)
 
 ## The first solver
 
@@ -162,7 +211,7 @@ It is [deleted](switching-solvers.md), and these decide nothing now.
 
 ## Bugs
 
-Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../docs/known-issues.md).
+Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../README.md#known-issues).
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
@@ -276,6 +325,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A reroute on an earlier hop blinded a named delay](bug-reroute-blinded-a-delay.md)
 - [A reroute onto a longer way left a delay's verdict open for good](bug-reroute-left-a-delay-open.md)
 - [A resolved alert still said that Hopscope was blind](bug-resolved-alert-said-blind.md)
+- [A restore gave a lost verdict's id to another fault](bug-ids-after-a-restore.md)
 - [A restored engine chose another peer](bug-peer-differs-after-a-restore.md)
 - [A restored solver gave other orders than its twin](bug-restored-solver-differed.md)
 - [A restored trial took an empty list of rivals for one never made](bug-empty-list-after-a-restore.md)
@@ -316,7 +366,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A stream to a peer encoded its whole backlog before it sent a byte](bug-backlog-encoded-at-once.md)
 - [A target that died under an outage was taken for one that was always dead](bug-dead-target-after-an-outage.md)
 - [A target was named while a way back hurt its neighbours too](bug-target-named-beside-a-way-back.md)
+- [A third network behind silence was left out of `asns`](bug-networks-behind-silence.md)
 - [A trace that is under a second late leaves probes on the old path (open)](bug-late-trace-within-a-second.md)
+- [A trial that moved onto a policer brought its dose proof along](bug-policer-filled-by-a-trial-that-moved.md)
 - [A trial waited 30 s for flows that were gone](bug-trial-outlives-its-flows.md)
 - [A verdict listed links that the evidence does not bear out](bug-link-that-no-trace-shows.md)
 - [A verdict that nothing probed stayed for good, with a false reason](bug-verdict-with-no-end.md)
@@ -342,6 +394,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An accepted loss took one survivor's fast clock for good](bug-recovery-took-a-fast-clock.md)
 - [An address that flows enter from both sides passed for one link](bug-address-entered-from-both-sides.md)
 - [An agent did not follow its host to a new address](bug-host-renumbered.md)
+- [An agent that started to hide a named fault took its name back](bug-liar-took-a-name-back.md)
 - [An import counted what its files share as there already](bug-import-counted-overlap-as-known.md)
 - [An import hid a dead fleet](bug-import-hid-a-dead-fleet.md)
 - [An import's flows had no bound](bug-import-flows.md)
@@ -378,6 +431,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Flaps on a timer were waited for as if they were uneven](bug-regular-flaps-taken-for-uneven.md)
 - [Flaps that slowed down were cleared while they lasted](bug-flaps-that-slow-were-cleared.md)
 - [Flows that moved onto a dead branch got its healthy sibling named](bug-flows-on-a-dead-branch.md)
+- [Flows that work cleared a link that drops other flows](bug-survivors-cleared-dead-flows.md)
 - [Flows the other way cleared a link](bug-link-cleared-by-flows-the-other-way.md)
 - [Flows were forgotten over a pause](bug-flows-forgotten-over-a-pause.md)
 - [Flows with other faults outweighed those that cleared a link](bug-other-faults-outweighed-well-flows.md)
@@ -401,6 +455,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [No leader when only a worker holds its own promotion](bug-only-a-worker-holds-its-promotion.md)
 - [Old workers kept new nodes from a lone survivor](bug-force-alone-with-workers.md)
 - [Older batches hid a gap, and an agent that never restates was doubted only once](bug-gaps-hidden-by-older-batches.md)
+- [One agent named a way back, or took a name away](bug-one-agent-bent-a-verdict.md)
 - [One Atlas file made an idle log grow 70 times as fast](bug-imported-sites.md)
 - [One fault hid or ended another](bug-one-fault-hides-another.md)
 - [One fault pages twice if all replies from some prefixes cross it](bug-one-fault-pages-twice.md)
@@ -413,6 +468,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Outages were learnt as limits](bug-outage-learnt-as-limit.md)
 - [Pages stayed green without evidence](bug-green-without-evidence.md)
 - [Paths that nothing probed were healthy](bug-paths-healthy-when-stale.md)
+- [Prefixes behind a silent router's other ways out read healthy](bug-other-ways-out-of-a-silent-router.md)
 - [Probes around a reroute were counted on the wrong links](bug-link-totals-around-a-reroute.md)
 - [Probes left by the wrong uplink](bug-two-uplinks.md)
 - [Promised times were missed under load](bug-promised-times-missed.md)
@@ -448,6 +504,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The healthy one of two parallel links was named](bug-parallel-link-named.md)
 - [The ids of imported records had no bound](bug-imported-ids-unbounded.md)
 - [The link into a router was named for a fault on its link out](bug-link-into-a-hub.md)
+- [The links after a flapping one were named](bug-link-after-a-flapping-one.md)
 - [The links after a lossy router were named](bug-router-before-silence.md)
 - [The manual contradicted itself](bug-manual-contradicted-itself.md)
 - [The model of flows traced slow links as quick](bug-model-traces-without-delay.md)
@@ -457,6 +514,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The rest of a damaged file was not set aside](bug-rest-of-a-damaged-file.md)
 - [The scrub passed a node whose checkpoints were gone](bug-scrub-misses-a-lost-checkpoint.md)
 - [The search of a prefix never went back to a host that had been down](bug-search-never-went-back.md)
+- [The solver's twins differed with many faults open](bug-twins-differed-at-kestrel-size.md)
 - [The verdict on a site's only agent went while it lost 90%](bug-only-agent-loses-most-probes.md)
 - [The wait for another burst cost a verdict its name, or its end](bug-wait-for-another-burst.md)
 - [The wrong network was called](bug-wrong-network-called.md)
@@ -476,7 +534,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Where routers hash alike, a bad branch back convicts a healthy one out](bug-routers-that-hash-alike.md)
 - [With `ip_nonlocal_bind`, an agent never followed a lost address](bug-lost-address-under-nonlocal-bind.md)
 - [With one voter down, cluster time followed a drifting clock](bug-drifting-clock-took-cluster-time.md)
+- [With weights by site, a restored solver differed from its twin](bug-restore-dealt-site-weights-again.md)
 - [Workers with full disks kept shards that they could not speak for](bug-full-workers.md)
+- [Wrong answers about ways back](bug-ways-back-named-wrongly.md)
 - [Wrong clocks and last copies in recovery](bug-clocks-in-recovery.md)
 - [`analyze` is slow on traces that are far apart](bug-sparse-traces-are-slow.md)
 - [`audit` failed on a sound node that was short of disk](bug-audit-on-a-short-disk.md)
@@ -490,3 +550,132 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [`lab chaos` took a slow read for a verdict's end](bug-overtaken-read-taken-for-an-all-clear.md)
 - [`lab router` held back every agent after `lab agents` was killed](bug-lab-router-waits-for-killed-agents.md)
 - [`no_quorum` came over 2 s after a call that was slow to connect](bug-refusal-after-a-slow-connect.md)
+- [Wrong names from an address or a hole](bug-addresses-taken-for-links.md)
+- [An egress was advised for prefixes that it never reached](bug-advice-into-a-black-hole.md)
+- [An alert kept a provider that its verdict had dropped](bug-alert-keeps-a-dropped-provider.md)
+- [A running node's `--asn-file` undid a later list](bug-as-file-undid-a-later-list.md)
+- [The targets of blind agents went unwatched](bug-blind-agents-kept-their-targets.md)
+- [A fault that outlasted `close` got no new verdict](bug-closed-fault-never-came-back.md)
+- [A confirmed close turned into `cleared`](bug-closed-verdict-turned-cleared.md)
+- [Coverage dropped a drained link, and history kept an old figure](bug-coverage-drops-a-drained-link.md)
+- [A date without dashes was in 1970](bug-date-without-dashes.md)
+- [A dead link on one of two branches had no direction](bug-dead-branch-had-no-direction.md)
+- [Each of many dead hosts claimed the others' traffic](bug-dead-hosts-share.md)
+- [A dead link paged twice](bug-dead-link-paged-twice.md)
+- [A link cleared when its light loss ended, while some of its flows were still dead](bug-dead-member-cleared-with-other-loss.md)
+- [A delay that began in an outage was dated late](bug-delay-in-an-outage-dated-late.md)
+- [A fault's dose test stood for a policer's loss](bug-dose-proof-lent-to-a-policer.md)
+- [Downtime resolved an unconfirmed page](bug-downtime-resolves-an-unconfirmed-page.md)
+- [A drag across a chart reached no page](bug-drag-reached-no-page.md)
+- [A drain changed a verdict's provider](bug-drain-changed-the-provider.md)
+- [Two kinds of drain passed for repairs](bug-drains-that-few-traces-show.md)
+- [A dual-stack link paged twice](bug-dual-stack-link-paged-twice.md)
+- [A network's series showed no loss for a fault that followed a heavier one](bug-earlier-harm-is-the-baseline.md)
+- [A delay that eased to under a tenth was cleared](bug-eased-delay-was-cleared.md)
+- [An empty history ruled out too much](bug-empty-history-rules-out-too-much.md)
+- [Expired credentials were obeyed where no clock had judged them](bug-expired-credentials.md)
+- [A restarted node never ended its warning of expiry](bug-expiry-alert-outlives-a-restart.md)
+- [`recover` said that it had failed after it had accepted the loss](bug-failed-recover-had-taken-effect.md)
+- [A host that failed over paged as total loss](bug-failover-probed-from-the-dead-address.md)
+- [A filter on the probe port paged as total loss for good](bug-filter-on-the-probe-port.md)
+- [A site behind a source filter said that it could borrow](bug-filtered-site-said-it-could-borrow.md)
+- [A first import said that records were there already](bug-first-import-finds-its-own-records.md)
+- [Some agents went on probing forbidden addresses](bug-forbidden-list-came-late.md)
+- [An upgrade from b632c0dd threw away every site shard](bug-formats-changed-under-released-numbers.md)
+- [A flow's fourth move hid its hops](bug-fourth-move-hides-a-hop.md)
+- [A provider in a hidden tunnel left no doubt in the answer](bug-hidden-provider-left-no-doubt.md)
+- [A follower of the history never heard of a close](bug-history-after-missed-a-close.md)
+- [Series counted probes twice once the log had gone back](bug-history-ahead-of-the-log.md)
+- [Hop counts let a firewall pass for its targets, and a host for a firewall](bug-hop-counts-taken-for-identity.md)
+- [An idle bridge's address ended all one-way flows](bug-idle-bridge-ended-one-way-flows.md)
+- [Jitter put losses in the wrong direction](bug-jitter-turns-a-loss-round.md)
+- [Kept flows ignored a raised `--full-share`](bug-kept-flows-ignore-a-raised-share.md)
+- [IPv6 that came after the start was never probed](bug-late-ipv6-never-probed.md)
+- [Route changes whose traces came late were never listed](bug-late-route-changes.md)
+- [A prefix across a named link read healthy after one slow survey](bug-late-survey-leaves-a-prefix-healthy.md)
+- [A later fault elsewhere passed for an echo](bug-later-fault-taken-for-an-echo.md)
+- [A named 3% link hid another 3% behind it](bug-light-loss-hidden-by-as-much.md)
+- [A name for light loss outlasted its repair, beside later faults](bug-light-name-outlasted-its-direction.md)
+- [Unnamed loss on light prefixes paged](bug-light-prefixes-page.md)
+- [A named link read healthy, or unprobed, by other addresses of its routers](bug-link-by-other-addresses.md)
+- [A link, AS or site read healthy on other sites' evidence](bug-link-healthy-on-other-sites-evidence.md)
+- [A link's window muted the link before it, and missed a link across an exchange](bug-link-window-takes-another-link.md)
+- [An incident and its ticket gave different sites](bug-list-and-ticket-disagree.md)
+- [Prefixes beside a long ECMP branch read healthy](bug-long-ecmp-branch.md)
+- [A list of 4,000,000 targets stopped the watermark](bug-long-list-stops-the-watermark.md)
+- [A harmless longer way back stayed critical](bug-longer-way-back-stayed-critical.md)
+- [Losses that came before a flow's answers vanished](bug-losses-before-the-first-answer.md)
+- [A second fault's verdict was merged into one that did not cover it](bug-merged-into-another-fault.md)
+- [An MTU hole hid a dead link behind it](bug-mtu-hole-hid-a-dead-link.md)
+- [A list of names put a router's name on its neighbour](bug-names-on-the-wrong-address.md)
+- [Flows that had survived cleared a fault that kills some flows](bug-new-flows-cleared-a-dead-member.md)
+- [A new list of targets changed a prefix's past](bug-new-list-rewrote-a-prefixs-past.md)
+- [A new start's first probes stayed on the old path](bug-new-start-loses-its-journal.md)
+- [A rightly named incident left its report when another provider failed as it was repaired](bug-next-fault-erases-an-incident.md)
+- [An older file stopped the watermark](bug-older-file-stops-the-watermark.md)
+- [One wrong hop put three sites' traffic on a fault's list](bug-one-wrong-hop-makes-a-branch.md)
+- [`replace` and `drain` let go of the only whole history](bug-only-history-let-go.md)
+- [Options were dropped or misread in silence](bug-options-misread-in-silence.md)
+- [One direction's probes made the other read Healthy](bug-other-direction-vouches.md)
+- [Unlisting one host ended an outage's page](bug-outage-loses-its-page.md)
+- [The package lacked the changelog](bug-package-lacks-changelog.md)
+- [Pages pointed at the innocent](bug-pages-point-at-the-innocent.md)
+- [A policer hid a real fault behind it](bug-policer-hid-a-fault.md)
+- [Probes left by another way than traffic](bug-probes-leave-by-another-way.md)
+- [Probes counted on links that they never crossed](bug-probes-on-links-never-crossed.md)
+- [A router that rations "too big" got its link named](bug-rationed-too-big.md)
+- [`recover` revived a cluster beside its forced survivor](bug-recover-beside-a-forced-survivor.md)
+- [Remote write never sent the last minute before an outage](bug-remote-write-skips-a-minute.md)
+- [A renamed agent's old batches held up its backlog](bug-renamed-agents-backlog.md)
+- [Prefixes whose replies cross a named link read healthy](bug-replies-across-a-named-link.md)
+- [A provider's report judged a whole incident by its last version](bug-report-went-by-the-last-version.md)
+- [A firewall's resets of padded SYNs counted as answers](bug-resets-of-padded-syns.md)
+- [A restart waited for a voter that had been removed](bug-restart-waits-for-a-removed-voter.md)
+- [A path restated under a new clock took earlier probes](bug-restated-path-under-a-new-clock.md)
+- [A restless flow's probes were on no branch, and not unplaced](bug-restless-flow-is-not-unplaced.md)
+- [Retirement was guessed, both ways wrongly](bug-retirement-was-guessed.md)
+- [A voter that returned after an accepted loss erased the only history](bug-returning-voter-erased-history.md)
+- [One rotten bit hid an hour of series, and `audit` passed](bug-rot-hides-history.md)
+- [A route that flaps into a black hole](bug-route-flapping-into-a-black-hole.md)
+- [An agent that restarted with no IPv4 route did not say so](bug-route-lost-before-a-restart.md)
+- [A router's ticket listed healthy links, and too high a range](bug-routers-ticket.md)
+- [Scoring a Kestrel run took minutes, and ignored an interrupt](bug-scoring-took-minutes.md)
+- [A second delay took over a lasting one's verdict](bug-second-delay-took-a-verdict.md)
+- [A drained link paged when its first window ended, inside a second](bug-second-window-pages-for-a-drained-link.md)
+- [Series lacked the losses that came before a flow's answers](bug-series-lack-early-losses.md)
+- [A shared page resolved as "Over", though a fault under it was only drained](bug-shared-page-resolves-for-a-drained-fault.md)
+- [Flows shrank and still counted as large](bug-shrunk-flows-counted-as-large.md)
+- [A site's window muted a named link in a provider's network](bug-site-window-mutes-transit.md)
+- [A slow clock left an early batch's probes unplaced](bug-slow-clock-unplaces-an-early-batch.md)
+- [A router's own delay got a healthy link named](bug-slow-router-misplaced-a-delay.md)
+- [Three pages said what was not so](bug-small-untruths-on-pages.md)
+- [A report gave a spell the evidence of a later one](bug-spell-gets-anothers-evidence.md)
+- [A stopped agent made other sites lossy](bug-stopped-reflector-made-loss.md)
+- [Two kinds of row were misread in silence](bug-ticket-rows-and-thousands-commas.md)
+- [A timer closed a lasting delay on a way back](bug-timer-closed-a-lasting-delay.md)
+- [A whole list lacked traffic that had left the fault before anyone looked](bug-traffic-leaves-before-the-survey.md)
+- [An unmarked backlog could look fresh](bug-unmarked-backlog-looks-fresh.md)
+- [A site and a prefix read healthy together, though nothing measured the pair](bug-unmeasured-pair-reads-healthy.md)
+- [A restart during an outage lost a reroute](bug-unproved-batches-lose-a-reroute.md)
+- [`verdicts --watch` kept showing the old provider](bug-watch-keeps-the-old-provider.md)
+- [Watchers of an AS stalled a node](bug-watchers-of-an-as-stall-a-node.md)
+- [A fault on a site's only way in lost its share of traffic](bug-way-in-loses-its-share.md)
+- [A weight of `########` and a column of lengths were passed over](bug-weights-and-lengths-passed-over.md)
+- [The seven limits, checked](seven-limits-checked.md)
+- [A checkpoint decided a dispute for the spoilt copy](bug-checkpoint-decides-for-a-spoilt-copy.md)
+- [A close read `healthy` until the next cut](bug-close-moved-the-watermark-past-itself.md)
+- [Closing a delay hid the next one](bug-close-of-a-delay-hid-the-next.md)
+- [A dead egress put the good one astray](bug-dead-egress-fell-through.md)
+- [An expected failure accepted any error](bug-expected-failures-took-any-error.md)
+- [A flow that died elsewhere kept a repaired link named](bug-flow-dead-elsewhere-kept-a-name.md)
+- [An MTU hole that was mended by "too big" never cleared](bug-hole-mended-by-too-big-stayed-open.md)
+- [Setting a long list came near the caller's timeout](bug-long-list-nears-the-timeout.md)
+- [A tunnel under a verdict hid a hole on its router's other links](bug-old-tunnel-hid-a-new-hole.md)
+- [A shorter route made a host pass for a firewall](bug-shorter-route-made-a-host-a-firewall.md)
+- [A closed verdict lent its date and place to a later fault](bug-successor-took-a-later-fault.md)
+- [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
+- [Branches of unequal length made loss on a healthy network](bug-uneven-branches-made-a-host-a-firewall.md)
+- [Changed tests, checked](changed-tests-checked.md)
+- [Why `TestPromisesOnLoopback` can fail](loopback-promises-on-a-starved-machine.md)
+- [A new cluster answered a read while it still needed every voter](bug-read-before-the-founding.md)
+- [`audit` did not say which file had rotted](bug-audit-did-not-name-the-history.md)

@@ -1,6 +1,6 @@
 # A delay of twice the size of a named one comes and goes
 
-This bug is open.
+This bug is fixed: see [ties-and-anchors.md](ties-and-anchors.md). The rest is what was known while it was open.
 
 **Found by** an independent tester, on real processes.
 

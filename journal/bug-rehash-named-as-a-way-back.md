@@ -13,3 +13,5 @@ and the others between those ends could learn a new round trip even under trial.
 
 But a delay that moves to another way back, or meets a rehash, swaps round trips in just that way. An independent check (model-run) saw it `cleared` while it lasted.
 A false all-clear is worse than a name on a way back that is in fact slower, so this was undone. `TestADelayThatMovesToAnotherWayBackLasts` guards it.
+
+**Since then** it [gets no name](bug-ways-back-named-wrongly.md), and stays `undetermined`.

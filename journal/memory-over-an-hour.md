@@ -26,3 +26,34 @@ Each cell is before, after. These are single runs on a busy machine, and the two
 The right end is no trial at all: a host's usual loss belongs in its baseline, where detection already looks. That changes what the solver decides, and was not tried.
 
 **Rejected, on paper.** Freeing the paths between looks saves memory and costs time. A cap on these trials would make the evicted hosts alarm again.
+
+## A whole hour, with 48 agents
+
+One run in virtual time, on e0e864a9: `lab gen --seed 88001 --faults 200 --gap 17 --hold 60`. The heap is the live heap of the whole process, agents and emulator included.
+
+| minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| heap, MiB | 163 | 172 | 189 | 201 | 202 | 204 | 208 |
+| the engine's snapshot, MiB | 9.7 | 11.6 | 10.7 | 11.2 | 11.7 | 11.1 | 11.6 |
+
+From minute 25 on, the heap stayed between 201 and 209 MiB. This says nothing of the ledger's memory, or of a fleet sixty times as large.
+
+## An import at its limit passed 2 GiB again
+
+Each flow has gained a journal and a sum for its series. The limit of 1,250,000 imported flows lies just past a power of two, so every table had also just doubled.
+Tables now grow by a quarter from 524,288 entries on. Peaks in MiB, for a sweep of 4,000,000 hosts, with three runs of each side by side:
+
+| a0bae613 | before | after |
+| --- | --- | --- |
+| 1,547, 1,576, 1,655 | 1,753, 1,960, 2,018, and over 2,048 in an earlier run | 1,810, 1,842, 1,878 |
+
+That leaves less slack than the release had. The map of recorded flows takes another 134 MB, where an index like that of tuples would take 32.
+
+A later check found that slack gone: in two runs of two the node passed 2 GiB, and again as it restarted. e407942f peaked at 1,925 to 2,175 MiB too.
+Recorded flows now use that index, which takes each from 213 to 133 bytes of heap (`TestARecordedFlowTakesLittleHeap`). Side by side on busy cores:
+
+| with the map | with the index |
+| --- | --- |
+| 1,952, 2,029, 2,181 | 1,769, 1,897, 1,984 |
+
+The slack is still thin. The flows' journals are next, at 176 MB.

@@ -39,3 +39,11 @@ The last first passed 19: with no one-way flows, the solver left the 20% fault t
 
 A sender with no bound whose requests all take 75 s sends the same bytes, arriving at the same times, as one whose clock is 75 s slow. Doubting both would leave every slow
 agent of c4e8eda without verdicts, and a challenge such as a redirect would break senders that follow the manual. So `TestASteadyDelayIsNoClockOffset` stays an expected failure.
+
+## A retried first batch
+
+`TestPromisesOnLoopback` once found 19 of 20 probes on a link that only a start's first batch traces. Its files were gone, so the cause was found by reading.
+Batch 2 can overtake batch 1 with no bound, and be dated an hour back. Batch 1 is then retried with a bound, and dated now, so batch 2 lay an hour before its flow's first trace and was unplaced.
+Now dating begins after the highest batch that has come. Of the 6 orders in `TestALinkCountsAnAgentsFirstBatchesInAnyOrder`, 2 counted 30 of 40 probes, and none does now. The overtaken batches convict nothing.
+
+Left, by reading alone: undated batches are dated by their arrival, so one that comes over 30 s before the batch with its trace is still unplaced. One kept offset for all of a start's undated batches should mend that.

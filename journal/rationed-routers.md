@@ -46,3 +46,22 @@ Used for naming too, that made 5 of 40 runs false in place of 3, on networks wit
 With one hash seed everywhere, siblings always point the wrong way, and the second witness is asked for only 2 to 2.5 nats. 1 run of 20 on Linux and 1 of 24 in virtual time were false.
 
 The resolver's wrong sure join above is not mended. Resolving a Kestrel map of 19,300 addresses takes 0.7 to 1.1 s on one core, at most every 5 s (`go test ./internal/lab/flows -run - -bench Resolve`).
+
+## Holes that wait for a ration held up the direction
+
+`TestHabitsOnLinux/linux-defaults` draws a fresh seed and allows 30 s. In virtual time 3 of 120 seeds took 34 to 44 s, so it failed by chance.
+
+In each, the siblings had shown the direction by second 15. But most hurt flows still had a hole past the suspect, which no trace had asked yet: each agent gets one reply a second, and there were 50 holes.
+So "the link from that router into silence" stayed a possible second fault that explained those pairs, though it was outdone by over 12 nats.
+
+| option | 60 fresh seeds: median, the two slowest | seeds 14 and 42 |
+| --- | --- | --- |
+| Before | 11.2, 24, 41 s | 34, 44 s |
+| Ask three more holes each second | 11.2, 26, 56 s | 9, 30 s |
+| Leave most of the ration to traces | not run | 11, 58 s |
+| **Such a rival explains only flows on which some hop was asked and kept silent** | 11.0, 20, 21 s | 9, 15 s |
+
+Ordering the probe did not help, since the ration is the limit. The rule holds only where routers are rationed, and the links that the map has in the hole remain rivals.
+With the fault on a way back, in the second diamond, or beside a second fault at a silent router, neither version made a false claim in 48 runs. Nearly all of those get no name either way.
+
+Seed 51 still takes 28 s, for a late alarm. On Linux, five runs at once on four cores took 8 to 24 s, 10 of 10. Ten at once beside other work starved the agents to as little as a third of their rate, and 11 of 20 were late.

@@ -13,6 +13,7 @@ contents:
   - {src: packaging/config/, dst: /etc/hopscope/, type: config|noreplace, file_info: {mode: 0600}}
   - {src: packaging/monitoring/, dst: /usr/share/hopscope/, file_info: {mode: 0644}}
   - {src: docs/, dst: /usr/share/doc/hopscope/, file_info: {mode: 0644}}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/hopscope/CHANGELOG.md, file_info: {mode: 0644}}
   - {src: LICENSE, dst: /usr/share/doc/hopscope/copyright, file_info: {mode: 0644}}
 scripts:
   postinstall: packaging/scripts/reload

@@ -8,26 +8,21 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"hopscope/internal/base/wait"
-	"hopscope/internal/client"
 	"hopscope/internal/model/api"
 )
 
 type clusterCommands struct {
-	List       clusterListCommand       `cmd:"" help:"Show what each node says of itself. Works without a quorum."`
-	Add        clusterAddCommand        `cmd:"" help:"Add a running node, or change a member's role."`
-	Remove     clusterRemoveCommand     `cmd:"" help:"Take a node out of the cluster."`
-	Replace    clusterReplaceCommand    `cmd:"" help:"Give a running node the place of an old one."`
-	Drain      clusterDrainCommand      `cmd:"" help:"Make the one node at --server safe to stop."`
-	Shards     clusterShardsCommand     `cmd:"" help:"Show which nodes run each part of inference."`
-	Move       clusterMoveCommand       `cmd:"" help:"Move one copy of a shard to another node."`
-	Recover    clusterRecoverCommand    `cmd:"" help:"Resume with the majority at --server, without the voters or disks that it waits for."`
-	RetireSite clusterRetireSiteCommand `cmd:"" help:"Stop counting a closed site as behind."`
+	List        clusterListCommand        `cmd:"" help:"Show what each node says of itself. Works without a quorum."`
+	Add         clusterAddCommand         `cmd:"" help:"Add a running node, or change a member's role."`
+	Remove      clusterRemoveCommand      `cmd:"" help:"Take a node out of the cluster."`
+	Replace     clusterReplaceCommand     `cmd:"" help:"Give a running node the place of an old one."`
+	Drain       clusterDrainCommand       `cmd:"" help:"Make the one node at --server safe to stop."`
+	Shards      clusterShardsCommand      `cmd:"" help:"Show which nodes run each part of inference."`
+	Move        clusterMoveCommand        `cmd:"" help:"Move one copy of a shard to another node."`
+	Recover     clusterRecoverCommand     `cmd:"" help:"Resume with the majority at --server, without the voters or disks that it waits for."`
+	RetireSite  clusterRetireSiteCommand  `cmd:"" help:"Stop counting a closed site as behind."`
+	RetireAgent clusterRetireAgentCommand `cmd:"" help:"Stop listing an agent that is gone."`
 }
 
 type clusterAddCommand struct {
@@ -83,37 +78,6 @@ func (c *clusterDrainCommand) Run(ctx context.Context) error {
 	return err
 }
 
-type clusterRecoverCommand struct {
-	clusterFlags
-	AcceptLoss bool `required:"" help:"Accept that acknowledged evidence is lost if one of these nodes has an old or empty disk."`
-}
-
-const recoverTries = 8
-
-func (c *clusterRecoverCommand) Run(ctx context.Context) error {
-	var all errgroup.Group
-	errs := make([]error, len(c.Server))
-	for i, node := range c.Server {
-		all.Go(func() error {
-			// A node that gives up a history of its own reopens in the middle of the request.
-			for try := 1; ; try++ {
-				err := c.at(node).send(ctx, client.Request{Method: http.MethodPost, Path: api.PathRecover, Timeout: time.Minute}, nil)
-				reopening := errors.Is(err, client.ErrUnreachable) || lacksQuorum(err)
-				if !reopening || try == recoverTries || !wait.Sleep(ctx, client.Backoff(err, try)) {
-					errs[i] = err
-					return err
-				}
-			}
-		})
-	}
-	err := all.Wait()
-	if slices.Contains(errs, nil) {
-		// The voters that are lost may be listed too.
-		return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, client.ErrUnreachable) })...)
-	}
-	return err
-}
-
 type clusterRetireSiteCommand struct {
 	clusterFlags
 	Site string `arg:"" help:"The site's name."`
@@ -121,4 +85,13 @@ type clusterRetireSiteCommand struct {
 
 func (c *clusterRetireSiteCommand) Run(ctx context.Context) error {
 	return c.command(ctx, http.MethodDelete, api.PathSites+"/"+url.PathEscape(c.Site), nil, nil)
+}
+
+type clusterRetireAgentCommand struct {
+	clusterFlags
+	Agent string `arg:"" help:"The agent's name."`
+}
+
+func (c *clusterRetireAgentCommand) Run(ctx context.Context) error {
+	return c.command(ctx, http.MethodDelete, api.PathAgents+"/"+url.PathEscape(c.Agent), nil, nil)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"hopscope/internal/base/hugeheap"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/fleet"
 	"hopscope/internal/lab/scenario"
@@ -14,10 +15,14 @@ import (
 	"hopscope/internal/offline/recording"
 )
 
+// liveHeapPerAgent has room for an uplink, and for garbage.
+const liveHeapPerAgent = 9 << 20
+
 type labAgentsCommand struct {
 	Scenario string `arg:"" help:"Scenario file, JSON or YAML."`
 	clusterFlags
-	Routers    []string        `placeholder:"HOST:PORT" help:"Every router process, in the order that they were given. Without any, this process carries the packets."`
+	Routers    []string        `xor:"carrier" placeholder:"HOST:PORT" help:"Every router process, in the order that they were given. Without any, this process carries the packets."`
+	Peers      []string        `xor:"carrier" placeholder:"HOST:PORT" help:"The TCP address of each share's process, in order. They share limits and pass packets between their agents."`
 	RoundTrips []time.Duration `placeholder:"TIME" help:"Put these round trips between the sites, in turn, and the nodes."`
 	Start      time.Time       `required:"" placeholder:"RFC3339" help:"The scenario's second 0, the same for every process."`
 	Share      fleet.Share     `default:"1/1" placeholder:"I/N" help:"Run the I'th of N equal parts of the agents."`
@@ -31,7 +36,9 @@ func (c *labAgentsCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	prepareHeap(heapPerAgent * len(sc.Agents()) / c.Share.Parts)
+	beforeStart, stop := context.WithDeadline(ctx, c.Start)
+	defer stop()
+	hugeheap.Populate(beforeStart, liveHeapPerAgent*len(sc.Agents())/c.Share.Parts)
 	routers, err := resolveRouters(c.Routers)
 	if err != nil {
 		return err
@@ -41,7 +48,7 @@ func (c *labAgentsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	agents := lab.Agents{
-		Scenario: sc, Share: c.Share, Routers: routers, RoundTrips: c.RoundTrips, Start: clock.From(c.Start),
+		Scenario: sc, Share: c.Share, Routers: routers, Peers: c.Peers, RoundTrips: c.RoundTrips, Start: clock.From(c.Start),
 		Cluster: fleet.Cluster{Servers: c.Server, Credential: credential, Dir: c.Data},
 	}
 	return recordTo(c.Record, &agents.Tap, func() error {

@@ -19,7 +19,7 @@ import (
 )
 
 type labBenchCommand struct {
-	Class    []string     `help:"Classes to run. Default: all but storm and dead-provider."`
+	Class    []string     `help:"Classes to run. Default: all but storm, fibre-cut and dead-provider."`
 	Family   []string     `help:"Families of network to take in turn. Default: all."`
 	Size     string       `default:"small" help:"tiny (6 agents), small (48), medium (240) or kestrel (3,000)."`
 	Runs     int          `default:"5" help:"Runs of each class."`

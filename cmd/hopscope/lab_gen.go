@@ -30,7 +30,23 @@ type labGenCommand struct {
 }
 
 type quirksFlag struct {
-	Quirks gen.Quirks `default:"realistic" placeholder:"LIST" help:"Habits of real equipment: realistic (the default) or classic (none), and shares such as egress=0.5,nat=0."`
+	Quirks   gen.Quirks `default:"realistic" placeholder:"LIST" help:"Habits of real equipment: realistic (the default) or classic (none), and shares such as egress=0.5,nat=0."`
+	Borrow   *float64   `placeholder:"SHARE" help:"Let this share of the sites without a NAT borrow addresses. A fifth of sites' uplinks then check sources."`
+	Egresses *float64   `placeholder:"SHARE" help:"Have this share of the sites with several uplinks probe by each."`
+}
+
+// AfterApply makes quirks of the shares, so that they reach every network and replay line.
+func (f *quirksFlag) AfterApply() error {
+	set := func(flag string, quirk, share *float64) error {
+		if share == nil {
+			return nil
+		}
+		if *quirk = *share; !(*share >= 0 && *share <= 1) {
+			return fmt.Errorf("--%s is %v; it must be from 0 to 1", flag, *share)
+		}
+		return nil
+	}
+	return errors.Join(set("borrow", &f.Quirks.Borrow, f.Borrow), set("egresses", &f.Quirks.Egresses, f.Egresses))
 }
 
 func (c *labGenCommand) Validate() error {

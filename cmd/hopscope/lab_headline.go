@@ -18,7 +18,8 @@ import (
 )
 
 type labHeadlineCommand struct {
-	Size       string          `default:"kestrel" help:"tiny (6 agents), small (48), medium (240) or kestrel (3,000)."`
+	Size string `default:"kestrel" help:"tiny (6 agents), small (48), medium (240) or kestrel (3,000)."`
+	quirksFlag
 	Seed       *uint64         `help:"Equal seeds give equal networks and faults. Default: a fresh one."`
 	Faults     int             `default:"300" help:"Plain faults in all."`
 	Gap        float64         `default:"1" help:"Least seconds between their starts."`
@@ -27,6 +28,7 @@ type labHeadlineCommand struct {
 	Nodes      int             `default:"5" help:"Nodes of the cluster."`
 	Workers    int             `placeholder:"N" help:"Nodes to start besides, without a vote."`
 	NodeCores  int             `default:"4" help:"Cores that each node is held to. The agents get the rest. With 0, all share."`
+	Parts      int             `default:"1" help:"Processes to divide the agents and their network among."`
 	Rate       float64         `default:"667" help:"Probes a second from each agent. Kestrel load is the default."`
 	RoundTrips []time.Duration `default:"20ms,100ms,200ms" help:"From the sites, in turn, to the nodes."`
 	Kill       int             `placeholder:"N" help:"Crash N nodes, the leader first, when the most faults are open."`
@@ -36,8 +38,8 @@ type labHeadlineCommand struct {
 
 func (c *labHeadlineCommand) Validate() error {
 	switch {
-	case c.Faults < 1 || c.Nodes < 1 || c.Hold <= 0 || c.Rate < 1:
-		return errors.New("--faults, --nodes and --rate must be at least 1, and --hold above 0")
+	case c.Faults < 1 || c.Nodes < 1 || c.Parts < 1 || c.Hold <= 0 || c.Rate < 1:
+		return errors.New("--faults, --nodes, --parts and --rate must be at least 1, and --hold above 0")
 	case c.Gap < 0 || c.Warm < 0 || c.Workers < 0 || c.NodeCores < 0:
 		return errors.New("--gap, --warm, --workers and --node-cores must be at least 0")
 	case c.Kill < 0 || 2*c.Kill >= c.Nodes:
@@ -54,7 +56,7 @@ func (c *labHeadlineCommand) Run(ctx context.Context) error {
 	debug.FreeOSMemory()
 	slog.Info("staged", "scenario", sc.Name, "agents", len(sc.Agents()), "takes", sc.Duration())
 	result, err := lab.Live{
-		Scenario: sc, Nodes: c.Nodes, Workers: c.Workers, NodeCores: c.NodeCores, TLS: true, RoundTrips: c.RoundTrips,
+		Scenario: sc, Nodes: c.Nodes, Workers: c.Workers, Fleets: c.Parts, NodeCores: c.NodeCores, TLS: true, RoundTrips: c.RoundTrips,
 		Kill: c.Kill, KillAfter: headline.Peak(sc), Log: slog.Default(),
 	}.Run(ctx)
 	if result == nil || len(result.History.Lines) == 0 {
@@ -74,7 +76,7 @@ func (c *labHeadlineCommand) Run(ctx context.Context) error {
 }
 
 func (c *labHeadlineCommand) stage() (*scenario.Scenario, error) {
-	network, err := gen.Realistic.New("internet", c.Size, seedOrFresh(c.Seed))
+	network, err := c.Quirks.New("internet", c.Size, seedOrFresh(c.Seed))
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,10 @@ func (f historyFlag) score(ctx context.Context, file string, run func(context.Co
 		return err
 	}
 	result.WriteFigures(os.Stderr)
-	scored := score.NewJudge(sc).Score(result.History.Lines)
+	scored, err := score.NewJudge(sc).ScoreUntil(ctx, result.History.Lines)
+	if err != nil {
+		return err
+	}
 	return errors.Join(scored.Write(os.Stderr), result.Err())
 }
 

@@ -18,6 +18,7 @@ type labRunCommand struct {
 	SecretFile  string        `placeholder:"FILE" help:"That cluster's secret."`
 	VirtualTime bool          `xor:"cluster" help:"Run the same logic in one process, as fast as it goes, repeatably."`
 	Lag         time.Duration `placeholder:"TIME" help:"In virtual time, let each cut take this multiple of 250ms, as on a busy cluster. The engine then runs beside the agents."`
+	Queue       uint8         `placeholder:"CUTS" help:"In virtual time, let the solver's orders reach the shards so many cuts late."`
 	historyFlag
 	Record  string `placeholder:"FILE" help:"Save the evidence for analyze or import, gzipped if FILE ends in .gz."`
 	Routers int    `placeholder:"N" help:"Router processes to start. With none, the agents' process carries the packets, which is far cheaper."`
@@ -28,6 +29,8 @@ func (c *labRunCommand) Validate() error {
 	switch {
 	case c.Nodes < 1 || c.Routers < 0:
 		return errors.New("--nodes must be at least 1, and --routers at least 0")
+	case c.Queue != 0 && !c.VirtualTime:
+		return errors.New("--queue needs --virtual-time")
 	case c.Lag != 0 && !c.VirtualTime:
 		return errors.New("--lag needs --virtual-time")
 	case c.Kill != 0 && (c.VirtualTime || len(c.Server) > 0):
@@ -48,7 +51,7 @@ func (c *labRunCommand) run(ctx context.Context, sc *scenario.Scenario) (result 
 	if c.VirtualTime {
 		// The engine needs as much again as the agents.
 		prepareHeap(2 * heapPerAgent * len(sc.Agents()))
-		virtual := lab.Virtual{Scenario: sc, Lag: c.Lag, Changed: printNews, Log: slog.Default()}
+		virtual := lab.Virtual{Scenario: sc, Lag: c.Lag, Queue: int(c.Queue), Changed: printNews, Log: slog.Default()}
 		err = recordTo(c.Record, &virtual.Tap, func() error {
 			result, err = virtual.Run(ctx)
 			return err

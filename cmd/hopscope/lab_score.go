@@ -16,7 +16,7 @@ type labScoreCommand struct {
 	JSON      bool   `help:"Print the summary and every fault and claim as JSON."`
 }
 
-func (c *labScoreCommand) Run(context.Context) error {
+func (c *labScoreCommand) Run(ctx context.Context) error {
 	sc, err := scenario.Load(c.Scenario)
 	if err != nil {
 		return err
@@ -27,7 +27,10 @@ func (c *labScoreCommand) Run(context.Context) error {
 	}
 	judge := score.NewJudge(sc)
 	judge.NoMirrors = c.NoMirrors
-	report := judge.Score(history)
+	report, err := judge.ScoreUntil(ctx, history)
+	if err != nil {
+		return err
+	}
 	summary := report.Summary()
 	if c.JSON {
 		err = printJSON(struct {

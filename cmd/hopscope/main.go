@@ -12,22 +12,25 @@ import (
 type commands struct {
 	cli.Globals
 
-	Demo       demoCommand        `cmd:"" help:"Break a link in an emulated network, and watch a cluster name it."`
-	Server     serverCommand      `cmd:"" help:"Run one node of a cluster."`
-	Agent      command.Agent      `cmd:"" help:"Probe from this host, and report to a cluster."`
-	Trace      traceCommand       `cmd:"" help:"Map every branch to some targets, with no cluster."`
-	Verdicts   verdictsCommand    `cmd:"" help:"Show the current answer. Exits 3 if the read is refused."`
-	Explain    explainCommand     `cmd:"" help:"Print a verdict's evidence, to paste into a provider's ticket."`
-	Close      closeCommand       `cmd:"" help:"End a verdict whose repair no probe can show."`
-	Paths      pathsCommand       `cmd:"" help:"Show the paths and incidents for a prefix, address, link, site or AS."`
-	Status     statusCommand      `cmd:"" help:"Show the cluster's progress, nodes and agents."`
-	Targets    targetsCommands    `cmd:"" help:"Set or show the targets and the cluster's other lists."`
-	Cluster    clusterCommands    `cmd:"" help:"Add, remove, drain and inspect nodes."`
-	Audit      auditCommand       `cmd:"" help:"Recount from every node's raw log, and reproduce the verdicts."`
-	Credential credentialCommands `cmd:"" help:"Issue and revoke credentials."`
-	Analyze    analyzeCommand     `cmd:"" help:"Find faults in recorded evidence, with no cluster."`
-	Import     importCommand      `cmd:"" help:"Send recorded evidence to a cluster."`
-	Lab        labCommands        `cmd:"" help:"Run and score emulated networks."`
+	Demo        demoCommand         `cmd:"" help:"Break a link in an emulated network, and watch a cluster name it."`
+	Server      serverCommand       `cmd:"" help:"Run one node of a cluster."`
+	Agent       command.Agent       `cmd:"" help:"Probe from this host, and report to a cluster."`
+	Trace       traceCommand        `cmd:"" help:"Map every branch to some targets, from this host or from a site."`
+	Verdicts    verdictsCommand     `cmd:"" help:"Show the current answer. Exits 3 if the read is refused."`
+	Explain     explainCommand      `cmd:"" help:"Print a verdict's evidence, to paste into a provider's ticket."`
+	Affected    affectedCommand     `cmd:"" help:"List the sites and prefixes that a verdict hurts, and the ways out that go round it."`
+	Report      reportCommand       `cmd:"" help:"List a provider's incidents in a period, with their minutes of harm and their evidence."`
+	Close       closeCommand        `cmd:"" help:"End a verdict whose repair no probe can show."`
+	Paths       pathsCommand        `cmd:"" help:"Show the paths and incidents for a prefix, address, link, site or AS."`
+	Status      statusCommand       `cmd:"" help:"Show the cluster's progress, nodes and agents."`
+	Targets     targetsCommands     `cmd:"" help:"Set or show the targets and the cluster's other lists."`
+	Maintenance maintenanceCommands `cmd:"" help:"Plan work, within which faults do not page."`
+	Cluster     clusterCommands     `cmd:"" help:"Add, remove, drain and inspect nodes."`
+	Audit       auditCommand        `cmd:"" help:"Recount from every node's raw log, and reproduce the verdicts."`
+	Credential  credentialCommands  `cmd:"" help:"Issue and revoke credentials."`
+	Analyze     analyzeCommand      `cmd:"" help:"Find faults in recorded evidence, with no cluster."`
+	Import      importCommand       `cmd:"" help:"Send recorded evidence to a cluster."`
+	Lab         labCommands         `cmd:"" help:"Run and score emulated networks."`
 }
 
 func main() {

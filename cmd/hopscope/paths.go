@@ -53,6 +53,9 @@ func (c *pathsCommand) lookUp(ctx context.Context) error {
 			break
 		}
 	}
+	if shown.Reverses(q) {
+		paths.Health = paths.Health.OtherWay()
+	}
 	switch {
 	case c.JSON:
 		return printJSON(paths)

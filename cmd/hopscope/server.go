@@ -18,6 +18,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/serve/alert"
+	"hopscope/internal/serve/archive"
 	"hopscope/internal/serve/server"
 	"hopscope/internal/serve/web"
 )
@@ -35,6 +36,10 @@ type serverCommand struct {
 	Webhook      cli.URLs `placeholder:"URL" help:"Post alerts as JSON to these addresses. Give every node the same list."`
 	ClusterName  string   `default:"hopscope" help:"Starts every alert's key. Give every node the same name."`
 	PageURL      string   `placeholder:"URL" help:"The web view's address, for links in alerts. The default is this node's."`
+
+	KeepHistory       time.Duration `default:"864h" help:"Keep series, route changes and past verdicts this long. Give every node the same."`
+	RemoteWrite       string        `placeholder:"URL" help:"Send each minute's series to this receiver of Prometheus remote write. Give every node the same."`
+	RemoteWriteSeries []string      `default:"site,asn,prefix,link" enum:"site,asn,prefix,link" help:"The kinds of series to send."`
 
 	Retain             time.Duration `default:"24h" help:"Keep raw evidence this long, if the disk has room."`
 	CheckpointInterval time.Duration `default:"2m" help:"Longest time between checkpoints. A busy node saves them sooner."`
@@ -58,9 +63,12 @@ func (c *serverCommand) Run(ctx context.Context) error {
 			Worker: c.Worker, ForceAlone: c.ForceAlone, Retain: c.Retain, ClockSkew: c.ClockSkew,
 		},
 		Credential:         credential,
+		Started:            time.Now(),
 		Engine:             engine.Config{Shards: c.Shards},
 		Tamper:             chaos.Spoil(c.Spoil),
 		CheckpointInterval: c.CheckpointInterval,
+		KeepHistory:        c.KeepHistory,
+		RemoteWrite:        archive.Remote{URL: c.RemoteWrite, Kinds: c.RemoteWriteSeries, Cluster: c.ClusterName},
 		Log:                slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
 	}
 	if c.ASNFile != "" {
@@ -79,8 +87,11 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		runtime.GOMAXPROCS(cores + spareThreads)
 	}
 	alerts := alert.Config{Alertmanagers: c.Alertmanager, Webhooks: c.Webhook, Cluster: c.ClusterName, PageURL: c.PageURL, Log: config.Log}
-	if err := alerts.Validate(); err != nil {
+	if err := cmp.Or(alerts.Validate(), config.RemoteWrite.Validate()); err != nil {
 		return err
+	}
+	if c.KeepHistory < time.Hour {
+		return errors.New("--keep-history must be at least 1h")
 	}
 	for {
 		if err := runNode(ctx, config, alerts); !errors.Is(err, ledger.ErrStray) || ctx.Err() != nil {

@@ -15,15 +15,19 @@ type statusCommand struct {
 
 func (c *statusCommand) Run(ctx context.Context) error {
 	if c.Agents {
-		return show(ctx, c, api.PathAgents, report.Agents)
+		return show(ctx, c, report.Agents, api.PathAgents)
 	}
-	return show(ctx, c, api.PathStatus, report.Status)
+	return show(ctx, c, report.Status, api.PathStatus, api.PathVantages)
 }
 
-func show[T any](ctx context.Context, c *statusCommand, path string, text func(T) string) error {
+// show prints the answer from a path, with the fields of those of the extras that are not refused.
+func show[T any](ctx context.Context, c *statusCommand, text func(T) string, path string, extras ...string) error {
 	var value T
 	if err := c.get(ctx, path, &value); err != nil {
 		return readFailure(err, c.JSON)
+	}
+	for _, extra := range extras {
+		_ = c.get(ctx, extra, &value)
 	}
 	if c.JSON {
 		return printJSON(value)

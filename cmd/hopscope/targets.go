@@ -19,7 +19,7 @@ type targetsCommands struct {
 
 type listFlags struct {
 	clusterFlags
-	List api.Setting `enum:"targets,forbidden,networks,aliases" default:"targets" help:"Which list: targets, forbidden (never probed), networks (AS numbers) or aliases."`
+	List api.Setting `enum:"targets,forbidden,networks,aliases,names" default:"targets" help:"Which list: targets, forbidden (never probed), networks (AS numbers), aliases or names (of routers and interfaces)."`
 }
 
 type targetsSetCommand struct {

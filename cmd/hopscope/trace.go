@@ -22,9 +22,16 @@ type traceCommand struct {
 	JSON   bool     `help:"Print one JSON object."`
 	command.ProbeFlags
 	Timeout time.Duration `default:"5m" help:"Stop after this long, and print what was found."`
+
+	From       string   `placeholder:"SITE" help:"Have an agent at this site do it. That needs --server, and an admin's credential."`
+	Server     []string `placeholder:"HOST:PORT" help:"Nodes of the cluster, for --from."`
+	SecretFile string   `placeholder:"FILE" help:"The cluster's secret, or a credential issued from it."`
 }
 
 func (c *traceCommand) Run(ctx context.Context) error {
+	if c.From != "" {
+		return c.fromSite(ctx)
+	}
 	cfg, err := c.Load()
 	if err != nil {
 		return err

@@ -97,7 +97,8 @@ func gistOf(answer api.Answer, refusal *api.Error) string {
 	}
 	claims := map[string]string{}
 	for i := range answer.Verdicts {
-		claims[answer.Verdicts[i].ID] = answer.Verdicts[i].Standing()
+		v := &answer.Verdicts[i]
+		claims[v.ID] = fmt.Sprint(v.Standing(), v.ASNs, v.Networks, v.Bystanders, v.Owners, v.Doubts, v.Severity, v.Site, v.Maintenance, v.Only, v.OutOfSight())
 	}
-	return fmt.Sprint(claims, answer.SitesBehind, answer.SitesQuiet, answer.Health, answer.Watermark.Sub(answer.EvidenceThrough) > api.SilentAfter)
+	return fmt.Sprint(claims, answer.SitesBehind, answer.SitesQuiet, answer.Health, answer.MayCross, answer.Watermark.Sub(answer.EvidenceThrough) > api.SilentAfter)
 }

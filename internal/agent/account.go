@@ -19,6 +19,8 @@ type Account struct {
 	Tracing uint64 `json:"tracing"`
 	// Auxiliary probes tested a reply limit, a gateway, an alias, or whether a loss was a delay.
 	Auxiliary uint64 `json:"auxiliary"`
+	// Borrowed probes bore another agent's address, so their replies went there.
+	Borrowed uint64 `json:"borrowed,omitempty"`
 	// Stalled and Overrun probes were in flight when the agent stalled, or its host dropped packets.
 	Stalled uint64 `json:"left_out_for_stalls"`
 	Overrun uint64 `json:"left_out_for_drops"`
@@ -31,7 +33,7 @@ type Account struct {
 // Add adds another agent's account to a.
 func (a *Account) Add(b Account) {
 	*a = Account{
-		a.Sent + b.Sent, a.Reported + b.Reported, a.Tracing + b.Tracing, a.Auxiliary + b.Auxiliary,
+		a.Sent + b.Sent, a.Reported + b.Reported, a.Tracing + b.Tracing, a.Auxiliary + b.Auxiliary, a.Borrowed + b.Borrowed,
 		a.Stalled + b.Stalled, a.Overrun + b.Overrun, a.Unplaced + b.Unplaced, a.Waiting + b.Waiting,
 	}
 }
@@ -82,6 +84,7 @@ func (c *Core) Discard() { c.leaveOut(c.now.Add(-dropsNoticedWithin), overrun) }
 // leaveOut excuses every probe whose reply may have been due after since. Those that
 // would have been reported by now, had they been answered, stay: their answered fellows have been.
 func (c *Core) leaveOut(since clock.Time, why excuse) {
+	c.voidLoans(since)
 	in, o := &c.inflight, &c.outcomes
 	leave := func(p *probe) {
 		wait := c.answeredTimeout(p)
@@ -104,7 +107,8 @@ func (a Account) String() string {
 		n    uint64
 		what string
 	}{
-		{a.Reported, "reported"}, {a.Tracing, "for traces"}, {a.Auxiliary, "auxiliary"}, {a.Stalled, "left out for stalls"},
+		{a.Reported, "reported"}, {a.Tracing, "for traces"}, {a.Auxiliary, "auxiliary"}, {a.Borrowed, "with borrowed sources"},
+		{a.Stalled, "left out for stalls"},
 		{a.Overrun, "left out for the host's drops"}, {a.Unplaced, "on flows that moved or ended"}, {a.Waiting, "waiting"},
 	} {
 		if part.n > 0 {

@@ -26,6 +26,7 @@ func (c *Core) Caveats() []string {
 		say(fmt.Sprintf("a firewall answers %s port %d in the target's name, so that port is not used.", m.proto, m.port),
 			func(t *target) bool { return t.walled>>i&1 != 0 })
 	}
+	say("a filter has begun to drop the first kind of probe and passes another, so that one is used.", func(t *target) bool { return t.filtered != 0 })
 	scattered := func(t *target) bool { return t.alive && c.scattersTCP(t) }
 	say("a NAT gives each TCP probe another port, and so another path, so TCP is not used.",
 		func(t *target) bool { return scattered(t) && !t.relabels && !t.lastResort })
@@ -34,7 +35,7 @@ func (c *Core) Caveats() []string {
 	say("each TCP reply has another flow label, and so another way back, so TCP is not used.",
 		func(t *target) bool { return scattered(t) && t.relabels && !t.lastResort })
 	say("a firewall has begun to refuse probes in the target's name. They count as lost.",
-		func(t *target) bool { return t.isWall(c.now, t.wall) })
+		func(t *target) bool { return t.isWall(c.now, t.wall) || t.lookalike.stands(c.now) })
 	pinged := func(t *target) bool { return t.alive && t.method == echoMethod }
 	say("only ping is answered, so branches were mapped with probes that only routers answer.",
 		func(t *target) bool { return pinged(t) && c.surveying && !t.hasBlindSpot() })

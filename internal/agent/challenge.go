@@ -10,8 +10,8 @@ import (
 	"hopscope/internal/model/evidence"
 )
 
-// A firewall answers in the target's name, and always from nearer than the target is. So an answer is
-// challenged if it is a target's first, or comes from nearer than any that has passed a challenge.
+// A firewall answers in the target's name, from nearer than the target is. So an answer is challenged if it is
+// a target's first, comes from nearer than any that has passed a challenge, or comes in place of a router's.
 // Only echo replies are spared, since middleboxes do not give those for others.
 
 const (
@@ -32,6 +32,12 @@ type identity struct {
 	// wall is the reply TTL of a firewall that has begun to refuse its flows. Such refusals are losses.
 	wall                 uint8
 	wallProved, wallSeen clock.Time
+	// skirted is the reply TTL of one that closes only some ports.
+	skirted   uint8
+	lookalike lookalike
+	// smallFrom has a bit for each distance from which a small probe was answered. padWall is the reply TTL of a firewall that resets padded ones.
+	smallFrom uint64
+	padWall   uint8
 	// doubtedAt is when an answer last had a flow traced again.
 	doubtedAt clock.Time
 }
@@ -60,12 +66,18 @@ func (id *identity) vouch(replyTTL uint8, pings bool) {
 	if id.pings = id.pings || pings; distance(replyTTL) == distance(id.wall) {
 		id.wall = 0
 	}
+	if replyTTL == id.skirted {
+		id.skirted = 0
+	}
 }
 
 // vet turns a known firewall's answer into a refusal, and has a flow traced whose answer may be a new one's.
 func (c *Core) vet(p *probe, r *reply) {
 	const doubtEvery = 2 * time.Second
 	f, id := p.flow, &p.flow.target.identity
+	if f.lookalike.hop != 0 {
+		c.vetLookalike(p, r)
+	}
 	switch {
 	case r.ttl == id.vouched || !r.arrived || p.purpose == challenging:
 	case f.key.Proto == evidence.ICMP && !r.byError:
@@ -73,7 +85,7 @@ func (c *Core) vet(p *probe, r *reply) {
 	case id.isWall(c.now, r.ttl):
 		id.wallSeen = c.now
 		if retraced := p.purpose == mapping && f.job != nil && f.job.kind == retrace; !retraced || c.now.Sub(id.wallProved) < wallProofLasts {
-			r.arrived, r.refused, r.byError = false, true, false
+			r.refuse()
 		}
 	case p.purpose == endToEnd && id.isNearer(r.ttl) && c.now.Sub(id.doubtedAt) > doubtEvery:
 		id.doubtedAt = c.now
@@ -88,7 +100,11 @@ type challenge struct {
 	rivals [2]rival
 	// upheld says that the target has answered the ping from the same TTL.
 	upheld bool
+	twinTest
 }
+
+// pingForged reports whether the ping was refused in the target's name.
+func (ch *challenge) pingForged() bool { return ch.rivals[0].answerTTL != 0 && !ch.rivals[0].echoed }
 
 // rival is a challenge's flow. The first is a ping.
 type rival struct {
@@ -131,7 +147,7 @@ func (j *job) needsChallenge() bool {
 	switch {
 	case j.end == 0 || j.answerTTL() == 0 || t.role != watched || j.flow.key.Proto == evidence.ICMP && !j.byError:
 		return false
-	case j.challenge.round > 0 || j.isFirst():
+	case j.challenge.round > 0 || j.isFirst() || j.stopsOnItsWay() || j.meetsLookalike():
 		return true
 	}
 	return j.answerTTL() != t.vouched && (t.vouched == 0 || t.isNearer(j.answerTTL()) || j.shortened())
@@ -139,11 +155,15 @@ func (j *job) needsChallenge() bool {
 
 // runChallenge reports whether j's challenge is over, if it needs one. One ping ends most.
 func (c *Core) runChallenge(j *job) bool {
-	const lastRound = 2
-	ch := &j.challenge
-	if !j.needsChallenge() || ch.upheld || j.isFirst() && (j.passed() || c.knownWall(j.flow.target, j.answerTTL())) {
+	if !j.needsChallenge() || j.isFirst() && (j.passed() || c.knownWall(j.flow.target, j.answerTTL())) {
 		return true
 	}
+	return (j.challenge.upheld || c.runRivals(j)) && c.runTwins(j)
+}
+
+func (c *Core) runRivals(j *job) bool {
+	const lastRound = 2
+	ch := &j.challenge
 	if wait := c.patience(j) - c.now.Sub(ch.asked); wait > 0 {
 		// A firewall's round trip says nothing of the routers past it.
 		if ch.round == lastRound || ch.rivals[0].routers == 0 {
@@ -181,11 +201,15 @@ func (c *Core) startChallenge(j *job) {
 		other = datagramMethod
 	}
 	for i, m := range [...]uint8{echoMethod, other} {
-		f := c.newFlowBy(j.flow.target, m)
-		f.key.Src, f.key.Dst = j.flow.key.Src, j.flow.key.Dst // a search may have moved on
-		j.challenge.rivals[i].flow, f.job = f, j
+		j.challenge.rivals[i].flow = c.newRival(j, m)
 	}
 	c.askRival(j, 0, j.end)
+}
+
+func (c *Core) newRival(j *job, method uint8) *flow {
+	f := c.newFlowBy(j.flow.target, method)
+	f.key.Src, f.key.Dst, f.job = j.flow.key.Src, j.flow.key.Dst, j // a search may have moved on
+	return f
 }
 
 func (c *Core) askRival(j *job, rival, ttl int) {
@@ -198,6 +222,10 @@ func (c *Core) settleChallenge(p *probe, r *reply) {
 		c.noteRouterReply(c.graph.Host(r.from), p, r)
 	}
 	j, ttl := p.flow.job, int(p.ttl)
+	if i := slices.IndexFunc(j.challenge.twins, func(v twinFlow) bool { return v.flow == p.flow }); i >= 0 && j.flow.job == j {
+		j.challenge.twins[i].reply = new(*r)
+		c.tracer.rosterOf(j).Set(j.slot, 0)
+	}
 	for i := range j.challenge.rivals {
 		switch v := &j.challenge.rivals[i]; {
 		case v.flow != p.flow || j.flow.job != j:
@@ -250,16 +278,20 @@ func (j *job) walled(now clock.Time) bool {
 	}
 	refusal := !j.accepted
 	switch {
+	case j.meetsLookalike():
+		return !ch.upheld
 	case slices.ContainsFunc(ch.rivals[:], asNear):
 		return false
 	case t.isWall(now, j.answerTTL()):
 		return true
 	case ch.upheld:
 		return false
-	case j.passed() && (j.isFirst() || refusal || fromLast):
+	case j.passed() && (j.isFirst() || refusal || fromLast), j.answerTTL() == t.skirted:
 		return true
 	case refusal && ping.refusedTTL != 0 && distance(ping.refusedTTL) == away:
 		return true // one box refuses both
+	case t.vouched != 0 && !j.stopsOnItsWay() && (away > distance(t.vouched) || t.listens && !refusal && away+1 >= distance(t.vouched)):
+		return false // Branches differ in length, and a box that answers in the target's name is nearer than the target.
 	case ping.echoed:
 		return fromLast && j.cutShort()
 	}
@@ -287,33 +319,43 @@ func (c *Core) knownWall(t *target, replyTTL uint8) bool {
 func (c *Core) concludeChallenge(j *job) bool {
 	t, ttl := j.flow.target, j.answerTTL()
 	current := j.flow.usesMethod(t.method)
+	told := j.twinsTell()
+	walled := told > theTarget || told < theTarget && j.walled(c.now)
 	switch {
-	case !j.walled(c.now) && (!j.isFirst() || !c.knownWall(t, ttl)):
+	case !walled && told == unfinished:
+		return true
+	case !walled && (!j.isFirst() || !c.knownWall(t, ttl)):
+		if j.meetsLookalike() {
+			t.lookalike = lookalike{}
+		}
+		j.flow.lookalike = lookalike{}
 		// A firewall answers at any TTL, so a trace that has not asked the hop before may have passed one.
 		if ping := &j.challenge.rivals[0]; t.vouched == 0 || j.hops[j.end-1].probed() || ping.echoed && distance(ping.answerTTL) <= distance(ttl) {
 			t.vouch(ttl, ping.echoed)
 		}
 		return true
 	case c.surveying && t.rounds > 0: // It traces a silent target as far as it can.
-	case j.isFirst():
+	case told == branchWall:
+	case j.isFirst(), told == portWall, current && told != fullWall && j.closesOnePort():
+		if told == portWall {
+			t.skirted = ttl
+		}
 		if current {
 			c.passWall(j)
 		}
 		return false
-	case current && j.closesOnePort():
-		c.passWall(j)
-		return false
 	}
-	t.wall, t.wallProved, t.wallSeen = ttl, c.now, c.now
+	if ttl == t.vouched {
+		c.noteLookalike(j)
+	} else {
+		t.wall, t.wallProved, t.wallSeen = ttl, c.now, c.now
+	}
 	j.hops[j.end] = hop{state: silent}
 	j.top, j.end = j.end, 0
 	return true
 }
 
-func (f *flow) usesMethod(method uint8) bool {
-	m := methods[method]
-	return f.key.Proto == m.proto && (m.proto == evidence.ICMP || f.key.DstPort == m.port)
-}
+func (f *flow) usesMethod(method uint8) bool { return methodOf(f.key) == int(method) }
 
 // closesOnePort reports whether a rival got through the very box that answered, and not by another branch.
 func (j *job) closesOnePort() bool {

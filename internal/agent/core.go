@@ -31,8 +31,12 @@ type Config struct {
 	Addrs []netip.Addr
 	// Source, if set, picks the address to probe dst from instead.
 	Source func(dst netip.Addr) netip.Addr
+	// MainSource is set for an egress. It is the Source of traffic that is not steered.
+	MainSource func(dst netip.Addr) netip.Addr
 	// Holds, if set, reports whether the host still has an address.
 	Holds func(netip.Addr) bool
+	// HostAddrs, if set, lists the addresses that the host has now, those that it prefers first.
+	HostAddrs func() []netip.Addr
 	// Clock, if set, is read as each packet leaves. On a real network sending
 	// takes time, which would otherwise count toward the RTT of the packets after.
 	Clock func() clock.Time
@@ -49,6 +53,11 @@ type Config struct {
 	Recalled  []netip.Prefix
 	// ReflectPort is where the agent answers STAMP, or 0 if it does not.
 	ReflectPort uint16
+	// BorrowSources holds the addresses of other agents that it may send with. It is empty by default, since most networks
+	// forbid that. It gains a fault's direction where no other test gives one: see journal/borrowed-sources.md.
+	BorrowSources []netip.Prefix
+	// NoLending keeps other agents from sending with this one's address.
+	NoLending bool
 	// NoOptions keeps IP options out of all probes, so that there are no alias tests.
 	NoOptions bool
 	Kinds     Kinds
@@ -95,6 +104,7 @@ type Core struct {
 	report   report
 	gathered gathered
 	sessions sessions
+	loans    loans
 
 	identifier identifier
 	extras     extras
@@ -105,7 +115,7 @@ type Core struct {
 // NewCore returns an agent that starts at the given time.
 func NewCore(cfg Config, now clock.Time) *Core {
 	c := newCore(cfg, now)
-	c.targets.own = sample(cfg.Targets, c.maxTargets(), cfg.Name)
+	c.targets.own = sample(plan.ServedBy(cfg.Site, cfg.Targets), c.maxTargets(), cfg.Name)
 	c.orders.assignment.Forbidden, c.orders.began = cfg.Recalled, now
 	c.chooseTargets()
 	return c
@@ -126,7 +136,7 @@ func newCore(cfg Config, now clock.Time) *Core {
 }
 
 // Sent is the number of probes sent so far. Answers to other agents are not probes.
-func (c *Core) Sent() uint64 { return c.inflight.next - c.inflight.first }
+func (c *Core) Sent() uint64 { return c.inflight.next - c.inflight.first + c.account.Borrowed }
 
 // Watched is the number of targets and peers that the agent holds.
 func (c *Core) Watched() int { return len(c.targets.list) }
@@ -148,7 +158,9 @@ func (c *Core) Tick(now clock.Time, send Send) {
 	c.sendWitnesses()
 	c.runOrderedJobs()
 	c.testOverlaps()
+	c.testBehindFilter()
 	c.sendDeferred()
+	c.sendBorrowed(elapsed)
 	c.probeFocus(elapsed)
 	c.runMapping(elapsed)
 	if c.surveying {
@@ -254,6 +266,7 @@ func (c *Core) upkeep() {
 	}
 	c.tracer.shrink()
 	c.followAddresses()
+	c.announceNew()
 	c.reviewTargets()
 	// Little changes in a warm graph, so its fans are gone round less often.
 	if c.cold() || c.rng.IntN(4) == 0 {

@@ -267,9 +267,7 @@ func TestAssignmentsComeAndGo(t *testing.T) {
 
 func TestSampleFavoursWeightAndDiffersBetweenAgents(t *testing.T) {
 	var targets []plan.Target
-	for _, target := range chain(1, 5000).Targets() {
-		targets = append(targets, plan.Target(target))
-	}
+	targets = append(targets, chain(1, 5000).Targets()...)
 	targets[4321].Weight = 1e6
 	one, other := sample(targets, 100, "one"), sample(targets, 100, "other")
 	shared := slices.DeleteFunc(slices.Clone(one), func(t plan.Target) bool { return !slices.Contains(other, t) })

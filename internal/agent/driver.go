@@ -23,86 +23,138 @@ type Uplink interface {
 	Stats() uplink.Stats
 }
 
-// Driver connects a core to a network and a cluster. One goroutine may step many.
+// Driver connects an agent's cores to a network and a cluster. One goroutine may step many.
 type Driver struct {
-	core *Core
 	conn wire.Conn
+	// vantage is the agent itself, and the first of vantages.
+	*vantage
+	vantages []*vantage
+	receive  func(clock.Time, []byte)
+	dropped  uint64
+}
+
+// vantage is a core with its way out and its uplink.
+type vantage struct {
+	core *Core
+	way  wire.Sender
 	up   Uplink
+	// before are the vantages that were added earlier.
+	before []*vantage
 
 	send             Send
-	receive          func(clock.Time, []byte)
-	dropped          uint64
+	flushEvery       time.Duration
 	flushAt, flushed clock.Time
 	heard            clock.Time
 	// cloned is set from a clash of identity until the uplink has seen the new one.
 	cloned bool
+	// impaired is what Run last logged.
+	impaired evidence.Impairment
+	// Only the agent itself is ever asked for a trace.
+	demand onDemand
 }
 
 // NewDriver returns a driver. It closes neither conn nor up.
 func NewDriver(core *Core, conn wire.Conn, up Uplink) *Driver {
-	d := &Driver{core: core, conn: conn, up: up, send: conn.Send, dropped: conn.Dropped()}
-	d.receive = func(at clock.Time, packet []byte) { core.gather(at, packet, d.send) }
+	d := &Driver{conn: conn, dropped: conn.Dropped()}
+	d.add(core, conn, up, FlushInterval)
+	d.vantage = d.vantages[0]
+	d.receive = func(at clock.Time, packet []byte) {
+		for _, v := range d.vantages {
+			v.core.gather(at, packet, v.send)
+		}
+		if survey := d.demand.survey; survey != nil {
+			survey.Receive(at, packet, d.send)
+		}
+	}
 	return d
+}
+
+// AddEgress gives the connection's next egress a core, made from Config.Vantages.
+func (d *Driver) AddEgress(core *Core, up Uplink) {
+	d.add(core, wire.Egress(d.conn, len(d.vantages)-1), up, egressFlush)
+}
+
+func (d *Driver) add(core *Core, way wire.Sender, up Uplink, flushEvery time.Duration) {
+	d.vantages = append(d.vantages, &vantage{core: core, way: way, up: up, before: d.vantages, send: way.Send, flushEvery: flushEvery})
 }
 
 // Step does what is due. Call it every 50 ms or sooner. It fails only if a
 // batch cannot be spooled.
 func (d *Driver) Step(now clock.Time) error {
-	select {
-	case <-d.up.PlanReady():
-		d.core.Apply(now, d.up.Plan())
-	default:
+	for _, v := range d.vantages {
+		select {
+		case <-v.up.PlanReady():
+			v.takePlan(now)
+		default:
+		}
 	}
 	// Receiving comes first, so that the tick acts on the replies, and misses none that has come.
 	d.conn.Receive(d.receive)
-	d.core.matchGathered()
-	d.core.Tick(now, d.send)
+	d.demand.tick(now, d.core, d.send)
+	for _, v := range d.vantages {
+		v.core.matchGathered()
+		v.core.Tick(now, v.send)
+	}
 	if dropped := d.conn.Dropped(); dropped != d.dropped {
 		d.dropped = dropped
-		d.core.Discard()
+		for _, v := range d.vantages {
+			v.core.Discard()
+		}
 	}
 	d.conn.Flush()
-	if !d.due(now) {
-		return nil
+	for _, v := range d.vantages {
+		if v.due(now) {
+			if err := v.flush(now); err != nil {
+				return err
+			}
+		}
 	}
-	// The first batch goes at once, for a plan. The second spreads a fleet's batches out.
-	wait := FlushInterval
-	if d.flushAt == 0 {
-		wait = time.Duration(d.core.cfg.Incarnation % uint64(FlushInterval))
-	}
-	d.flushAt, d.flushed = now.Add(wait), now
-	return d.flush(now)
+	return nil
+}
+
+func (v *vantage) takePlan(now clock.Time) {
+	v.core.Apply(now, v.core.withoutSharedPeers(v.up.Plan(), v.before))
 }
 
 // due hurries a batch only while the cluster keeps up.
-func (d *Driver) due(now clock.Time) bool {
-	if now >= d.flushAt || now.Sub(d.flushed) < d.core.flushInterval() {
-		return now >= d.flushAt
+func (v *vantage) due(now clock.Time) bool {
+	if now >= v.flushAt {
+		return true
 	}
-	stats := d.up.Stats()
-	return stats.Pending == 0 && !stats.Throttled
+	if hurried := v.core.flushInterval(); hurried == FlushInterval || now.Sub(v.flushed) < hurried {
+		return false
+	}
+	stats := v.up.Stats()
+	return stats.Pending == 0 && !stats.Throttled && stats.Thin == 0
 }
 
-func (d *Driver) flush(now clock.Time) error {
-	stats := d.up.Stats()
-	if stats.Heard != d.heard {
-		d.heard = stats.Heard
-		d.core.Apply(now, d.up.Plan())
+func (v *vantage) flush(now clock.Time) error {
+	// The first batch goes at once, for a plan. The second spreads a fleet's batches out.
+	wait := v.flushEvery
+	if v.flushAt == 0 {
+		wait = time.Duration(v.core.cfg.Incarnation % uint64(wait))
 	}
-	if stats.Cloned && !d.cloned {
-		d.core.Reincarnate(rand.Uint64())
+	v.flushAt, v.flushed = now.Add(wait), now
+	stats := v.up.Stats()
+	if stats.Heard != v.heard {
+		v.heard = stats.Heard
+		v.takePlan(now)
 	}
-	d.cloned = stats.Cloned
-	d.core.Pause(stats.Full)
-	if stats.Full && !d.core.Unreported() {
+	v.demand.take(stats.Trace, v.core)
+	if stats.Cloned && !v.cloned {
+		v.core.Reincarnate(rand.Uint64())
+	}
+	v.cloned = stats.Cloned
+	v.core.Thin(stats.Thin)
+	v.core.Pause(stats.Full)
+	if stats.Full && !v.core.Unreported() {
 		return nil
 	}
-	return d.up.Submit(d.core.Flush(now))
+	return v.up.Submit(v.core.Flush(now))
 }
 
-// Run steps a core at the given interval, and whenever a plan arrives, until ctx ends.
-func Run(ctx context.Context, core *Core, conn wire.Conn, up Uplink, tick time.Duration) error {
-	d := NewDriver(core, conn, up)
+// Run steps at the given interval, and whenever the agent's own plan arrives, until ctx ends.
+func (d *Driver) Run(ctx context.Context, tick time.Duration) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	// By the first look most targets have been tried.
@@ -110,19 +162,21 @@ func Run(ctx context.Context, core *Core, conn wire.Conn, up Uplink, tick time.D
 	look := time.NewTimer(firstLook)
 	defer look.Stop()
 	var said []string
-	var impaired evidence.Impairment
-	defer func() { slog.Info("probes accounted for", "probes", core.Account()) }()
+	defer func() {
+		for _, v := range d.vantages {
+			v.log().Info("probes accounted for", "probes", v.core.Account())
+		}
+	}()
 	for {
 		if err := d.Step(clock.Now()); err != nil {
 			return err
 		}
-		if now := core.Impaired(); now != impaired {
-			impaired = now
-			logImpairment(core, conn)
+		for _, v := range d.vantages {
+			v.logImpairment()
 		}
 		select {
 		case <-look.C:
-			caveats := core.Caveats()
+			caveats := d.core.Caveats()
 			for _, text := range caveats {
 				if !slices.Contains(said, text) {
 					slog.Info(text)
@@ -132,24 +186,34 @@ func Run(ctx context.Context, core *Core, conn wire.Conn, up Uplink, tick time.D
 			look.Reset(laterLooks)
 		case <-ctx.Done():
 			return nil
-		case <-up.PlanReady():
-			core.Apply(clock.Now(), up.Plan())
+		case <-d.up.PlanReady():
+			d.takePlan(clock.Now())
 		case <-ticker.C:
 		}
 	}
 }
 
-func logImpairment(core *Core, conn wire.Conn) {
-	impaired := core.Impaired()
-	if impaired == 0 {
-		slog.Info("measuring again")
+func (v *vantage) log() *slog.Logger {
+	if _, egress := evidence.SplitVantage(v.core.cfg.Name); egress != "" {
+		return slog.With("egress", egress)
+	}
+	return slog.Default()
+}
+
+func (v *vantage) logImpairment() {
+	impaired := v.core.Impaired()
+	if impaired == v.impaired {
 		return
 	}
-	details := []any{"probes", core.Account()}
-	if err := wire.SendError(conn); err != nil && impaired&^(evidence.Stalled|evidence.Overrun) != 0 {
+	if v.impaired = impaired; impaired == 0 {
+		v.log().Info("measuring again")
+		return
+	}
+	details := []any{"probes", v.core.Account()}
+	if err := wire.SendError(v.way); err != nil && impaired&^(evidence.Stalled|evidence.Overrun) != 0 {
 		details = append(details, "error", err)
 	}
-	slog.Warn("cannot measure: "+impaired.String(), details...)
+	v.log().Warn("cannot measure: "+impaired.String(), details...)
 }
 
 // TickFor is the interval at which to step an agent on a real network. Waking

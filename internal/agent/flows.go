@@ -9,12 +9,13 @@ import (
 	"hopscope/internal/agent/packet"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
 )
 
 // Source ports. Both ranges lie above those that Linux gives to connections.
 const (
-	FirstPort = 61000
-	portCount = 4096
+	FirstPort = plan.FirstPort
+	portCount = plan.Ports
 	// FirstPeerPort starts the PeerPorts that probe reflectors. They are few so
 	// that a driver can bind them all, which keeps the kernel from refusing replies.
 	FirstPeerPort = FirstPort + portCount
@@ -44,13 +45,16 @@ type flow struct {
 	// misses counts the probes lost in a row.
 	misses uint8
 	// due is the least priority of its next probe, which rises when it has missed a turn.
-	due priority
+	due       priority
+	lookalike lookalike
 	// late says that its last SYN-ACK may have been a repeat.
 	late bool
 	// halfOpen is the sequence number that ends the connection which its last SYN may have opened, or 0.
 	halfOpen uint32
 	// sentAt is when that SYN left, and balkedAt when one last got a bare ACK.
 	sentAt, balkedAt clock.Time
+	// inquiry is set while its listener is asked whether a SYN arrived.
+	inquiry *inquiry
 	inTransit
 
 	// These say which queues the flow is in. ordered has a bit for each TTL that an order waits for.

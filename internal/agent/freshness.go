@@ -21,6 +21,8 @@ type keeper struct {
 	rechecks                pace.Queue[recheck]
 	repairs                 pace.Queue[repair]
 	verifies                pace.Queue[*flow]
+	// stopped holds flows that a lookalike has answered.
+	stopped pace.Queue[*flow]
 	// asked holds the last plan's Verify notes.
 	asked map[verification]bool
 	// movedAt is when some flow was last found or said to have moved.
@@ -47,6 +49,7 @@ type repair struct {
 
 func (c *Core) checkPaths(elapsed time.Duration) {
 	k, flows := &c.keeper, c.flows.list
+	c.checkStopped()
 	c.runRechecks()
 	if len(flows) == 0 {
 		return

@@ -75,7 +75,9 @@ func (c *Core) sendImpairments() (seen evidence.Impairment) {
 		case n.left+n.failed == 0:
 			// A search rests for longer than a review, so the last judgement stands while there is a target.
 			if !slices.ContainsFunc(c.targets.list, func(t *target) bool { return version(t.host.Addr) == v }) {
-				n.impaired = 0
+				if n.impaired = 0; n.worked && c.targets.unroutedIn[v] {
+					n.impaired = evidence.NoIPv4Route << v
+				}
 			}
 		case oneIn*n.failed < n.left+n.failed:
 			n.impaired, n.worked = 0, true

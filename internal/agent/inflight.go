@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	// pairing and natTesting probes test what a gateway does to TCP flows.
 	pairing
 	natTesting
+	// filterTesting probes tell a filter on one port from a fault.
+	filterTesting
 )
 
 type fate uint8
@@ -54,9 +57,13 @@ type probe struct {
 	fate    fate
 	// excuse is 0 unless it is left out.
 	excuse excuse
+	// lostOn is where a listener's state showed it to be lost, if it is.
+	lostOn leg
 }
 
 func (p *probe) isCheck() bool { return p.purpose == check || p.purpose == sounding && p.ttl != 0 }
+
+func (p *probe) wireTTL() uint8 { return cmp.Or(p.ttl, farTTL) }
 
 // disregard makes a probe that still waits for its reply not measured.
 func (p *probe) disregard() {
@@ -141,13 +148,12 @@ func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
 	if c.budget.Take(); c.targets.forbidden.Contains(f.key.Dst) {
 		return false
 	}
-	id, wireTTL := uint16(c.inflight.next%idCount)+1, ttl
-	if ttl == 0 {
-		wireTTL = farTTL
-	}
 	p := probe{flow: f, sent: c.departure(), ttl: ttl, purpose: why}
+	id, wireTTL := uint16(c.inflight.next%idCount)+1, p.wireTTL()
 	stamped := why == endToEnd && f.oneWay != nil
 	switch {
+	case stamped && p.sent.Sub(f.oneWay.sentAt).Abs() < f.oneWay.spacing():
+		return false
 	case stamped:
 		p.senderSeq = uint16(f.oneWay.sent)
 		c.buf = packet.AppendStampProbe(c.buf[:0], &f.key, wireTTL, id, f.oneWay.sent, f.oneWay.session, p.sent)
@@ -162,8 +168,11 @@ func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
 	p.padded = c.pad(f, why)
 	left := c.send(p.sent, c.buf)
 	if !left && len(c.buf) > MinFullSize {
-		c.shrink([]*flow{f}, MinFullSize) // the host's own route may take less
+		c.noteUnsent(f)
 		return false
+	}
+	if p.padded != 0 {
+		f.padding.unsent = 0
 	}
 	c.self.noteSend(f.key.Dst, left)
 	if f.target.unsendable = !left; !left {
@@ -176,7 +185,7 @@ func (c *Core) launch(f *flow, ttl uint8, why purpose) bool {
 		c.noteLaunch(&p)
 	}
 	if stamped {
-		f.oneWay.sent++
+		f.oneWay.sent, f.oneWay.sentAt = f.oneWay.sent+1, p.sent
 	}
 	if why == endToEnd {
 		c.outcomes.expected = append(c.outcomes.expected, expectation{c.inflight.next, p.sent.Add(overdueAfter(f.slowest))})

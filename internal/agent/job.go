@@ -213,6 +213,9 @@ func (c *Core) release(j *job) {
 			c.finder.again.Push(j.fan)
 		}
 	}
+	if t := j.flow.target; t.twinned == j {
+		t.twinned = nil
+	}
 	if j.test.fork != nil {
 		j.test.fork.Tested = false
 	}
@@ -247,7 +250,9 @@ func (t *tracer) shrink() {
 
 func (c *Core) finish(j *job) {
 	if j.top == 0 && j.kind == first {
-		c.searchOn(j.flow.target)
+		if t := j.flow.target; t.filtered == 0 || j.flow.usesMethod(t.method) {
+			c.searchOn(t)
+		}
 		return
 	}
 	if j.needsChallenge() && !c.concludeChallenge(j) {

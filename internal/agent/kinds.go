@@ -39,29 +39,61 @@ func (k Kinds) withDefaults() Kinds {
 // sends reports whether an agent with these options could have made f. An earlier start may have had others.
 func (k *Kinds) sends(f *flow) bool {
 	if f.key.Size != 0 {
-		return k.FullShare > 0 && int(f.key.Size) == k.FullSize
+		return k.FullShare > 0 && (int(f.key.Size) == k.FullSize || f.padding.growAt != 0)
 	}
 	return !f.isExtra() || slices.ContainsFunc(k.Extra, func(kind evidence.Kind) bool { return kind.Has(&f.key) })
 }
 
-// reviewKinds notes the links that carry padding, and keeps the agent's flows to its options, unless a verdict rests on them.
+// reviewKinds notes the links that carry padding, and keeps the agent's flows to its options and their paths, unless a verdict rests on them.
 func (c *Core) reviewKinds() {
 	c.extras.padded = 0
 	for _, f := range slices.Backward(c.flows.list) {
 		if f.key.Size != 0 {
 			c.extras.padded++
 		}
-		if noteCarried(f.padding.carriedOn); !c.cfg.Kinds.sends(f) && !c.isPinned(f) {
+		switch noteCarried(f.padding.carriedOn); {
+		case c.isPinned(f):
+		case c.cfg.Kinds.sends(f):
+			c.reviewSize(f)
+		default:
 			c.retire(f)
 		}
 	}
+	c.growKept()
 	c.reviewExtras()
+}
+
+// noteEarlierShare has the restored flows picked from again, if more may now be large. A share of 0 is unknown.
+func (c *Core) noteEarlierShare(share float64) {
+	someLarge := slices.ContainsFunc(c.flows.list, func(f *flow) bool { return f.key.Size != 0 })
+	if share < c.cfg.Kinds.FullShare && (share != 0 || !someLarge) {
+		c.extras.mayGrow = slices.Clone(c.flows.list)
+	}
+}
+
+// growKept starts a few of them again as large flows. Each stays small if its path does not carry that.
+func (c *Core) growKept() {
+	const atOnce = 8
+	e := &c.extras
+	for started := 0; len(e.mayGrow) > 0 && started < atOnce; e.mayGrow = e.mayGrow[1:] {
+		f := e.mayGrow[0]
+		if f.retired || f.dead() || c.isPinned(f) || !f.mayBePadded() || f.isExtra() || !c.picksLarge(f.path) {
+			continue
+		}
+		large := &flow{key: f.key, target: f.target, slowest: f.slowest, padding: padding{wanted: uint16(c.cfg.Kinds.FullSize)}}
+		f.target.rushing++
+		c.startJob(large, sibling, true).start = max(1, len(f.path)-1)
+		c.retire(f)
+		started++
+	}
 }
 
 // extras is how the agent's flows of other kinds are coming on.
 type extras struct {
 	// padded counts such flows at the last review, and those that have been picked since.
 	padded int
+	// mayGrow are the flows of an earlier start that have yet to be picked from.
+	mayGrow []*flow
 	// cursor goes round the targets. held is how many flows each kind had at the last review.
 	cursor int
 	held   [MaxExtraKinds]int
@@ -145,7 +177,7 @@ func (c *Core) newFlowLike(of *flow) *flow {
 	// Only a small flow can tell a sick target from one that drops padded probes.
 	hasSmall := slices.ContainsFunc(t.flows, func(g *flow) bool { return g.key.Size == 0 })
 	if f.key.Class = of.key.Class; hasSmall {
-		f.padding.wanted = of.key.Size
+		f.padding.wanted, f.padding.growAt = of.key.Size, of.padding.growAt
 	}
 	return f
 }

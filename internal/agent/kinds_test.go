@@ -21,8 +21,8 @@ func findLink(sc *scenario.Scenario, id string) *scenario.Link {
 	return &sc.Links[slices.IndexFunc(sc.Links, func(l scenario.Link) bool { return l.ID == id })]
 }
 
-func dropLarge(sc *scenario.Scenario, link string, fromS float64) {
-	sc.Events = append(sc.Events, scenario.Event{Kind: scenario.LinkLoss, Link: link, Loss: 1, AtS: fromS, UntilS: sc.DurationS, Match: scenario.Match{MinBytes: 1401}})
+func dropLarge(sc *scenario.Scenario, fromS float64) {
+	sc.Events = append(sc.Events, scenario.Event{Kind: scenario.LinkLoss, Link: "b0.2-j1", Loss: 1, AtS: fromS, UntilS: sc.DurationS, Match: scenario.Match{MinBytes: 1401}})
 }
 
 // tallyOf is tally for the flows that are picked.
@@ -85,7 +85,7 @@ func TestEveryBranchGetsALargeFlow(t *testing.T) {
 
 func TestAPathThatNeverCarriedLargePacketsLosesNothing(t *testing.T) {
 	sc := fourBranches(2)
-	dropLarge(sc, "b0.2-j1", 0)
+	dropLarge(sc, 0)
 	w, a := watch(t, sc, 20)
 	var orders []plan.Order
 	for ref, f := range a.defs {
@@ -104,7 +104,7 @@ func TestAPathThatNeverCarriedLargePacketsLosesNothing(t *testing.T) {
 
 func TestANewMTUHoleKillsOnlyLargeFlowsAndTheirSiblingsAreLarge(t *testing.T) {
 	sc := fourBranches(4)
-	dropLarge(sc, "b0.2-j1", 30)
+	dropLarge(sc, 30)
 	w, a := watch(t, sc, 45)
 	hurt := func(f *evidence.Flow) bool { return f.Size != 0 && w.crosses(*f, "b0.2-j1") }
 	var orders []plan.Order
@@ -162,7 +162,7 @@ func TestARouterThatSaysTooBigIsObeyed(t *testing.T) {
 	}{{false, 0, 1400, 1400}, {false, 30, 1400, 1400}, {true, 30, 1400, 1400}, {false, 30, 0, MinFullSize}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			sc := fourBranches(5)
-			dropLarge(sc, "b0.2-j1", c.fromS)
+			dropLarge(sc, c.fromS)
 			router, far := findLink(sc, "j0-b0.2").BAddr, findLink(sc, "b0.2-j1").BAddr
 			for i, p := range sc.Prefixes {
 				if c.v6 {

@@ -27,6 +27,7 @@ func (c *Core) buildSYN(f *flow, ttl uint8, id uint16) {
 			c.reset(f, f.halfOpen)
 		}
 		f.halfOpen, f.sentAt = seq+1, c.now
+		c.wantBacklogTest(f)
 	}
 	c.buf = packet.AppendSYN(c.buf[:0], &f.key, ttl, id, seq)
 }
@@ -43,10 +44,13 @@ func (c *Core) heedListener(p *probe, r *reply, flags uint8, ack uint32) bool {
 	if f.halfOpen == ack {
 		f.halfOpen = 0
 	}
+	asked := f.target.listens && c.hearBacklog(p, flags)
 	switch {
 	case flags&(packet.SYN|packet.RST) == 0:
 		// A bare ACK names an earlier SYN, and was sent in place of the answer to a later one.
-		f.balkedAt = c.now
+		if !asked {
+			f.balkedAt = c.now
+		}
 		return false
 	case flags&packet.SYN == 0:
 		return true

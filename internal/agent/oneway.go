@@ -13,6 +13,7 @@ import (
 // before it arrived.
 type oneWay struct {
 	sent    uint32
+	sentAt  clock.Time
 	session uint16
 	// nextSender and nextReflector follow the counters of the last reply reported, if synced.
 	nextSender, nextReflector uint16
@@ -20,6 +21,23 @@ type oneWay struct {
 	// held counts the lost probes that wait for the next reply. The last was sent at heldAt.
 	held   uint16
 	heldAt clock.Time
+	// rise and fall are fading maxima of the steps from one round trip to the next.
+	lastRTT, rise, fall time.Duration
+}
+
+// spacing parts a session's probes by more than their jitter. If one overtook another, the reflector's
+// numbers would put a loss in the wrong direction. A delay that only rises or only falls is no jitter.
+func (w *oneWay) spacing() time.Duration {
+	const least, most = 10 * time.Millisecond, 500 * time.Millisecond
+	return max(least, min(3*min(w.rise, w.fall)-least, most))
+}
+
+func (w *oneWay) noteRTT(rtt time.Duration) {
+	const fade = 64
+	if w.lastRTT != 0 {
+		w.rise, w.fall = max(rtt-w.lastRTT, w.rise-w.rise/fade), max(w.lastRTT-rtt, w.fall-w.fall/fade)
+	}
+	w.lastRTT = rtt
 }
 
 // maxHeld losses in a row are reported without waiting to learn their direction.
@@ -39,6 +57,7 @@ func (c *Core) receiveStampReply(at clock.Time, p *packet.Packet, s *packet.Stam
 	if held := s.Sent.Sub(s.Received); held > 0 && held < rtt {
 		rtt -= held
 	}
+	asked.flow.oneWay.noteRTT(rtt)
 	c.settle(asked, &reply{from: p.Flow.Src, rtt: rtt, ttl: p.TTL, arrived: true})
 }
 

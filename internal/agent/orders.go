@@ -67,6 +67,7 @@ func (c *Core) Apply(now clock.Time, u plan.Update) {
 	if u.Assignment != nil {
 		o.assignment = *u.Assignment
 		c.chooseTargets()
+		c.reviewLoans()
 	}
 	if u.Coverage != nil {
 		o.coverage, o.covered = *u.Coverage, false
@@ -153,6 +154,7 @@ func (c *Core) setFocus() {
 	rates := map[stream]float64{}
 	defer c.setStreams(rates)
 	if !o.focused {
+		c.setLoans(nil)
 		// A repair during an outage of the cluster is dated by these.
 		for _, order := range o.focus.Orders {
 			if f := c.flows.byRef[order.Flow]; f != nil && c.isPinned(f) && order.TTL == 0 && !o.alone {
@@ -161,6 +163,7 @@ func (c *Core) setFocus() {
 		}
 		return
 	}
+	c.setLoans(o.focus.Loans)
 	for _, lease := range o.focus.Extra {
 		h := c.graph.Host(lease.Addr)
 		h.Extra += lease.Rate

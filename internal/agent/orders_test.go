@@ -121,6 +121,35 @@ func TestOnlyAgentsWithOrdersSendMoreBatches(t *testing.T) {
 	}
 }
 
+func TestAnOverloadedClusterGetsFewerSteadyProbes(t *testing.T) {
+	r := newRig(t, DefaultRate, 10*time.Second)
+	coverage := generous()
+	coverage.Version, coverage.NewFlowRate = coverage.Version+1, 1
+	r.cluster.update.Coverage = coverage
+	results := func(thin float64) float64 {
+		r.cluster.stats.Thin = thin
+		r.run(t, 3*time.Second)
+		r.cluster.sent = 0
+		r.run(t, 10*time.Second)
+		return float64(r.cluster.sent)
+	}
+	before, thinned, after := results(0), results(0.6), results(0)
+	if thinned < 0.35*before || thinned > 0.5*before || after < 0.95*before || r.cluster.lost > 0 {
+		t.Errorf("results in 10 s: %v, then %v, then %v, with %d lost", before, thinned, after, r.cluster.lost)
+	}
+}
+
+func TestOrderedProbesAreNotThinned(t *testing.T) {
+	w, a := watch(t, distant(3), 30)
+	log := a.log()
+	a.Thin(0.9)
+	w.order(a, plan.Order{Flow: 0, Rate: 5})
+	w.runUntil(38)
+	if n := count(log, 30, 38, func(p sentPacket) bool { return p.flow == a.defs[0] }); n < 38 {
+		t.Errorf("%d probes in 8 s at five a second", n)
+	}
+}
+
 func TestOneHopIsMeasuredOnOrder(t *testing.T) {
 	sc := distant(4, scenario.Event{UntilS: 30, Kind: scenario.ICMPLimit, Router: "j2", Silent: true})
 	w, a := watch(t, sc, 30)

@@ -92,6 +92,7 @@ func (c *Core) sendWitnesses() {
 		return
 	}
 	o.expectAt = c.now.Add(every)
+	c.testBacklogs()
 	o.expected = slices.DeleteFunc(o.expected, func(e expectation) bool {
 		switch {
 		case e.by > c.now:
@@ -117,6 +118,7 @@ func (c *Core) sendWitness(p *probe) {
 			g.payer.Ration.Ask(c.now)
 		}
 		f.witnessAt = c.now
+		c.inquire(p)
 		c.launch(f, 0, witness)
 	}
 }
@@ -170,7 +172,7 @@ func (c *Core) record(b *evidence.Batch, p *probe) bool {
 		f.target.host.Ration.Weigh(c.now, p.sent, p.fate == answered)
 	}
 	switch {
-	case p.ttl == 0 && (p.purpose == sounding || p.balked()):
+	case p.ttl == 0 && (p.purpose == sounding || p.balked()), p.excusedByMTU(), f.oneWay != nil && f.target.absence.excuses(p):
 		return false
 	case p.isCheck():
 		if !c.judgeCheck(p) {
@@ -237,6 +239,8 @@ func (o *outcomes) add(b *evidence.Batch, record int, p *probe) {
 	r.Time = max(r.Time, p.sent)
 	if p.fate == answered {
 		o.replies = append(o.replies, timedReply{int32(record), p.rtt})
+	} else {
+		p.lostOn.count(r)
 	}
 }
 

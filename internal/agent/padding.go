@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"time"
 
 	"hopscope/internal/agent/graph"
 	"hopscope/internal/agent/packet"
@@ -15,15 +14,13 @@ import (
 //   - Only TCP is padded. Its replies stay small, so harm to padded flows alone lies on their way out.
 //   - Only probes that become results are padded. No router hashes a length, so a small trace shows the path, even across a hole.
 //   - A flow starts padded only on a path that has carried padding. Whatever has always dropped it is no fault, until flows that worked move there.
-//   - A router that says "too big" is obeyed, as a host's traffic would obey it.
 
 // padding is a flow's part in that.
 type padding struct {
 	// wanted is the size that a new flow is to have, if its path carries that.
 	wanted uint16
-	// mtu is what the path is said to take, until mtuUntil.
-	mtu      uint16
-	mtuUntil clock.Time
+	pathMTU
+	odd oddAnswer
 	// carriedOn is the path that the flow had when a padded probe last arrived.
 	carriedOn graph.Path
 	// proving is set while its first trace waits for one to arrive. It has sent tries of them, the last at triedAt.
@@ -32,18 +29,15 @@ type padding struct {
 	triedAt clock.Time
 }
 
-const (
-	// proofTries leaves 3 flows in 100 small on a path that loses 30% of large packets.
-	proofTries = 3
-	// mtuLasts is as in Linux and RFC 1191.
-	mtuLasts = 10 * time.Minute
-	// leastMTU is that of IPv4.
-	leastMTU = 68
-)
+// proofTries leaves 3 flows in 100 small on a path that loses 30% of large packets.
+const proofTries = 3
 
 // hearPadded takes the reply to any probe of f.
 func (c *Core) hearPadded(f *flow, asked *probe, r *reply) {
 	if p := &f.padding; asked.padded != 0 && r.arrived && asked.sent >= f.movedAt {
+		if asked.sent >= p.warnedAt && !asked.fitted() {
+			p.mtu, p.tooLong, p.grewAt = 0, false, 0
+		}
 		if p.carriedOn = f.path; p.proving && f.job != nil {
 			p.carriedOn = c.path(f.job)
 			c.tracer.rosterOf(f.job).Set(f.job.slot, 0)
@@ -66,7 +60,7 @@ func (c *Core) trace(j *job) bool {
 // needsProof pads the flow that j has traced, if that is new and is to be large. It reports whether its path must first carry padding.
 func (c *Core) needsProof(j *job) bool {
 	f, p := j.flow, &j.flow.padding
-	if c.surveying || f.key.Size != 0 || f.key.Proto != evidence.TCP || f.target.role != watched {
+	if c.surveying || !f.mayBePadded() {
 		return false
 	}
 	switch {
@@ -80,6 +74,10 @@ func (c *Core) needsProof(j *job) bool {
 		f.key.Size = uint16(c.cfg.Kinds.FullSize)
 	}
 	return f.key.Size != 0
+}
+
+func (f *flow) mayBePadded() bool {
+	return f.key.Size == 0 && f.key.Proto == evidence.TCP && f.target.role == watched
 }
 
 // picksLarge decides whether a new flow on path is to be padded. Links that no padded flow crosses come first.
@@ -145,21 +143,13 @@ func carried(path graph.Path) bool {
 	return path.Reached()
 }
 
-// padLength is the length of f's padded probes now.
-func (c *Core) padLength(f *flow) int {
-	if c.now < f.padding.mtuUntil {
-		return int(f.padding.mtu)
-	}
-	return min(int(f.key.Size), MaxFullSize)
-}
-
 // pad lengthens the probe in the buffer if it is one that must be like its flow's traffic, and returns the bytes added.
 func (c *Core) pad(f *flow, why purpose) uint16 {
 	if f.key.Size == 0 || f.key.Proto != evidence.TCP || why != endToEnd && why != check && why != sounding {
 		return 0
 	}
 	short := len(c.buf)
-	c.buf = packet.PadSegment(c.buf, c.padLength(f))
+	c.buf = packet.PadSegment(c.buf, int(c.padLength(f)))
 	added := uint16(len(c.buf) - short)
 	if added != 0 && !slices.Contains(c.paddings, added) {
 		const most = 16
@@ -182,48 +172,5 @@ func (c *Core) unpad(h *hostReply) {
 	if i := slices.IndexFunc(c.paddings, acknowledges); i >= 0 {
 		h.ack -= uint32(c.paddings[i])
 		h.id = uint16(h.ack - 1)
-	}
-}
-
-// heedTooBig reports whether p says that a packet was too big. If that was a probe, the flows across p's sender shrink.
-// They do not wait to be told themselves, since routers ration such errors.
-func (c *Core) heedTooBig(p *packet.Packet) bool {
-	mtu, tooBig := p.NextHopMTU()
-	if !tooBig {
-		return false
-	}
-	asked := c.matchError(p, &reply{from: p.Flow.Src})
-	if asked == nil || asked.padded == 0 {
-		return true
-	}
-	if length := packet.SYNLen(p.Flow.Src.Is6()) + int(asked.padded); mtu < leastMTU || mtu >= length {
-		mtu = min(MinFullSize, length*7/8) // It gives no figure that makes sense.
-	}
-	flows := []*flow{asked.flow}
-	for _, f := range c.flows.list {
-		if f.key.Size != 0 && slices.ContainsFunc(f.path[1:], func(n *graph.Node) bool { return n != nil && n.Host.Addr == p.Flow.Src }) {
-			flows = append(flows, f)
-		}
-	}
-	c.shrink(flows, mtu)
-	return true
-}
-
-// shrink has flows keep under an MTU. Their longer probes that are still unreported are not measured, whatever their fate.
-func (c *Core) shrink(flows []*flow, mtu int) {
-	shrunk := false
-	for _, f := range flows {
-		if mtu < c.padLength(f) {
-			f.padding.mtu, f.padding.mtuUntil, shrunk = uint16(mtu), c.now.Add(mtuLasts), true
-		}
-	}
-	if !shrunk {
-		return
-	}
-	in := &c.inflight
-	for n := in.next - 1; in.holds(n); n-- {
-		if p := in.at(n); p.padded != 0 && packet.SYNLen(p.flow.key.Src.Is6())+int(p.padded) > c.padLength(p.flow) {
-			p.fate = unmeasured
-		}
 	}
 }

@@ -69,8 +69,23 @@ func (c *Core) makePinned(key evidence.Flow) *flow {
 	}
 	f := &flow{key: key, target: t, sibling: true, slowest: t.rtt}
 	t.rushing++
-	c.startJob(f, sibling, true).start = max(t.length, 1)
+	// A witness may be dead, and must not wait to be asked its distance.
+	if j := c.startJob(f, sibling, true); t.length > 0 || !evidence.IsEgress(c.cfg.Name) {
+		j.start = max(t.length, 1)
+	}
 	return f
+}
+
+// findDistance starts a trace about where its host is, and reports whether it has. From the first hop, it would end at any three that give no answer.
+func (c *Core) findDistance(j *job) bool {
+	if c.pursue(j, 0) != settled {
+		return false
+	}
+	j.start = c.firstTTL(j)
+	if at := slices.IndexFunc(c.targets.list, func(t *target) bool { return t.length > 0 }); at >= 0 && j.hops[0].state != measured {
+		j.start = c.targets.list[at].length
+	}
+	return true
 }
 
 // targetFor returns the target that a flow belongs to, or nil if the agent may not send it.
@@ -86,10 +101,8 @@ func (c *Core) targetFor(key evidence.Flow) *target {
 		}
 		return nil
 	}
-	by := slices.IndexFunc(methods[:], func(m method) bool {
-		return m.proto == key.Proto && (m.port == key.DstPort || m.proto == evidence.ICMP)
-	})
-	if by < 0 || key.SrcPort-FirstPort >= portCount {
+	by := methodOf(key)
+	if by < 0 || key.SrcPort-FirstPort >= portCount || c.isFiltered(key, by) {
 		return nil
 	}
 	suits := func(t *target) bool {
@@ -138,10 +151,10 @@ func (c *Core) dropUnlisted() {
 	}
 }
 
-// sendsFrom reports whether the host has an address.
+// sendsFrom reports whether the host has an address, and has not stopped using it.
 func (c *Core) sendsFrom(addr netip.Addr) bool {
 	if c.cfg.Holds != nil {
-		return c.cfg.Holds(addr)
+		return c.cfg.Holds(addr) && !slices.Contains(c.targets.disused, addr)
 	}
 	return slices.Contains(c.cfg.Addrs, addr)
 }

@@ -15,6 +15,7 @@ type prober struct {
 	// stale says that the steady rates need working out again, at revisedAt or later.
 	stale    bool
 	reviseAt clock.Time
+	thin     float64
 }
 
 // stream is ordered probing of a flow: at a hop, or end to end if ttl is 0.
@@ -64,13 +65,16 @@ func (c *Core) probeStream(s stream, p priority) {
 	}
 }
 
+// Thin slows every flow's steady probes by that share. Orders, pins and traces keep their rates.
+func (c *Core) Thin(share float64) { c.prober.thin = share }
+
 func (c *Core) probeSteady(elapsed time.Duration) {
 	p := &c.prober
 	if p.stale && c.now >= p.reviseAt {
 		p.stale, p.reviseAt = false, c.now.Add(250*time.Millisecond)
 		c.reviseRates()
 	}
-	p.steady.Advance(elapsed)
+	p.steady.Advance(time.Duration((1 - p.thin) * float64(elapsed)))
 	var flows [groupSize]*flow
 	for c.canSend() {
 		n := 0

@@ -22,10 +22,14 @@ type reply struct {
 	// accepted says that it arrived at an open port.
 	accepted bool
 	flags    evidence.HopFlags
+	// quotedTTL is what the probe had left when it drew an error.
+	quotedTTL uint8
 	// These are from a quoted timestamp option.
 	firstListed netip.Addr
 	stamped     int
 }
+
+func (r *reply) refuse() { r.arrived, r.refused, r.byError = false, true, false }
 
 // Receive takes a packet that arrived at the given time. It ignores any that is
 // not for this agent, and does not keep it.
@@ -54,9 +58,14 @@ func (c *Core) gather(at clock.Time, ipPacket []byte, send Send) {
 	if p.Parse(ipPacket) != nil || !p.Verify() || c.heedTooBig(&p) {
 		return
 	}
+	if len(c.loans.list) > 0 && c.hearBorrowed(at, &p) {
+		return
+	}
 	switch g := &c.gathered; p.Kind {
 	case packet.Datagram:
-		c.receiveDatagram(at, &p, send)
+		if !c.receiveConsent(at, &p, send) {
+			c.receiveDatagram(at, &p, send)
+		}
 	case packet.Segment, packet.EchoReply:
 		p.RestorePort()
 		if g.replies[g.n], g.n = (hostReply{p.Flow, at, p.Ack, p.ProbeID(), p.TTL, p.TCPFlags}), g.n+1; g.n == len(g.replies) {
@@ -165,7 +174,7 @@ func (c *Core) matchError(p *packet.Packet, r *reply) *probe {
 		r.flags |= evidence.Translated
 	}
 	r.firstListed, r.stamped = q.Stamps()
-	if q.TTL == 0 && p.Kind == packet.TimeExceeded {
+	if r.quotedTTL = q.TTL; q.TTL == 0 && p.Kind == packet.TimeExceeded {
 		r.flags |= evidence.ZeroTTL
 	}
 	if ext := (packet.Extensions{}); p.Extensions(&ext) && ext.LabelCount > 0 {
@@ -181,8 +190,13 @@ func (c *Core) matchError(p *packet.Packet, r *reply) *probe {
 func (c *Core) settle(p *probe, r *reply) {
 	c.inflight.heard = max(c.inflight.heard, p.sent)
 	p.flow.noteReturn(p)
-	c.vet(p, r)
+	if c.vet(p, r); r.arrived {
+		c.vetPadded(p, r)
+	}
 	c.hearPadded(p.flow, p, r)
+	if r.arrived && p.purpose == endToEnd && p.flow.oneWay != nil {
+		c.hearPeer(p, r)
+	}
 	if t := p.flow.target; r.byError && t.role == watched && p.fate == awaited {
 		t.host.Ration.Answered(p.sent)
 	}
@@ -211,6 +225,9 @@ func (c *Core) settle(p *probe, r *reply) {
 	case p.purpose == natTesting:
 		p.fate = answered
 		c.settleNATTest(p, r)
+	case p.purpose == filterTesting:
+		p.fate = answered
+		p.flow.target.filterTest.hear(p, r)
 	case p.purpose == challenging:
 		p.fate = answered
 		c.settleChallenge(p, r)

@@ -1,11 +1,12 @@
 package agent
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 )
 
-// followAddresses moves the flows from an address that this host has lost to the one that it now uses.
+// followAddresses moves the flows from an address that this host has lost, or has stopped using, to the one that it now uses.
 // Their probes would fail to leave, or pass for loss. With no other address they stay, and show the site as cut off.
 func (c *Core) followAddresses() {
 	if c.cfg.Holds == nil {
@@ -18,16 +19,20 @@ func (c *Core) followAddresses() {
 		}
 		return !held[addr]
 	}
+	rerouted, moved, now := c.anyRerouted(), false, map[netip.Addr]netip.Addr{}
+	// given is the source that each target has just given up.
+	given := map[*target]netip.Addr{}
 	left := func(f *flow) bool {
-		return f.key.Src != f.target.src && (lost(f.key.Src) || slices.Contains(f.target.standIns, f.key.Src))
+		return f.key.Src != f.target.src && (lost(f.key.Src) || given[f.target] == f.key.Src)
 	}
-	rerouted, moved := c.anyRerouted(), false
 	for _, t := range c.targets.list {
-		if old := t.src; lost(old) && c.aim(t, t.host.Addr) && t.src != old {
-			t.standIns = nil
-			c.moveSource(t, old, lost)
-		} else if rerouted && c.rerouted(t) && c.aim(t, t.host.Addr) && !slices.Contains(t.standIns, t.src) {
-			c.moveSource(t, t.standIns[len(t.standIns)-1], lost)
+		// Once one target has moved off an address, the host's first word does for the rest.
+		if old := t.src; (lost(old) || rerouted && (now[old].IsValid() || c.rerouted(t))) && c.aim(t, t.host.Addr) && t.src != old {
+			given[t], now[old], t.retryAt, t.failures = old, t.src, 0, 0
+			t.noteMove(old, lost(old))
+			if !t.alive {
+				t.searchAgain() // The silence said nothing of its methods.
+			}
 		}
 		for i := len(t.flows) - 1; i >= 0; i-- {
 			if f := t.flows[i]; left(f) {
@@ -35,6 +40,14 @@ func (c *Core) followAddresses() {
 				moved = true
 			}
 		}
+	}
+	for _, old := range slices.SortedFunc(maps.Keys(now), netip.Addr.Compare) {
+		s := &c.targets
+		s.disused = slices.DeleteFunc(s.disused, func(addr netip.Addr) bool { return addr == old || addr == now[old] || lost(addr) })
+		if !lost(old) && !slices.ContainsFunc(s.list, func(t *target) bool { return t.src == old }) {
+			s.disused = append(s.disused, old)
+		}
+		c.announce(old, now[old], lost)
 	}
 	// A trace whose probes cannot leave would hold its target's turn for a minute.
 	for _, j := range slices.AppendSeq(slices.Collect(c.tracer.jobs.All()), c.tracer.urgent.All()) {
@@ -47,37 +60,61 @@ func (c *Core) followAddresses() {
 	}
 }
 
-// rerouted reports whether t has lost a source, and the host now offers one that t has not used since.
-// What it offered in the gap may have been only a fallback. Each is taken once, since a host with two uplinks may pick either.
-func (c *Core) rerouted(t *target) bool {
-	if t.standIns == nil {
-		return false
+// noteMove keeps track of whether t, which has left old, may be on a fallback.
+func (t *target) noteMove(old netip.Addr, lost bool) {
+	if t.src == t.lostSrc {
+		t.lostSrc = netip.Addr{}
+	} else if lost && !t.lostSrc.IsValid() {
+		t.lostSrc = old
 	}
-	src := c.source(t.host.Addr)
-	return src.IsValid() && !slices.Contains(t.standIns, src)
 }
 
-// anyRerouted asks about only a few targets, since each question takes a socket.
+// rerouted reports whether the host has stopped choosing t's source. One with several uplinks may pick any each time.
+func (c *Core) rerouted(t *target) bool {
+	const times = 64
+	for range times {
+		if src := c.source(t.host.Addr); src == t.src || !src.IsValid() || c.fallsThrough(t, src) {
+			return false
+		}
+	}
+	return true
+}
+
+// fallsThrough reports whether an egress is offered src only since its own route has gone. Its flows stay, to show it as down.
+// One that has lost its address may be on a fallback, so it takes any offer.
+func (c *Core) fallsThrough(t *target, src netip.Addr) bool {
+	return c.cfg.MainSource != nil && !t.lostSrc.IsValid() && src == c.cfg.MainSource(t.host.Addr)
+}
+
+// anyRerouted asks about a few targets in turn, since each question takes a socket.
 func (c *Core) anyRerouted() bool {
 	const asked = 16
-	moved := slices.DeleteFunc(slices.Clone(c.targets.list), func(t *target) bool { return t.standIns == nil })
-	for range min(asked, len(moved)) {
-		at := c.rng.IntN(len(moved))
-		if c.rerouted(moved[at]) {
+	s := &c.targets
+	for range min(asked, len(s.list)) {
+		if s.routeCursor = (s.routeCursor + 1) % len(s.list); c.rerouted(s.list[s.routeCursor]) {
 			return true
 		}
-		moved = slices.Delete(moved, at, at+1)
 	}
 	return false
 }
 
-// moveSource starts t afresh from the source at which it was just aimed.
-func (c *Core) moveSource(t *target, old netip.Addr, lost func(netip.Addr) bool) {
-	t.standIns, t.retryAt, t.failures = append(t.standIns, t.src), 0, 0
-	if !t.alive {
-		t.searchAgain() // The silence said nothing of its methods.
+// announceNew tells the cluster of a new address that the host prefers for its IP version. Targets are dealt by those.
+func (c *Core) announceNew() {
+	if c.cfg.HostAddrs == nil {
+		return
 	}
-	c.announce(old, t.src, lost)
+	var seen [2]bool
+	for _, addr := range c.cfg.HostAddrs() {
+		v := version(addr)
+		if !seen[v] && !slices.Contains(c.cfg.Addrs, addr) {
+			at := slices.IndexFunc(c.cfg.Addrs, func(own netip.Addr) bool { return version(own) == v })
+			if at < 0 {
+				at = min(len(c.cfg.Addrs), mostAddrs-1)
+			}
+			c.setAddrs(slices.Insert(slices.Clone(c.cfg.Addrs), at, addr))
+		}
+		seen[v] = true
+	}
 }
 
 // announce tells the cluster, since other agents probe this one and answer it only at the addresses that it gives.
@@ -90,10 +127,10 @@ func (c *Core) announce(old, now netip.Addr, lost func(netip.Addr) bool) {
 	switch {
 	case lost(old):
 		c.targets.vacated = at
-	case slices.Contains(c.cfg.Addrs, now):
-		return
-	default:
+	case !slices.Contains(c.cfg.Addrs, now):
 		at = min(c.targets.vacated, len(c.cfg.Addrs))
+	case !slices.Contains(c.targets.disused, old):
+		return
 	}
 	var addrs []netip.Addr
 	for _, addr := range slices.Insert(slices.Clone(c.cfg.Addrs), at, now) {
@@ -101,8 +138,13 @@ func (c *Core) announce(old, now netip.Addr, lost func(netip.Addr) bool) {
 			addrs = append(addrs, addr)
 		}
 	}
-	const most = 16
-	if addrs = addrs[:min(len(addrs), most)]; !slices.Equal(addrs, c.cfg.Addrs) {
+	c.setAddrs(addrs)
+}
+
+const mostAddrs = 16
+
+func (c *Core) setAddrs(addrs []netip.Addr) {
+	if addrs = addrs[:min(len(addrs), mostAddrs)]; !slices.Equal(addrs, c.cfg.Addrs) {
 		c.cfg.Addrs, c.report.helloAt = addrs, 0
 		c.targets.unrouted = true // Peers that could not answer the old address may answer this one.
 	}

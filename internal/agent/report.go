@@ -51,7 +51,7 @@ func (c *Core) flushInterval() time.Duration {
 	switch o := &c.orders; {
 	case c.report.pressing:
 		return promptFlush
-	case !o.focused || len(o.focus.Orders) == 0:
+	case !o.focused || len(o.focus.Orders)+len(o.focus.Loans) == 0:
 		return FlushInterval
 	case c.now.Sub(o.freshAt) < promptFor:
 		return promptFlush
@@ -78,10 +78,11 @@ func (c *Core) Flush(now clock.Time) *evidence.Batch {
 		r.helloAt = now.Add(helloEvery)
 		b.Hello = &evidence.Hello{
 			Site: c.cfg.Site, Addrs: c.cfg.Addrs, Rate: c.cfg.Rate, ReflectPort: c.cfg.ReflectPort, Weights: shares(c.targets.own),
-			Shuns: c.report.shuns, Pins: true,
+			Shuns: c.report.shuns, Pins: true, Listens: !c.cfg.NoLending, Borrows: c.cfg.BorrowSources,
 		}
 	}
 	c.collect(b)
+	c.reportLoans(b)
 	for _, h := range r.asked {
 		b.Asks = append(b.Asks, evidence.Ask{Addr: h.Addr, Asked: h.Asked, Answered: h.Answered})
 		h.Asked, h.Answered = 0, 0

@@ -112,6 +112,9 @@ func (c *Core) startSpot(f *flow, ttls uint64) {
 
 // rush is step for an urgent job.
 func (c *Core) rush(j *job) bool {
+	if j.kind == sibling && j.start == 0 && !c.findDistance(j) {
+		return false
+	}
 	j.top = max(j.top, j.start)
 	// One lost reply is no sign of a longer path, but asking on costs less than waiting to be sure.
 	h := &j.hops[j.top]
@@ -121,7 +124,7 @@ func (c *Core) rush(j *job) bool {
 	}
 	done := true
 	for ttl := j.last(); ttl > 0; ttl-- {
-		if j.kind == sibling && j.hops[ttl].state == unasked && ttl < j.start-1 {
+		if j.kind == sibling && j.hops[ttl].state == unasked && ttl < j.start-1 && !j.flow.target.lookalike.stands(c.now) {
 			if n := c.graph.Trunk(ttl); n.Solid() && !n.End && j.flow.target.dest.Fan(n) != nil {
 				j.hops[ttl] = hop{node: n, state: inferred}
 			}

@@ -24,6 +24,10 @@ func (c *Core) Save() *flowfile.State {
 	s := &flowfile.State{
 		Agent: c.cfg.Name, Site: c.cfg.Site, Saved: c.now,
 		Assigned: a.Targets, Peers: a.Peers, Fleet: a.Fleet, Pins: c.orders.focus.Pins, NATForks: [2]uint8{c.nat[0].fork, c.nat[1].fork},
+		Worked: [2]bool{c.self.sends[0].worked, c.self.sends[1].worked},
+	}
+	if s.FullShare = c.cfg.Kinds.FullShare; len(c.extras.mayGrow) > 0 {
+		s.FullShare = NoPadding
 	}
 	places := map[*graph.Node]uint32{}
 	add := func(t *target, kind flowfile.Kind) {
@@ -96,6 +100,7 @@ func (c *Core) Restore(s *flowfile.State) int {
 	}
 	a := &c.orders.assignment
 	a.Targets, a.Peers, a.Fleet, c.orders.focus.Pins = s.Assigned, s.Peers, s.Fleet, s.Pins
+	c.self.sends[0].worked, c.self.sends[1].worked = s.Worked[0], s.Worked[1]
 	if age <= trustedFor {
 		c.nat[0].fork, c.nat[1].fork = s.NATForks[0], s.NATForks[1]
 	}
@@ -127,6 +132,7 @@ func (c *Core) Restore(s *flowfile.State) int {
 	} else {
 		c.restoreExplored(explored)
 	}
+	c.noteEarlierShare(s.FullShare)
 	c.report.next = evidence.Batch{}
 	c.restate()
 	return len(c.flows.list)

@@ -40,6 +40,8 @@ type search struct {
 	alive  bool
 	// walled has a bit for each method that a middlebox has answered, and refused for each that got an ICMP error.
 	walled, refused uint8
+	// filtered has one for each that has begun to be dropped, while others pass.
+	filtered uint8
 	// rationed says that the target answers with ICMP errors, since nothing else gets an answer.
 	rationed bool
 	// listens says that it has answered from an open port.
@@ -51,6 +53,7 @@ type search struct {
 	scattered  uint8
 	lastResort bool
 	overlap    overlap
+	backlog    backlog
 	lasting
 	blind blindness
 }
@@ -158,7 +161,7 @@ func (c *Core) settlesFor(j *job) bool {
 
 // found settles on the address and method that have just answered.
 func (c *Core) found(t *target, rtt time.Duration) {
-	t.alive, t.failures, t.rtt = true, 0, rtt
+	t.alive, t.failures, t.rtt, t.filterTest.at = true, 0, rtt, 0
 	for i := len(t.flows) - 1; i >= 0; i-- {
 		if f := t.flows[i]; f.key.Dst != t.host.Addr || f.key.Src != t.src {
 			c.retire(f)

@@ -50,5 +50,5 @@ func TestKnownASearchPassesAnUnlikelyHostThatIsDownInItsTurn(t *testing.T) {
 	if sent, _ := a.tally(890, 898); sent == 0 {
 		wrong = errors.New("the host is not probed 11 minutes after it came back")
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.Shows(t, `the host is not probed`, wrong)
 }

@@ -44,6 +44,8 @@ type overlap struct {
 type turns struct {
 	deferred []deferredProbe
 	untested pace.Queue[*target]
+	// listeners wait for a test of their backlog.
+	listeners pace.Queue[*target]
 }
 
 type deferredProbe struct {
@@ -91,6 +93,12 @@ func (f *flow) noteReturn(p *probe) {
 // busy reports whether a gateway might drop the reply to a probe sent now, or one that is due, for the other's reset.
 func (c *Core) busy(f *flow, ttl uint8) bool {
 	o := &f.target.overlap
+	if f.inquiry != nil && f.inquiry.due > c.now {
+		return true
+	}
+	if c.outOfSlot(f, ttl) {
+		return true
+	}
 	if o.passes {
 		return false
 	}
@@ -108,7 +116,7 @@ func (c *Core) clearToSend(f *flow, ttl uint8) bool {
 
 // awaitsTurn is for traces, which go first. They ask again what was lost, so they wait only once a test has failed.
 func (c *Core) awaitsTurn(f *flow, ttl uint8) bool {
-	if f.target.overlap.failures == 0 || !c.busy(f, ttl) {
+	if f.target.overlap.failures == 0 && !c.outOfSlot(f, ttl) || !c.busy(f, ttl) {
 		return false
 	}
 	f.claimedUntil = c.now.Add(longestTick)

@@ -15,6 +15,9 @@ func (c *Core) step(j *job) bool {
 		if !c.settlesFor(j) {
 			return true
 		}
+		if t.role == watched {
+			t.method = uint8(methodOf(j.flow.key)) // The search may have started again since j did.
+		}
 		c.found(t, j.hops[0].rtt)
 	}
 	for more := true; more && !j.climbed; {
@@ -157,7 +160,7 @@ func (c *Core) inferBefore(f *flow, ttl int, far *graph.Node) *graph.Node {
 
 func (c *Core) infer(j *job, ttl int) bool {
 	far := c.next(j, ttl)
-	if far == nil || ttl >= j.inferBelow {
+	if far == nil || ttl >= j.inferBelow || j.flow.target.lookalike.stands(c.now) {
 		return false
 	}
 	near := c.inferBefore(j.flow, ttl, far)

@@ -48,12 +48,16 @@ type target struct {
 	src    netip.Addr
 	dest   *graph.Dest
 	weight float64
-	// standIns are the sources that it has had since the host last lost one, the latest last.
-	standIns []netip.Addr
+	// lostSrc is the source that the host took from it, until it has that again.
+	lostSrc netip.Addr
 	// rtt is 0 until the target has answered, and length until a trace has reached it.
 	rtt    time.Duration
 	length int
 	search
+	// twinned is the job whose twins are being asked, or nil.
+	twinned    *job
+	absence    absence
+	filterTest filterTest
 	// rushing counts the siblings being traced.
 	rushing int
 	// tracing counts the jobs that will each add a flow, and failures those in a row that did not.
@@ -85,10 +89,18 @@ type targetSet struct {
 	serial int
 	// walls has, for each method that the site's firewall answers, the TTL of those answers.
 	walls [len(methods)]uint8
+	// Until filterKnownUntil, a filter on one method has lately been found.
+	filterKnownUntil clock.Time
+	behindFilter     pace.Queue[*target]
 	// unrouted says that some target had no route when they were last chosen.
 	unrouted bool
+	// unroutedIn says so of each IP version.
+	unroutedIn [2]bool
 	// vacated is the place among the agent's addresses of the last one that the host lost.
 	vacated int
+	// disused are the addresses that the host still has, but that all targets have moved off.
+	disused     []netip.Addr
+	routeCursor int
 }
 
 // maxTargets keeps the agent's flows, which may double for a while, within what the cluster holds for it.
@@ -135,7 +147,7 @@ func (c *Core) chooseTargets() {
 	}
 	before, known, serial := s.list, s.byKey, s.serial
 	s.list, s.byKey, s.byDest = nil, map[targetKey]*target{}, map[*graph.Dest]*target{}
-	s.unrouted = false
+	s.unrouted, s.unroutedIn = false, [2]bool{}
 	room := c.maxTargets()
 	assigned := a.Targets[:min(len(a.Targets), room-min(len(s.own), room/2))]
 	for _, t := range slices.Concat(assigned, s.own) {
@@ -220,7 +232,7 @@ func (c *Core) aim(t *target, addr netip.Addr) bool {
 	}
 	src := c.source(addr)
 	if !src.IsValid() {
-		c.targets.unrouted = c.cfg.Source != nil
+		c.targets.unrouted, c.targets.unroutedIn[version(addr)] = c.cfg.Source != nil, true
 		return false
 	}
 	t.src, t.host = src, c.graph.Host(addr)
@@ -262,6 +274,8 @@ func (c *Core) dropTarget(t *target) {
 func (c *Core) reviewTargets() {
 	for _, t := range c.targets.list {
 		c.reviewSilence(t)
+		c.reviewFilter(t)
+		c.reviewAbsence(t)
 		c.queueTarget(t)
 	}
 }

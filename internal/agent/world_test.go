@@ -68,9 +68,7 @@ func newWorld(t testing.TB, sc *scenario.Scenario) *world {
 func (w *world) config(i int) Config {
 	a := w.sc.Agents()[i]
 	cfg := Config{Name: a.Name, Site: a.Site, Addrs: a.Addrs, Rate: w.sc.ProbesPerAgentPerS, Incarnation: w.sc.Seed, ReflectPort: DefaultReflectPort}
-	for _, t := range w.sc.Targets() {
-		cfg.Targets = append(cfg.Targets, plan.Target(t))
-	}
+	cfg.Targets = append(cfg.Targets, w.sc.Targets()...)
 	return cfg
 }
 

@@ -24,7 +24,8 @@ const (
 )
 
 // vetter keeps a client from a node whose credential has been revoked or has expired. Its
-// certificate still looks good, and this host's clock may be wrong, so only the other nodes can say so.
+// certificate still looks good, and this host's clock may be wrong, so the other nodes are asked.
+// If there are none, or none answers, this host's clock has to do.
 type vetter struct {
 	nodes []string
 	// witnesses sends no token, and trusts any node's certificate.
@@ -35,8 +36,9 @@ type vetter struct {
 }
 
 type standing struct {
-	revoked bool
-	asked   time.Time
+	// witnessed says that some other node answered when they were last asked.
+	revoked, witnessed bool
+	asked              time.Time
 }
 
 func newVetter(nodes []string, credential *auth.Credential) *vetter {
@@ -47,14 +49,14 @@ func newVetter(nodes []string, credential *auth.Credential) *vetter {
 // check runs in each handshake, before a token is sent, and again on each answer.
 func (v *vetter) check(connection tls.ConnectionState) error {
 	node := auth.NodeAt(&connection)
-	if node.ID == auth.SecretID || len(v.nodes) < 2 {
+	if node.ID == auth.SecretID {
 		return nil
 	}
 	known, _ := v.standings.Load(node.ID)
 	last, _ := known.(standing)
-	if time.Since(last.asked) > vetEvery {
+	if len(v.nodes) > 1 && time.Since(last.asked) > vetEvery {
 		known, _, _ = v.flights.Do(node.ID, func() (any, error) {
-			now := standing{v.poll(node, last.revoked), time.Now()}
+			now := v.poll(node, last.revoked)
 			v.standings.Store(node.ID, now)
 			return now, nil
 		})
@@ -62,6 +64,9 @@ func (v *vetter) check(connection tls.ConnectionState) error {
 	}
 	if last.revoked {
 		return fmt.Errorf("the other nodes say that the credential of %s is revoked, or has expired", node)
+	}
+	if !last.witnessed && node.ExpiredBy(time.Now()) {
+		return fmt.Errorf("the credential of %s expired at %s, by this host's clock", node, node.Expires.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -73,8 +78,8 @@ type testimony struct {
 }
 
 // poll goes by most of the other nodes that answer, so one liar can neither
-// clear a node nor, while a third is up, get one shunned. If none answers, this host's clock has to do.
-func (v *vetter) poll(subject auth.Principal, before bool) (revoked bool) {
+// clear a node nor, while a third is up, get one shunned.
+func (v *vetter) poll(subject auth.Principal, before bool) standing {
 	ctx, cancel := context.WithTimeout(context.Background(), v.timeout)
 	defer cancel()
 	testimonies := make(chan testimony, len(v.nodes))
@@ -91,7 +96,7 @@ func (v *vetter) poll(subject auth.Principal, before bool) (revoked bool) {
 			no++
 		}
 	}
-	return yes > no || yes == no && (before || yes == 0 && subject.ExpiredBy(time.Now()))
+	return standing{revoked: yes > no || yes == no && before, witnessed: yes+no > 0, asked: time.Now()}
 }
 
 func (v *vetter) ask(ctx context.Context, node string, subject auth.Principal) (t testimony) {

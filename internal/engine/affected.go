@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hopscope/internal/model/affected"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
 	"hopscope/internal/shard/topo"
@@ -15,19 +16,26 @@ import (
 // miss an ECMP member that half of its traffic takes. So beside the flows that cross the fault, it takes:
 //
 //   - those that pass a router before it and one after it, between which another flow crosses it;
-//   - from each of those flows' sites, every prefix behind the same last router.
+//   - from each of those flows' sites, every prefix behind the same last router. A silent one is known by the routers before it.
 func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
-	s, places := survey{l, new(affected.Set), map[topo.IP]affected.Sites{}}, affected.Places(v)
+	s, places := survey{l, new(affected.Set), map[shard.Goal]affected.Sites{}}, affected.Places(v)
+	standby := false
 	if !affected.AtHosts(v) && len(places) > 0 {
-		s.across(v, places, false)
-		if affected.Untraceable(v) {
-			// Replies tend to come back by the links that their probes took.
+		standby = s.across(v, places, false)
+		if v.Evidence != nil && v.Evidence.IntoSilence {
+			for _, f := range s.Ask(&shard.Question{Topic: shard.AboutCrossing, Places: places, IntoSilence: true, Since: v.Began()}) {
+				s.add(f, false)
+			}
+		}
+		if affected.Untraceable(v) && s.Summary().Prefixes == 0 {
+			// No probe to a prefix takes a site's way in, but replies tend to come back by the links that their probes took.
 			s.across(v, places, true)
 		}
 		s.behindLastRouters(v)
+		s.Partial = !affected.Untraceable(v) && s.repliesMayCross(v, places)
 	}
 	// The solver's own lists have the flows that it saw suffer and no trace explains.
-	if e := v.Evidence; e != nil && (affected.AtHosts(v) || affected.Untraceable(v) || len(s.Summary().Sites) == 0) {
+	if e := v.Evidence; e != nil && (affected.AtHosts(v) || affected.Untraceable(v) || !standby && len(s.Summary().Sites) == 0) {
 		s.AddListed(e.Sites, e.Prefixes)
 	}
 	if affected.AtHosts(v) && v.Evidence != nil {
@@ -41,33 +49,63 @@ func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
 type survey struct {
 	Lookup
 	*affected.Set
-	// lasts holds the sites whose way to each last router may cross the fault.
-	lasts map[topo.IP]affected.Sites
+	// hurt holds the sites whose way to each goal may cross the fault.
+	hurt map[shard.Goal]affected.Sites
 }
 
-func (s survey) across(v *verdict.Verdict, places []verdict.Place, back bool) {
-	branches := map[shard.Branch]bool{}
+// across reports whether any flow that is bound to an egress crosses too.
+func (s survey) across(v *verdict.Verdict, places []verdict.Place, back bool) (bound bool) {
+	around := shard.NewVicinity()
 	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutCrossing, Places: places, Back: back, Since: v.Began()}) {
 		// A flow across a place that is only suspected need not have met the fault.
-		s.add(f, !back && v.State != verdict.Undetermined)
-		for _, b := range f.Branches {
-			branches[b] = true
+		met := !back && v.State != verdict.Undetermined
+		if s.add(f, met); !met && v.Evidence != nil {
+			s.addSufferers(f, v.Evidence)
 		}
+		bound, s.Joined, s.Left = bound || f.Found, max(s.Joined, f.Joined), max(s.Left, f.Left)
+		around.Add(f.Vicinity)
 	}
-	if len(branches) == 0 {
-		return
+	if len(around.After) == 0 {
+		return bound
 	}
-	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutBeside, Branches: slices.Collect(maps.Keys(branches)), Since: v.Began()}) {
+	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutBeside, Vicinity: around, Since: v.Began()}) {
 		s.add(f, false)
 	}
+	return bound
+}
+
+// repliesMayCross reports whether probes to a prefix that is not listed take the fault's links the other way.
+// The ways back from agents are traced, so those need no guess.
+func (s survey) repliesMayCross(v *verdict.Verdict, places []verdict.Place) bool {
+	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutCrossing, Places: places, Back: true, Since: v.Began()}) {
+		for _, ends := range f.Ends {
+			unlisted := func(prefix netip.Prefix) bool { return !s.Has(s.Site(f.Sites[ends.Site]), prefix) }
+			if ends.Dest != (topo.IP{}) && slices.ContainsFunc(s.Atlas.lists.Watched(ends.Dest.Addr()), unlisted) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (s survey) add(f *shard.Finding, met bool) {
 	for _, ends := range f.Ends {
 		site := s.Site(f.Sites[ends.Site])
 		s.addTo(site, ends.Dest, met && ends.Measured)
-		if ends.Last != (topo.IP{}) {
-			s.lasts[ends.Last] = s.lasts[ends.Last].Or(site)
+		s.hurt[ends.Goal] = s.hurt[ends.Goal].Or(site)
+	}
+}
+
+// addSufferers marks as measured the flows between the ends that the solver saw suffer.
+func (s survey) addSufferers(f *shard.Finding, e *verdict.Evidence) {
+	suffered := map[netip.Prefix]bool{}
+	for _, prefix := range e.Prefixes {
+		suffered[prefix] = true
+	}
+	for _, ends := range f.Ends {
+		site, _ := evidence.Origin.Split(f.Sites[ends.Site])
+		if ends.Measured && ends.Dest != (topo.IP{}) && suffered[s.Atlas.lists.Prefix(ends.Dest.Addr())] && slices.Contains(e.Sites, site) {
+			s.addTo(s.Site(f.Sites[ends.Site]), ends.Dest, true)
 		}
 	}
 }
@@ -83,16 +121,27 @@ func (s survey) addTo(sites affected.Sites, dest topo.IP, measured bool) {
 }
 
 func (s survey) behindLastRouters(v *verdict.Verdict) {
-	if len(s.lasts) == 0 {
+	known, byHome, lasts := homes{}, map[shard.Node]affected.Sites{}, map[shard.Node]bool{}
+	known.learn(s.Lookup, slices.Collect(maps.Keys(s.hurt)))
+	for goal, sites := range s.hurt {
+		goals := known[goal.Dest]
+		if goal.Dest == (topo.IP{}) && goal.Gap == 0 {
+			goals = []shard.Goal{goal}
+		}
+		for _, g := range goals {
+			lasts[g.Last] = true
+		}
+		for _, home := range homesOf(goals) {
+			byHome[home] = byHome[home].Or(sites)
+		}
+	}
+	if len(lasts) == 0 {
 		return
 	}
-	done := map[[2]topo.IP]bool{}
-	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutBehind, Lasts: slices.Collect(maps.Keys(s.lasts)), Since: v.Began()}) {
-		for _, ends := range f.Ends {
-			if pair := [2]topo.IP{ends.Last, ends.Dest}; !done[pair] {
-				done[pair] = true
-				s.addTo(s.lasts[ends.Last], ends.Dest, false)
-			}
+	known.learn(s.Lookup, s.goals(&shard.Question{Lasts: slices.Collect(maps.Keys(lasts)), Since: v.Began()}))
+	for dest, goals := range known {
+		for _, home := range homesOf(goals) {
+			s.addTo(byHome[home], dest, false)
 		}
 	}
 }

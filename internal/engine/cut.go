@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
@@ -28,6 +30,9 @@ func (e *Engine) TryCut(now clock.Time) (*verdict.Answer, error) {
 	e.queued = 0
 	defer func() { e.Atlas = e.hub.Atlas() }()
 	answer, directive, crash := e.hub.Step(reports)
-	e.each(func(_ int, s *shard.Shard) { s.Obey(directive) })
+	if e.directives = append(e.directives, directive); len(e.directives) > e.config.Queue {
+		e.each(func(_ int, s *shard.Shard) { s.Obey(e.directives[0]) })
+		e.directives = slices.Delete(e.directives, 0, 1)
+	}
 	return answer, crash
 }

@@ -24,6 +24,8 @@ type Config struct {
 	Shards int
 	// Solver, if set, makes a solver that runs in place of the product's.
 	Solver func() Solver
+	// Queue is for the lab. Shards make so many more cuts before they get the answer to one, as they do on a busy cluster.
+	Queue int
 }
 
 // Engine is every shard and the hub.
@@ -38,6 +40,8 @@ type Engine struct {
 	// queues hold each shard's batches until they are worth the goroutines, and queued counts them.
 	queues [shard.Count][]queued
 	queued int
+	// directives wait their turn in Config.Queue.
+	directives []*shard.Directive
 	// batch is scratch space.
 	batch evidence.Batch
 }

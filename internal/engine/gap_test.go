@@ -124,5 +124,5 @@ func TestADeadLinkIsNamedOnRestatedPaths(t *testing.T) {
 	if !namedBeyondAGap(t, 1, 45, 45, 110) {
 		missed = errors.New("it was never named")
 	}
-	knownbug.Shows(t, missed)
+	knownbug.Shows(t, `it was never named`, missed)
 }

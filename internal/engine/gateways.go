@@ -75,9 +75,10 @@ func plainRival(r verdict.Rival) verdict.Rival {
 	r.Place, r.What, r.Why = plainPlace(r.Place), ownAddr.ReplaceAllString(r.What, "$1"), ownAddr.ReplaceAllString(r.Why, "$1")
 	if r.Direction != nil {
 		d := *r.Direction
-		d.Pairs = mapped(d.Pairs, func(pair [2]verdict.FlowEvidence) [2]verdict.FlowEvidence {
+		plainPair := func(pair [2]verdict.FlowEvidence) [2]verdict.FlowEvidence {
 			return [2]verdict.FlowEvidence{plainFlow(pair[0]), plainFlow(pair[1])}
-		})
+		}
+		d.Pairs, d.Borrowed = mapped(d.Pairs, plainPair), mapped(d.Borrowed, plainPair)
 		r.Direction = &d
 	}
 	return r

@@ -17,6 +17,7 @@ func bringHome(v *verdict.Verdict, lists *shard.Lists) (hostsOnly bool) {
 	if v.Evidence == nil || v.Impact == nil || !slices.ContainsFunc(places, atHosts) {
 		return hostsOnly
 	}
+	defer boundByWeights(v, lists, hostsOnly)
 	homes, part := map[netip.Prefix]netip.Prefix{}, 0.0
 	for _, f := range v.Evidence.Flows {
 		shown := lists.Prefix(f.Dst.Addr())

@@ -15,6 +15,7 @@ import (
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
+	"hopscope/internal/shard/broker"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/solve"
 )
@@ -26,8 +27,6 @@ const (
 	goneAfter   = 24 * time.Hour
 	// silentAfter is the age at which the solver is told that a site has stopped reporting.
 	silentAfter = 10 * time.Second
-	// A retired site counts as silent until retiredAfter. The solver learns of a retirement only as the end of a silence.
-	retiredAfter = 45 * time.Second
 	// limitsEvery is how often the solver and readers get the learnt limits.
 	limitsEvery = clock.Time(time.Second)
 )
@@ -60,6 +59,8 @@ type hubState struct {
 	Health  health
 	Globals *globals
 	Aliases aliasState
+	Broker  broker.Broker
+	Kept    owner.Kept
 	// Listed holds the solver's last verdicts, with their records. Afresh is set until a solver that has lost its memory has been given them.
 	Listed []verdict.Verdict
 	Afresh bool
@@ -69,8 +70,10 @@ type hubState struct {
 // globals are replaced whole, never changed.
 type globals struct {
 	seam.Globals
-	Listed []api.ReplyLimit
-	Owners owner.Map
+	Listed    []api.ReplyLimit
+	Owners    owner.Map
+	Traced    owner.Traced
+	Borrowing []api.Borrowing
 }
 
 // NewHub returns a hub that has seen nothing.
@@ -93,11 +96,12 @@ func (h *Hub) SetLists(lists *shard.Lists) {
 		g := *h.Globals
 		// A job under way starts again, as it would in a restored hub.
 		g.Owners, h.Globals, h.Aliases.Due, h.resolving = nil, &g, true, nil
+		g.Traced, h.Kept = nil, h.Kept.Relisted()
 	}
 	h.lists = lists
 }
 
-// Tell gives the next step what only the ledger knows: seam.Cut.Closed, and which of the silent sites are not expected back.
+// Tell gives the next step what only the ledger knows: seam.Cut.Closed and Retired.
 func (h *Hub) Tell(closed []verdict.Verdict, retired func(site string) bool) {
 	h.closed, h.retired = closed, retired
 }
@@ -110,18 +114,22 @@ func (h *Hub) Atlas() *Atlas { return &Atlas{h.lists, h.Globals, h.centre.Watche
 // If Step itself panics, the hub and the shards must be replaced.
 func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, error) {
 	answer, d, crash := h.direct(reports)
-	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Suffix: h.IDs.suffix()}
+	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Retired: h.retired, SiteAt: h.centre.SiteAt, Suffix: h.IDs.suffix()}
 	if h.Afresh {
 		cut.Afresh, cut.Inherited = true, h.Listed
+		h.Kept = h.Kept.Inherit(h.Listed, h.lists.Network)
 	}
 	for _, r := range reports {
-		cut.Reports = append(cut.Reports, r.Report)
+		if cut.Reports = append(cut.Reports, r.Report); r.Obeyed != 0 {
+			cut.Obeyed = min(cmp.Or(cut.Obeyed, r.Obeyed), r.Obeyed)
+		}
 	}
 	for site := range h.roll.all() {
-		if age := h.Now.Sub(site.Newest); age > silentAfter && (age < retiredAfter || h.retired == nil || !h.retired(site.Name)) {
+		if age := h.Now.Sub(site.Newest); age > silentAfter && (h.retired == nil || !h.retired(site.Name)) {
 			cut.Silent = append(cut.Silent, site.Name)
 		}
 	}
+	crash = errors.Join(crash, h.hearBorrows(reports, cut))
 	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
 	if failure == nil {
 		h.Listed, h.Afresh = answer.Verdicts, false
@@ -130,8 +138,8 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 	if !h.Health.trust(h.Now, failure, func() { h.replaceSolver(); d.Retell = true }) {
 		answer = nil
 	}
-	d.Solved = failure == nil || d.Retell
-	return answer, d, errors.Join(crash, failure)
+	d.Solved, d.Faults = failure == nil || d.Retell, h.faults()
+	return answer, d, errors.Join(crash, failure, h.orderBorrows(d))
 }
 
 // direct does all of a step but the solving.
@@ -198,7 +206,8 @@ func (h *Hub) reviewLimits() {
 	g := *h.Globals
 	g.Listed, g.Limits = h.centre.Limits(), h.centre.Rations()
 	limitGateways(g.Limits, g.Routers)
-	if !slices.Equal(g.Listed, h.Globals.Listed) || !maps.Equal(g.Limits, h.Globals.Limits) {
+	g.Borrowing = h.Broker.Status()
+	if !slices.Equal(g.Listed, h.Globals.Listed) || !maps.Equal(g.Limits, h.Globals.Limits) || !slices.Equal(g.Borrowing, h.Globals.Borrowing) {
 		h.Globals = &g
 	}
 }
@@ -209,7 +218,9 @@ func (h *Hub) name(verdicts []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		showPlainly(&verdicts[i])
 		leaveOutAgents(&verdicts[i], isAgents)
-		h.Globals.Owners.Name(&verdicts[i], h.lists.Network)
+	}
+	h.Kept = h.Kept.Name(verdicts, h.Globals.Owners, h.Globals.Traced, h.lists.Network)
+	for i := range verdicts {
 		// A host's own trouble hurts none of the prefixes that it stands for.
 		if v := &verdicts[i]; !bringHome(v, h.lists) && v.Impact != nil && v.Evidence != nil {
 			if n := h.lists.Count(v.Evidence.Prefixes); n > max(v.Impact.Prefixes, len(v.Evidence.Prefixes)) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/shard"
 )
 
 // agentPrefixes returns a test for the prefixes that flows get only because they lead to an agent.
@@ -32,4 +33,15 @@ func leaveOutAgents(v *verdict.Verdict, isAgents func(netip.Prefix) bool) {
 	}
 	impact.Prefixes = max(impact.Prefixes-(len(v.Evidence.Prefixes)-len(evidence.Prefixes)), len(evidence.Prefixes))
 	evidence.PrefixCount, v.Impact, v.Evidence = impact.Prefixes, &impact, &evidence
+}
+
+// boundByWeights keeps a verdict that names or suspects one host from claiming more traffic than its prefix has.
+// The solver's figure may be from when the harm took in other hosts, and an outage is judged by the sum of these.
+func boundByWeights(v *verdict.Verdict, lists *shard.Lists, hostsOnly bool) {
+	impact, prefixes := *v.Impact, v.Evidence.Prefixes
+	if len(prefixes) != 1 || impact.Prefixes > 1 || !hostsOnly && lists.Count(prefixes) > 1 {
+		return
+	}
+	impact.TrafficShare = min(impact.TrafficShare, lists.Share(prefixes[0]))
+	v.Impact = &impact
 }

@@ -12,7 +12,7 @@ import (
 type idSeries struct {
 	// Restarts counts the solvers that have started afresh within the generation.
 	Generation, Restarts int
-	// Forked is the first cut after the last accepted loss within the generation, or 0.
+	// Forked is the first cut after the last outage or accepted loss, or 0.
 	Forked clock.Time
 }
 
@@ -30,7 +30,7 @@ func (s *idSeries) suffix() string {
 
 // Inherit starts a generation, whose solver goes on from the committed verdicts in place of any that it has.
 func (h *Hub) Inherit(generation int, committed []verdict.Verdict) {
-	h.Listed, h.Afresh, h.IDs = committed, true, idSeries{Generation: generation}
+	h.Listed, h.Afresh, h.IDs = committed, true, idSeries{Generation: generation, Forked: h.IDs.Forked}
 }
 
 // Fork gives later verdicts other ids than those of a history that was lost, which may have paged.

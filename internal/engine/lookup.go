@@ -9,11 +9,11 @@ import (
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/listfile"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/tally"
-	"hopscope/internal/shard/topo"
 )
 
 // aroundFlows is the most that Around returns.
@@ -36,10 +36,20 @@ type Atlas struct {
 }
 
 // Router returns one address for all those that may be one router's.
-func (a *Atlas) Router(addr netip.Addr) netip.Addr { return cmp.Or(a.globals.Routers[addr].Kin, addr) }
+func (a *Atlas) Router(addr netip.Addr) netip.Addr { return a.lists.Router(addr, a.globals.Routers) }
 
-// Concerns reports whether a verdict names or suspects a router that may be the network's, or hurts one of its prefixes. The record may be nil.
-func (a *Atlas) Concerns(v *verdict.Verdict, hurt *affected.Record, asn uint32) bool {
+// HasAddrIn reports whether any known address of a router lies in the subnet.
+func (a *Atlas) HasAddrIn(router netip.Addr, subnet netip.Prefix) bool {
+	for addr := range a.globals.Routers {
+		if subnet.Contains(addr) && a.Router(addr) == a.Router(router) {
+			return true
+		}
+	}
+	return false
+}
+
+// Concerns reports whether a verdict names or suspects a router that may be the network's, or lists one of its prefixes.
+func (a *Atlas) Concerns(v *verdict.Verdict, asn uint32) bool {
 	runs := func(addr netip.Addr) bool {
 		hop := a.hop(addr)
 		return hop.ASN == asn || hop.OrASN == asn
@@ -48,7 +58,21 @@ func (a *Atlas) Concerns(v *verdict.Verdict, hurt *affected.Record, asn uint32) 
 	return slices.Contains(v.ASNs, asn) || slices.ContainsFunc(v.Concerned(), func(p verdict.Place) bool {
 		return slices.ContainsFunc(p.Routers, runs) || slices.ContainsFunc(p.Prefixes, holds) ||
 			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return runs(l.Near) || runs(l.Far) })
-	}) || hurt.AnyPrefix(holds)
+	})
+}
+
+// Networks returns the operator's AS list, which the caller must not change.
+func (a *Atlas) Networks() []listfile.Network { return a.lists.Networks }
+
+// NetworksOf returns a test for the networks whose prefixes a record holds. It decodes all of it. One that cannot be read may hold any.
+func (a *Atlas) NetworksOf(hurt *affected.Record) func(asn uint32) bool {
+	held := map[uint32]bool{}
+	damaged := hurt.AnyPrefix(func(prefix netip.Prefix) bool {
+		owner, _ := a.lists.Network(prefix.Addr())
+		held[owner.ASN] = true
+		return false
+	})
+	return func(asn uint32) bool { return damaged || held[asn] }
 }
 
 func (a *Atlas) hop(addr netip.Addr) api.Hop {
@@ -57,6 +81,17 @@ func (a *Atlas) hop(addr netip.Addr) api.Hop {
 		Router: a.Router(addr), RepliesPerS: float64(a.globals.Limits[addr]),
 		ASN: owner.ASN, Network: owner.Name, Unsure: owner.Unsure, OrASN: owner.Or.ASN,
 	}
+}
+
+// movedOwners returns the networks of the addresses that the operator's list gives to another.
+func (a *Atlas) movedOwners() map[netip.Addr]uint32 {
+	owners := map[netip.Addr]uint32{}
+	for addr, holder := range a.globals.Owners {
+		if listed, _ := a.lists.Network(addr); listed.ASN != holder.ASN {
+			owners[addr] = holder.ASN
+		}
+	}
+	return owners
 }
 
 func (l Lookup) found(topic shard.Topic, q api.Query) bool {
@@ -220,29 +255,18 @@ func (l Lookup) Survey() *api.Survey {
 	return s
 }
 
-// Exposure says which of the places the query's flows run into, and what they lose. Unlike Paths it reads them all.
-func (l Lookup) Exposure(q api.Query, places []verdict.Place) *api.Exposure {
-	q = l.widened(q)
-	x := &api.Exposure{Flows: make([]int, len(places)), Back: make([]int, len(places)), Prefix: q.Prefix, Sites: []string{}}
-	x.AtHop = q.Near.IsValid() || q.Far.IsValid()
-	var fresh []topo.IP
-	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutExposure, Query: q, Places: places}) {
-		x.Add(&f.Exposure)
-		fresh = append(fresh, f.Fresh...)
+// AgentLoss returns the mean loss of each agent's flows, other than to the hosts that verdicts are about.
+func (l Lookup) AgentLoss(verdicts []verdict.Verdict) map[string]float64 {
+	var hosts []verdict.Place
+	for i := range verdicts {
+		for _, p := range affected.Places(&verdicts[i]) {
+			if p.Scope == verdict.ScopeDestination && (affected.AtHosts(&verdicts[i]) || !affected.Untraceable(&verdicts[i])) {
+				hosts = append(hosts, verdict.Place{Prefixes: p.Prefixes})
+			}
+		}
 	}
-	slices.Sort(x.Sites)
-	x.Sites = slices.Compact(x.Sites)
-	// A site or a link carries the traffic of only some of the prefixes.
-	if q.Prefix.IsValid() && q.Site == "" && !cmp.Or(q.Addr, q.Near, q.Far).IsValid() {
-		_, x.Unseen = l.Atlas.sight(fresh, q.Prefix).Count(q.Prefix)
-	}
-	return x
-}
-
-// AgentLoss returns the mean loss of each agent's flows.
-func (l Lookup) AgentLoss() map[string]float64 {
 	sums := map[string]api.AgentLoss{}
-	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutAgents}) {
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutAgents, Places: hosts}) {
 		for _, a := range f.Agents {
 			sums[a.Agent] = api.AgentLoss{Flows: sums[a.Agent].Flows + a.Flows, Loss: sums[a.Agent].Loss + a.Loss}
 		}
@@ -256,13 +280,7 @@ func (l Lookup) AgentLoss() map[string]float64 {
 
 // Uplinks measures each site's flows to destinations, by the network that they leave it through.
 func (l Lookup) Uplinks() (all []api.Uplink) {
-	owners := map[netip.Addr]uint32{}
-	for addr, holder := range l.Atlas.globals.Owners {
-		if listed, _ := l.Atlas.lists.Network(addr); listed.ASN != holder.ASN {
-			owners[addr] = holder.ASN
-		}
-	}
-	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutUplinks, Owners: owners}) {
+	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutUplinks, Owners: l.Atlas.movedOwners()}) {
 		all = append(all, f.Uplinks...)
 	}
 	slices.SortStableFunc(all, func(a, b api.Uplink) int { return cmp.Compare(a.Site, b.Site) })
@@ -277,33 +295,4 @@ func (l Lookup) Replies() *api.Replies {
 		r.Answered = append(r.Answered, f.Answered...)
 	}
 	return r
-}
-
-// LastProbed returns, to within a few seconds, when a probe was last seen to cross the link, or 0.
-// With one end unset, it takes any link at the other.
-func (l Lookup) LastProbed(near, far netip.Addr) clock.Time {
-	var last shard.Crossing
-	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutProbed, Query: api.Query{Near: near, Far: far}}) {
-		last = surer(last, shard.Crossing{At: f.Probed, Exact: f.Found})
-	}
-	return last.At
-}
-
-// EachProbed is LastProbed for many links in one question. If live is set, imported probes do not count.
-func (l Lookup) EachProbed(links []verdict.Link, live bool) []shard.Crossing {
-	last := make([]shard.Crossing, len(links))
-	for _, f := range l.Ask(&shard.Question{Topic: shard.AboutEachProbed, Links: links, Live: live}) {
-		for i, c := range f.Each {
-			last[i] = surer(last[i], c)
-		}
-	}
-	return last
-}
-
-// surer prefers a shard that knows just that link, and then the later probe.
-func surer(a, b shard.Crossing) shard.Crossing {
-	if b.Exact && !a.Exact || b.Exact == a.Exact && b.At > a.At {
-		return b
-	}
-	return a
 }

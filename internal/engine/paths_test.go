@@ -113,7 +113,7 @@ func TestAVerdictConcernsTheNetworksOfItsSuspectsAndItsPrefixes(t *testing.T) {
 		{verdict.Verdict{Place: verdict.Place{Routers: []netip.Addr{hop(2, 1)}}, Evidence: &verdict.Evidence{Prefixes: own}}, true},
 		{verdict.Verdict{Place: verdict.Place{Routers: []netip.Addr{hop(2, 1)}}}, false},
 	} {
-		if atlas.Concerns(&c.v, nil, 7) != c.want {
+		if atlas.Concerns(&c.v, 7) != c.want {
 			t.Errorf("verdict %d concerns AS 7: %v", i, !c.want)
 		}
 	}

@@ -46,6 +46,7 @@ type resolving struct {
 	done chan struct{}
 	alias.Result
 	owners  owner.Map
+	traced  owner.Traced
 	changed []shard.Alias
 	crash   error
 }
@@ -63,7 +64,7 @@ func resolve(job *aliasJob, before map[netip.Addr]seam.Router, lists *shard.List
 			partGateways(r.Routers, before, views)
 			r.changed, r.owners = changes(before, r.Routers), owner.Map{}
 			if len(lists.Networks) > 0 {
-				r.owners = owner.Infer(views, r.Routers, lists.Network)
+				r.owners, r.traced = owner.Infer(views, r.Routers, lists.Network), owner.TracedIn(views)
 			}
 		})
 	}()
@@ -121,7 +122,7 @@ func (h *Hub) reviewRouters(reports []*shard.Report, d *shard.Directive) error {
 		return r.crash
 	}
 	g := *h.Globals
-	d.Questions = r.Questions
+	d.Questions, g.Traced = r.Questions, r.traced
 	if d.Resolved, d.Aliases, g.Owners, h.Globals = true, r.changed, r.owners, &g; len(r.changed) > 0 {
 		g.Version, g.Routers = g.Version+1, r.Routers
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // These change whenever a saved field does. Earlier hubs only lack fields. No node stores a whole engine.
-const snapshotVersion, hubVersion = 6, 3
+const snapshotVersion, hubVersion = 7, 4
 
 // HubSnapshot is a copy of a hub's state, less the lists. It can be written once, while the hub goes on.
 type HubSnapshot struct {
@@ -36,7 +36,7 @@ func (s *savedHub) parts() []flat.Part {
 // Snapshot copies the state.
 func (h *Hub) Snapshot() *HubSnapshot {
 	s := &HubSnapshot{saved: savedHub{State: h.hubState, Centre: h.centre.Clone()}}
-	s.solver = h.solver.Snapshot()
+	s.saved.State.Broker, s.solver = h.Broker.Clone(), h.solver.Snapshot()
 	for _, part := range s.saved.parts() {
 		s.parts = append(s.parts, part.Take(1))
 	}

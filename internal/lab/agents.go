@@ -6,14 +6,10 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"hopscope/internal/agent"
 	"hopscope/internal/agent/uplink"
-	"hopscope/internal/agent/wire"
-	"hopscope/internal/lab/direct"
-	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/fleet"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/tunnel"
@@ -28,8 +24,10 @@ const drain = 30 * time.Second
 type Agents struct {
 	Scenario *scenario.Scenario
 	Share    fleet.Share
-	// Routers are the router processes. With none, Share must be the whole, and this process walks the packets.
+	// Routers are the router processes. With none, this process walks its agents' packets.
 	Routers []netip.AddrPort
+	// Peers has the address of each share's process, where there are several and no Routers.
+	Peers []string
 	// RoundTrips to the nodes are dealt to the sites in turn.
 	RoundTrips []time.Duration
 	Cluster    fleet.Cluster
@@ -51,6 +49,8 @@ type FleetStats struct {
 	Probes agent.Account `json:"probes"`
 	// LateInCalm counts those of Tunnel.Late that came before the first event, where no router process is used.
 	LateInCalm uint64 `json:"late_in_calm"`
+	// PeerBytes were sent to Agents.Peers.
+	PeerBytes uint64 `json:"peer_bytes"`
 	// Idled is the time, from the first event on and summed over agents, in which they were not run and so sent nothing.
 	Idled time.Duration `json:"idled_ns"`
 }
@@ -61,6 +61,7 @@ func (s *FleetStats) Add(other FleetStats) {
 	s.Acknowledged += other.Acknowledged
 	s.Undelivered += other.Undelivered
 	s.LateInCalm += other.LateInCalm
+	s.PeerBytes += other.PeerBytes
 	s.Idled += other.Idled
 	s.Latency.Merge(&other.Latency)
 	s.Tunnel.Add(other.Tunnel)
@@ -70,29 +71,37 @@ func (s *FleetStats) Add(other FleetStats) {
 // Run probes until ctx or the scenario ends, and then delivers what is spooled.
 func (a Agents) Run(ctx context.Context) (FleetStats, error) {
 	all := a.Scenario.Agents()
-	from, to := a.Share.Of(len(all))
-	indexes := make([]int, to-from)
-	for i := range indexes {
-		indexes[i] = from + i
-	}
-	conn, detach, err := a.attach(ctx, indexes)
+	network, err := a.attach(ctx)
 	if err != nil {
 		return FleetStats{}, err
 	}
-	uplinks, err := a.Cluster.ConnectFrom(a.roundTrips()[from:to])
+	from, to := network.from, network.to
+	var roundTrips []time.Duration
+	for i, roundTrip := range a.roundTrips()[from:to] {
+		roundTrips = append(roundTrips, slices.Repeat([]time.Duration{roundTrip}, 1+len(siteOf(a.Scenario, all[from+i]).Egresses))...)
+	}
+	uplinks, err := a.Cluster.ConnectFrom(roundTrips)
 	if err != nil {
-		detach()
+		network.detach()
 		return FleetStats{}, err
 	}
-	cores := make([]*agent.Core, len(indexes))
-	drivers := make([]*agent.Driver, len(indexes))
-	for i, index := range indexes {
-		cores[i] = agent.NewCore(agentConfig(a.Scenario, all[index], rand.Uint64()), max(a.Start, clock.Now()))
-		drivers[i] = agent.NewDriver(cores[i], conn(index), tapped{uplinks.Each[i], a.Tap})
+	var cores []*agent.Core
+	drivers := make([]*agent.Driver, to-from)
+	for i := range drivers {
+		index := from + i
+		egresses := siteOf(a.Scenario, all[index]).Egresses
+		for j, config := range agentConfig(a.Scenario, all[index], rand.Uint64()).Vantages(egresses, agent.DefaultEgressShare) {
+			core, up := agent.NewCore(config, max(a.Start, clock.Now())), tapped{uplinks.Each[len(cores)], a.Tap}
+			if cores = append(cores, core); j == 0 {
+				drivers[i] = agent.NewDriver(core, network.conn(index), up)
+			} else {
+				drivers[i].AddEgress(core, up)
+			}
+		}
 	}
-	idled, err := a.drive(ctx, drivers)
+	idled, err := a.drive(ctx, drivers, network.settle)
 
-	stats := detach()
+	stats := network.detach()
 	stats.Idled = idled
 	draining, stop := context.WithTimeout(context.WithoutCancel(ctx), drain)
 	defer stop()
@@ -106,26 +115,6 @@ func (a Agents) Run(ctx context.Context) (FleetStats, error) {
 	total := uplinks.Stats()
 	stats.Acknowledged, stats.Undelivered, stats.Latency = total.Results, total.Pending+total.SetAside, total.Latency
 	return stats, err
-}
-
-// attach connects the agents to the network. detach ends that, and returns its counts.
-func (a Agents) attach(ctx context.Context, agents []int) (conn func(agent int) wire.Conn, detach func() FleetStats, err error) {
-	if len(a.Routers) > 0 {
-		hub, err := tunnel.Dial(ctx, tunnel.HubConfig{Scenario: a.Scenario, Routers: a.Routers, Start: a.Start, Agents: agents})
-		return hub.Conn, func() FleetStats { return FleetStats{Tunnel: hub.Close()} }, err
-	}
-	if a.Share.Parts > 1 {
-		return nil, nil, errors.New("a share of the agents needs router processes, to reach the others and share their limits")
-	}
-	network := emu.New(a.Scenario, a.Start)
-	network.Warm()
-	all := direct.Attach(network, len(agents), agentsPerLane, clock.Now)
-	var lateInCalm atomic.Uint64
-	calm := time.AfterFunc(a.Start.Add(firstEvent(a.Scenario)).Sub(clock.Now()), func() { lateInCalm.Store(all.Late()) })
-	return func(agent int) wire.Conn { return all.Conn(agent) }, func() FleetStats {
-		calm.Stop()
-		return FleetStats{Tunnel: all.Stats(), LateInCalm: lateInCalm.Load()}
-	}, nil
 }
 
 // roundTrips has each agent's distance from the nodes.

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -26,14 +27,14 @@ const (
 
 // drive steps the drivers in lanes, which is far cheaper than a timer for each.
 // It returns the time that agents lost, in all, from the scenario's first event on.
-func (a Agents) drive(ctx context.Context, drivers []*agent.Driver) (time.Duration, error) {
+func (a Agents) drive(ctx context.Context, drivers []*agent.Driver, settle func(context.Context, int) error) (time.Duration, error) {
 	ctx, stop := context.WithTimeout(ctx, a.Start.Add(a.Scenario.Duration()).Sub(clock.Now()))
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	cores := make(chan struct{}, int(min(float64(runtime.GOMAXPROCS(0)), 1+float64(len(drivers))*AgentRate(a.Scenario)/probesPerCore)))
 	lanes := slices.Collect(slices.Chunk(drivers, agentsPerLane))
 	warm := a.Start.Add(firstEvent(a.Scenario))
-	var lost atomic.Int64
+	var lost, longest atomic.Int64
 	for i, lane := range lanes {
 		group.Go(func() error {
 			// Lanes take turns, so that they do not all want a core at once.
@@ -44,22 +45,34 @@ func (a Agents) drive(ctx context.Context, drivers []*agent.Driver) (time.Durati
 				if gap := now.Sub(max(last, warm)); gap > longestGap {
 					lost.Add(int64(gap-longestGap) * int64(len(lane)))
 				}
+				longest.Store(max(longest.Load(), int64(now.Sub(last))))
 				last = now
-				err := stepAll(lane)
+				err := stepAll(lane, clock.Now)
 				if <-cores; err != nil {
+					return err
+				}
+				if err := settle(ctx, i); err != nil && ctx.Err() == nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
+	group.Go(func() error {
+		for wait.Sleep(ctx, progressEvery) {
+			if gap := time.Duration(longest.Swap(0)); gap > 4*longestGap {
+				slog.Warn("agents were held up", "at", clock.Now().Sub(a.Start).Round(time.Second), "longest", gap.Round(time.Millisecond))
+			}
+		}
+		return nil
+	})
 	err := group.Wait()
 	return time.Duration(lost.Load()), err
 }
 
-func stepAll(drivers []*agent.Driver) error {
+func stepAll(drivers []*agent.Driver, now func() clock.Time) error {
 	for _, d := range drivers {
-		if err := d.Step(clock.Now()); err != nil {
+		if err := d.Step(now()); err != nil {
 			return err
 		}
 	}

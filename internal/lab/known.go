@@ -28,7 +28,7 @@ func targets(sc *scenario.Scenario) []plan.Target {
 			t.Prefix = netip.PrefixFrom(t.Addr, t.Addr.BitLen())
 		}
 		if !listed[t.Prefix] {
-			list, listed[t.Prefix] = append(list, plan.Target(t)), true
+			list, listed[t.Prefix] = append(list, t), true
 		}
 	}
 	return list

@@ -48,8 +48,8 @@ type Live struct {
 	// Kill is how many nodes crash, the leader first, KillAfter the first event starts.
 	Kill      int
 	KillAfter time.Duration
-	// Routers is the number of router processes. With none, one process has all agents and walks
-	// their packets, which is far cheaper. Otherwise agents take Fleets processes, or the fewest.
+	// Routers is the number of router processes. With none, the agents' processes walk
+	// the packets, which is far cheaper. Agents take Fleets processes, or the fewest.
 	Routers, Fleets int
 	// Record names a file for the agents' evidence.
 	Record string
@@ -62,10 +62,10 @@ type Live struct {
 
 type liveRun struct {
 	Live
-	dir     string
-	group   proc.Group
-	client  *client.Client
-	watcher Watcher
+	dir, spools string
+	group       proc.Group
+	client      *client.Client
+	watcher     Watcher
 
 	nodes, routers, fleets []*proc.Process
 }
@@ -82,9 +82,14 @@ func (l Live) Run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	defer remove()
+	spools, removeSpools, err := spoolDir(len(l.Scenario.Agents()))
+	if err != nil {
+		return nil, err
+	}
+	defer removeSpools()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &liveRun{Live: l, dir: dir, group: proc.Group{Program: cmp.Or(l.Program, self), Dir: dir, Failed: fail}}
+	r := &liveRun{Live: l, dir: dir, spools: spools, group: proc.Group{Program: cmp.Or(l.Program, self), Dir: dir, Failed: fail}}
 	defer r.group.Kill()
 	if err := r.run(ctx); err != nil {
 		return &r.watcher.Result, cmp.Or(context.Cause(ctx), err)
@@ -136,8 +141,8 @@ func (r *liveRun) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The agents need time to read the scenario, build its routes and open their spools.
-	start := clock.Now().Add(time.Second + time.Duration(len(r.Scenario.Prefixes))*30*time.Microsecond)
+	// The agents need time to read the scenario, build its routes, take their memory and open their spools.
+	start := clock.Now().Add(time.Second + time.Duration(len(r.Scenario.Prefixes))*30*time.Microsecond + time.Duration(len(r.Scenario.Agents()))*8*time.Millisecond)
 	if err := r.startFleets(file, routers, start); err != nil {
 		return err
 	}
@@ -207,8 +212,14 @@ func awaitReady(ctx context.Context, processes []*proc.Process) error {
 func (r *liveRun) startFleets(file, routers string, start clock.Time) error {
 	agents := len(r.Scenario.Agents())
 	parts := min(agents, max(r.Fleets, (agents+agentsPerProcess-1)/agentsPerProcess))
+	carrier := []string{"--routers", routers}
 	if routers == "" {
-		parts = min(parts, 1)
+		parts = min(agents, max(r.Fleets, 1))
+		peers, err := proc.FreeAddrs(parts)
+		if err != nil {
+			return err
+		}
+		carrier = []string{"--peers", strings.Join(peers, ",")}
 	}
 	cores := proc.Cores{From: len(r.nodes) * r.NodeCores, To: runtime.NumCPU()}
 	for part := range parts {
@@ -217,9 +228,7 @@ func (r *liveRun) startFleets(file, routers string, start clock.Time) error {
 			"lab", "agents", file, "--server", strings.Join(r.Servers, ","),
 			"--share", fmt.Sprintf("%d/%d", part+1, parts), "--start", start.Std().Format(time.RFC3339Nano),
 		}
-		if routers != "" {
-			args = append(args, "--routers", routers)
-		}
+		args = append(args, carrier...)
 		for _, roundTrip := range r.RoundTrips {
 			args = append(args, "--round-trips", roundTrip.String())
 		}
@@ -229,7 +238,7 @@ func (r *liveRun) startFleets(file, routers string, start clock.Time) error {
 		if r.Record != "" {
 			args = append(args, "--record", r.recordPart(name))
 		}
-		p, err := r.start(cores, name, append(args, "--data", filepath.Join(r.dir, name))...)
+		p, err := r.start(cores, name, append(args, "--data", filepath.Join(r.spools, name))...)
 		if err != nil {
 			return err
 		}

@@ -52,6 +52,9 @@ func (r *Result) WriteFigures(w io.Writer) {
 	if t := r.Fleet.Tunnel; t.HeldBack > 0 {
 		fmt.Fprintf(w, "the emulator could not keep up, so agents were held back %d times and sent fewer probes than planned\n", t.HeldBack)
 	}
+	if sent := float64(r.Fleet.PeerBytes); sent > 0 {
+		fmt.Fprintf(w, "each agent process sent the others %.0f kB/s, or %.1f bytes for each probe\n", sent/float64(r.Agents.Processes)/r.Seconds/1e3, sent/float64(r.Fleet.Sent))
+	}
 	if latency := &r.Fleet.Latency; latency.Quantile(1) > 0 {
 		fmt.Fprintf(w, "acknowledged within %v at p50 and %v at p99\n",
 			latency.Quantile(0.5).Round(time.Millisecond), latency.Quantile(0.99).Round(time.Millisecond))

@@ -37,8 +37,9 @@ type Virtual struct {
 	// Lag, if set, is how long each cut takes, as on a busy cluster. Its answer and plans come that much later,
 	// and the next cut begins only then. It is a multiple of state.CutInterval, and does not go with Down.
 	Lag time.Duration
-	// Solver is as in engine.Config.
+	// Solver and Queue are as in engine.Config.
 	Solver func() engine.Solver
+	Queue  int
 	// Tap, if set, sees each batch as the engine gets it, and must not keep it.
 	Tap func(*evidence.Batch) error
 	// Sent, if set, sees each packet that an agent sends. It runs concurrently
@@ -71,6 +72,7 @@ type virtualRun struct {
 	network *emu.Network
 	engine  *engine.Engine
 	hosts   []*virtualHost
+	uplinks []*virtualUplink
 	lanes   []*lane
 	walkers []*emu.Walker
 	byAddr  map[netip.Addr]*virtualHost
@@ -80,7 +82,7 @@ type virtualRun struct {
 	// laggard is nil without a Lag.
 	laggard *laggard
 	// These are scratch space.
-	senders []*virtualHost
+	senders []*virtualUplink
 	batches []*evidence.Batch
 }
 
@@ -92,7 +94,7 @@ func (v Virtual) Run(ctx context.Context) (*Result, error) {
 	r := newVirtualRun(v)
 	cut := r.engine.TryCut
 	if v.Lag > 0 {
-		r.laggard = &laggard{virtualRun: r, offers: make([]offer, len(r.hosts))}
+		r.laggard = &laggard{virtualRun: r, offers: make([]offer, len(r.uplinks))}
 		cut = r.laggard.cut
 		defer r.laggard.wait()
 	}
@@ -135,8 +137,8 @@ func (v Virtual) Run(ctx context.Context) (*Result, error) {
 		r.laggard.finish()
 	}
 	answer = r.engine.Cut(VirtualStart.Add(scenario.Seconds(r.result.Seconds)))
-	for _, h := range r.hosts {
-		r.result.Fleet.Sent += h.core.Sent()
+	for _, u := range r.uplinks {
+		r.result.Fleet.Sent += u.core.Sent()
 	}
 	r.result.Counted = answer.ResultsCounted
 	r.result.History.End(answer, r.result.Seconds, &r.result.Fleet.Sent)
@@ -152,7 +154,7 @@ func newVirtualRun(v Virtual) *virtualRun {
 	r := &virtualRun{
 		Virtual: v,
 		network: emu.New(v.Scenario, VirtualStart),
-		engine:  brief(engine.New(engine.Config{Shards: v.Cores, Solver: v.Solver}), v.Scenario),
+		engine:  brief(engine.New(engine.Config{Shards: v.Cores, Solver: v.Solver, Queue: v.Queue}), v.Scenario),
 		byAddr:  map[netip.Addr]*virtualHost{},
 	}
 	// Agents that start together would otherwise all build the same routes at once.
@@ -170,14 +172,17 @@ func newVirtualRun(v Virtual) *virtualRun {
 		}
 		name := fnv.New64a()
 		name.Write([]byte(a.Name))
-		h := newVirtualHost(agentConfig(v.Scenario, a, name.Sum64()^v.Scenario.Seed), laneOf[a.Site])
+		h := newVirtualHost(agentConfig(v.Scenario, a, name.Sum64()^v.Scenario.Seed), siteOf(v.Scenario, a).Egresses, laneOf[a.Site])
 		if v.Sent != nil {
 			h.sent = func(at clock.Time, packet []byte) { v.Sent(i, at, packet) }
 		}
-		h.index, r.hosts = i, append(r.hosts, h)
+		h.index, r.hosts, r.uplinks = i, append(r.hosts, h), append(r.uplinks, h.uplinks...)
 		for _, addr := range a.Addrs {
 			r.byAddr[addr] = h
 		}
+	}
+	for i, u := range r.uplinks {
+		u.place = i
 	}
 	for _, l := range r.lanes {
 		l.filling, l.filled = make([]mailbag, len(r.lanes)), make([]mailbag, len(r.lanes))
@@ -197,12 +202,20 @@ func brief(e *engine.Engine, sc *scenario.Scenario) *engine.Engine {
 	return e
 }
 
+func siteOf(sc *scenario.Scenario, a scenario.Agent) *scenario.Site {
+	return &sc.Sites[slices.IndexFunc(sc.Sites, func(s scenario.Site) bool { return s.ID == a.Site })]
+}
+
 func agentConfig(sc *scenario.Scenario, a scenario.Agent, incarnation uint64) agent.Config {
-	site := &sc.Sites[slices.IndexFunc(sc.Sites, func(s scenario.Site) bool { return s.ID == a.Site })]
-	return agent.Config{
+	site := siteOf(sc, a)
+	config := agent.Config{
 		Name: a.Name, Site: a.Site, Addrs: a.Addrs, Rate: AgentRate(sc),
 		Incarnation: incarnation, ReflectPort: agent.DefaultReflectPort, Kinds: agent.Kinds{Extra: site.AlsoProbe},
 	}
+	if site.BorrowSources {
+		config.BorrowSources = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+	}
+	return config
 }
 
 func (r *virtualRun) during(when func(float64) bool) bool {
@@ -226,11 +239,16 @@ func (r *virtualRun) drainSpool() error {
 func (r *virtualRun) restart(now clock.Time) error {
 	for i, h := range r.hosts {
 		if config := h.config; r.Restart(r.result.Seconds, i, &config) {
-			r.result.Fleet.Sent += h.core.Sent()
 			config.Incarnation += uint64(now)
-			stopped := h.core
-			if h.start(config, now); r.KeepsFlows != nil && r.KeepsFlows(r.result.Seconds, i) {
-				if err := passFlows(stopped, h.core); err != nil {
+			var stopped []*agent.Core
+			for _, u := range h.uplinks {
+				r.result.Fleet.Sent, stopped = r.result.Fleet.Sent+u.core.Sent(), append(stopped, u.core)
+			}
+			if h.start(config, now); r.KeepsFlows == nil || !r.KeepsFlows(r.result.Seconds, i) {
+				continue
+			}
+			for j, u := range h.uplinks {
+				if err := passFlows(stopped[j], u.core); err != nil {
 					return err
 				}
 			}
@@ -262,7 +280,7 @@ func (r *virtualRun) step(now clock.Time) error {
 		l.filling, l.filled = l.filled, l.filling
 	}
 	r.senders, r.batches = r.senders[:0], r.batches[:0]
-	for _, h := range r.hosts {
+	for _, h := range r.uplinks {
 		if !h.submitted {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 
 	"hopscope/internal/agent"
 	"hopscope/internal/agent/uplink"
+	"hopscope/internal/agent/wire"
 	"hopscope/internal/lab/emu"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -84,27 +85,41 @@ func (l *lane) step(now clock.Time, all []*lane) {
 // virtualHost is an agent's network and uplink in virtual time.
 type virtualHost struct {
 	index int
-	// config is that of the first start, and incarnation that of the latest.
-	config      agent.Config
-	incarnation uint64
-	core        *agent.Core
-	driver      *agent.Driver
-	lane        *lane
-	now         clock.Time
-	inbox       emu.Inbox
-	deliver     emu.Deliver
-	sent        func(clock.Time, []byte)
-
-	encoded   []byte
-	batch     evidence.Batch
-	submitted bool
-	update    plan.Update
-	heard     clock.Time
-	ready     chan struct{}
+	// config is that of the first start.
+	config   agent.Config
+	egresses []string
+	// virtualUplink is the first of uplinks, and those of the egresses follow.
+	*virtualUplink
+	uplinks []*virtualUplink
+	driver  *agent.Driver
+	lane    *lane
+	now     clock.Time
+	inbox   emu.Inbox
+	deliver emu.Deliver
+	sent    func(clock.Time, []byte)
 }
 
-func newVirtualHost(config agent.Config, l *lane) *virtualHost {
-	h := &virtualHost{config: config, lane: l}
+// virtualUplink joins one core to the engine.
+type virtualUplink struct {
+	// place is among all the run's uplinks.
+	place       int
+	name        string
+	incarnation uint64
+	core        *agent.Core
+	encoded     []byte
+	batch       evidence.Batch
+	submitted   bool
+	update      plan.Update
+	heard       clock.Time
+	ready       chan struct{}
+}
+
+func newVirtualHost(config agent.Config, egresses []string, l *lane) *virtualHost {
+	h := &virtualHost{config: config, egresses: egresses, lane: l}
+	for range 1 + len(egresses) {
+		h.uplinks = append(h.uplinks, new(virtualUplink))
+	}
+	h.virtualUplink = h.uplinks[0]
 	h.start(config, VirtualStart)
 	h.deliver = func(at clock.Time, packet []byte) {
 		if slices.Contains(config.Addrs, destination(packet)) {
@@ -118,8 +133,15 @@ func newVirtualHost(config agent.Config, l *lane) *virtualHost {
 }
 
 func (h *virtualHost) start(config agent.Config, now clock.Time) {
-	h.core, h.update, h.ready = agent.NewCore(config, now), plan.Update{}, make(chan struct{}, 1)
-	h.driver, h.incarnation = agent.NewDriver(h.core, h, h), config.Incarnation
+	for i, config := range config.Vantages(h.egresses, agent.DefaultEgressShare) {
+		u := h.uplinks[i]
+		u.name, u.incarnation = config.Name, config.Incarnation
+		if u.core, u.update, u.ready = agent.NewCore(config, now), (plan.Update{}), make(chan struct{}, 1); i == 0 {
+			h.driver = agent.NewDriver(u.core, h, u)
+		} else {
+			h.driver.AddEgress(u.core, u)
+		}
+	}
 }
 
 // destination reads the address of a packet that the emulator has checked.
@@ -130,11 +152,17 @@ func destination(packet []byte) netip.Addr {
 	return netip.AddrFrom16([16]byte(packet[24:]))
 }
 
-func (h *virtualHost) Send(at clock.Time, packet []byte) bool {
+func (h *virtualHost) Send(at clock.Time, packet []byte) bool { return h.sendBy(0, at, packet) }
+
+func (h *virtualHost) Egress(i int) wire.Sender {
+	return wire.SendFunc(func(at clock.Time, packet []byte) bool { return h.sendBy(uint8(i+1), at, packet) })
+}
+
+func (h *virtualHost) sendBy(egress uint8, at clock.Time, packet []byte) bool {
 	if h.sent != nil {
 		h.sent(at, packet)
 	}
-	return h.lane.walker.Queue(at, packet, h.deliver)
+	return h.lane.walker.Queue(emu.Sender{Agent: int32(h.index), Egress: egress}, at, packet, h.deliver)
 }
 
 func (h *virtualHost) Receive(handle func(clock.Time, []byte)) { h.inbox.Take(h.now, handle) }
@@ -143,21 +171,21 @@ func (*virtualHost) Dropped() uint64                           { return 0 }
 func (*virtualHost) Close() error                              { return nil }
 
 // Submit passes the batch through the codec, so the engine sees what a node's would.
-func (h *virtualHost) Submit(b *evidence.Batch) error {
-	h.encoded, h.submitted = evidence.Append(h.encoded[:0], b), true
-	return evidence.Decode(h.encoded, &h.batch)
+func (u *virtualUplink) Submit(b *evidence.Batch) error {
+	u.encoded, u.submitted = evidence.Append(u.encoded[:0], b), true
+	return evidence.Decode(u.encoded, &u.batch)
 }
 
 // acknowledge answers a batch. The driver takes the plan at its next step.
-func (h *virtualHost) acknowledge(now clock.Time, update plan.Update) {
-	h.submitted, h.heard, h.update = false, now, update
-	h.ready <- struct{}{}
+func (u *virtualUplink) acknowledge(now clock.Time, update plan.Update) {
+	u.submitted, u.heard, u.update = false, now, update
+	u.ready <- struct{}{}
 }
 
-func (h *virtualHost) Plan() (update plan.Update) {
-	update, h.update = h.update, plan.Update{}
+func (u *virtualUplink) Plan() (update plan.Update) {
+	update, u.update = u.update, plan.Update{}
 	return update
 }
 
-func (h *virtualHost) PlanReady() <-chan struct{} { return h.ready }
-func (h *virtualHost) Stats() uplink.Stats        { return uplink.Stats{Heard: h.heard} }
+func (u *virtualUplink) PlanReady() <-chan struct{} { return u.ready }
+func (u *virtualUplink) Stats() uplink.Stats        { return uplink.Stats{Heard: u.heard} }

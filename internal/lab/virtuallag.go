@@ -72,7 +72,7 @@ func (l *laggard) gather(now clock.Time) {
 
 func (l *laggard) acknowledge(now clock.Time) {
 	for _, h := range l.senders {
-		o := &l.offers[h.index]
+		o := &l.offers[h.place]
 		if o.incarnation != h.incarnation {
 			o.update = plan.Update{}
 		}
@@ -85,9 +85,9 @@ func (l *laggard) acknowledge(now clock.Time) {
 // cut returns what the cut before this one found. The engine is idle until the next step.
 func (l *laggard) cut(now clock.Time) (*verdict.Answer, error) {
 	result := l.wait()
-	parallel.Each(l.Cores, len(l.hosts), func(_, i int) {
-		h := l.hosts[i]
-		l.offers[i] = offer{h.incarnation, l.engine.Plan(h.config.Name, h.incarnation, h.core.Versions())}
+	parallel.Each(l.Cores, len(l.uplinks), func(_, i int) {
+		h := l.uplinks[i]
+		l.offers[i] = offer{h.incarnation, l.engine.Plan(h.name, h.incarnation, h.core.Versions())}
 	})
 	l.acknowledge(now)
 	l.next = now

@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"hopscope/internal/base/wait"
@@ -33,6 +35,11 @@ func (l *Ledger) AddWorker(ctx context.Context, by, addr string) error {
 
 // Remove takes a node out of the cluster, unless that would leave it without a quorum. It waits for the last copy of old entries to be fetched.
 func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
+	if l.cfg.AwaitSpare != nil {
+		if err := l.cfg.AwaitSpare(ctx, addr); err != nil {
+			return err
+		}
+	}
 	if _, err := l.ReadBarrier(ctx); err != nil {
 		return err
 	}
@@ -150,6 +157,9 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 		return errors.New("this node is already being recovered")
 	}
 	defer l.recovering.Unlock()
+	if err := l.refuseSecondCluster(); err != nil {
+		return err
+	}
 	led, before := false, l.Status().Term
 	serving := func(s Status) (yes bool) {
 		led = led || s.Leader != "" && s.Term > before && s.Cluster != 0
@@ -171,6 +181,9 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 		if now.Sub(renewed) >= replica.OrderLease {
 			lapse(ErrLapsed)
 		}
+		if c.Seceded() != nil && !c.Serving() {
+			lapse(nil)
+		}
 		renewed = now
 		c.RenewOrder(now)
 	})
@@ -187,6 +200,19 @@ func (l *Ledger) ForceRecover(ctx context.Context, by string) error {
 	if err != nil && errors.Is(context.Cause(ordered), ErrLapsed) {
 		return ErrLapsed
 	}
+	if err != nil {
+		return cmp.Or(l.refuseSecondCluster(), err)
+	}
+	return nil
+}
+
+func (l *Ledger) refuseSecondCluster() (err error) {
+	l.call(func(c *replica.Core) {
+		if seceded := c.Seceded(); seceded != nil && !c.Serving() {
+			err = fmt.Errorf("another cluster serves at %s, as after --force-alone, and recovering this one would make two; "+
+				"wipe this node and add it there, or stop that cluster first", strings.Join(seceded, ", "))
+		}
+	})
 	return err
 }
 

@@ -48,6 +48,8 @@ type Config struct {
 	// Neither may call the ledger.
 	Revoked func(id string) bool
 	Revokes func(entry []byte, id string) bool
+	// AwaitSpare, if set, holds up a removal until what that node keeps beside the log is safe elsewhere.
+	AwaitSpare func(ctx context.Context, addr string) error
 	// Clock gives the time that --retain goes by, and whether the voters have agreed on it yet. By default it is this machine's.
 	Clock func() (clock.Time, bool)
 	// ClockSkew is added to the wall clock that the node reports, to test bad clocks.

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 )
@@ -32,4 +33,27 @@ func TestTheOnlyVoterIsNotReplacedBeforeItsOldEntriesAreFetched(t *testing.T) {
 	check(t, old.Replace(t.Context(), "", old.cfg.Listen, fresh.cfg.Listen))
 	old.stop()
 	check(t, fresh.ReadLog(t.Context(), 1, 1, func(uint64, []byte) error { return nil }))
+}
+
+func TestAReplacementIsAVoterBeforeTheOldOneIsAskedAfter(t *testing.T) {
+	t.Parallel()
+	nodes, needed := newCluster(t, 2), errors.New("it is still needed")
+	old, fresh := nodes[0], nodes[1]
+	old.cfg.Peers = nil
+	old.start()
+	old.commit("kept")
+	old.stop()
+	old.cfg.Peers = fresh.cfg.Peers
+	old.cfg.AwaitSpare = func(context.Context, string) error {
+		if len(old.Status().Members) == 2 {
+			return needed
+		}
+		return nil
+	}
+	old.start()
+	fresh.start()
+	old.expect("kept")
+	if err := old.Replace(t.Context(), "", old.cfg.Listen, fresh.cfg.Listen); !errors.Is(err, needed) {
+		t.Errorf("it ends in %v", err)
+	}
 }

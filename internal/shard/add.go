@@ -34,6 +34,8 @@ type Orphan struct {
 	Span    time.Duration
 	// Everywhere is set if every shard was given it, since its agent had stated no site yet.
 	Everywhere bool
+	// Presumed is how it was dated.
+	evidence.Presumed
 }
 
 // start is one incarnation of an agent.
@@ -45,28 +47,54 @@ type start struct {
 // Add takes a batch whose route has this shard, and does not keep it. offset is the
 // cluster's time less the agent's. The evidence takes effect at the next cut.
 func (s *Shard) Add(b *evidence.Batch, offset time.Duration, route Route) {
+	s.add(b, dating{offset: offset}, route)
+}
+
+// dating says how a batch's times become the cluster's.
+type dating struct {
+	// offset makes nothing look newer than it is.
+	offset time.Duration
+	evidence.Presumed
+}
+
+// of returns the time by which evidence takes its place among the rest.
+func (d dating) of(t clock.Time) clock.Time { return t.Add(d.placing()) }
+
+func (d dating) placing() time.Duration {
+	if d.Unproved {
+		return d.Offset
+	}
+	return d.offset
+}
+
+func (s *Shard) add(b *evidence.Batch, date dating, route Route) {
 	if route.First() == s.config.Index {
 		s.Results += b.Results()
 	}
 	if b.Recorded {
-		s.topo.Retrace(func() { s.addRecorded(b, offset) })
+		s.topo.Retrace(func() { s.addRecorded(b, date) })
 		return
 	}
 	before := s.planner.Incarnation(b.ID.Agent)
-	s.tryPlanner(func() { s.planner.Observe(b, offset) })
-	s.topo.Retrace(func() { s.addLive(b, offset, route, before) })
+	s.tryPlanner(func() { s.planner.Observe(b, date.offset) })
+	s.topo.Retrace(func() { s.addLive(b, date, route, before) })
 }
 
 // AddEncoded is Add for a batch as it is sent.
 func (s *Shard) AddEncoded(data []byte, offset time.Duration, route Route) error {
+	return s.AddPresumed(data, offset, evidence.Presumed{}, route)
+}
+
+// AddPresumed is AddEncoded for a batch whose age may be unproved.
+func (s *Shard) AddPresumed(data []byte, offset time.Duration, presumed evidence.Presumed, route Route) error {
 	err := evidence.Decode(data, &s.batch)
 	if err == nil {
-		s.Add(&s.batch, offset, route)
+		s.add(&s.batch, dating{offset, presumed}, route)
 	}
 	return err
 }
 
-func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
+func (s *Shard) addRecorded(b *evidence.Batch, date dating) {
 	var refs, guests topo.Refs
 	shards, site, shard := make([]uint8, len(b.Flows)), "", 0
 	for i := range b.Flows {
@@ -75,7 +103,7 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 			site, shard = def.Site, Of(def.Site)
 		}
 		if shards[i] = uint8(shard); shard == s.config.Index {
-			refs.Set(def.Ref, s.topo.DefineRecorded(def))
+			refs.Set(def.Ref, s.defineRecorded(def))
 		}
 	}
 	if len(s.topo.Flows) == 1 {
@@ -86,8 +114,8 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 			s.overhear(&b.Flows[i], shard, &guests)
 		}
 	}
-	s.addTraces(b, &refs, offset)
-	s.addTraces(b, &guests, offset)
+	s.addTraces(b, &refs, date)
+	s.addTraces(b, &guests, date)
 	// Files may be imported in any order, but analyze sorts them.
 	order := tally.Overtaking
 	if s.tally.KeepRecorded {
@@ -96,16 +124,18 @@ func (s *Shard) addRecorded(b *evidence.Batch, offset time.Duration) {
 	for i := range b.Probes {
 		p := &b.Probes[i]
 		if id := refs.Get(p.Flow); id != 0 {
-			s.tally.AddOrdered(s.topo.Flows[id].Agent, id, p, p.Time.Add(offset), order)
+			s.tally.AddOrdered(s.topo.Flows[id].Agent, id, p, date.of(p.Time), order)
 		}
 	}
 }
 
 // addLive is told which start of the agent took orders before the batch.
-func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, route Route, before uint64) {
+func (s *Shard) addLive(b *evidence.Batch, date dating, route Route, before uint64) {
 	agent := s.topo.AddAgent(b.ID.Agent, SiteOf(b))
-	s.noteLateness(agent, b, offset)
-	order := s.noteNumber(agent, b)
+	s.noteLateness(agent, b, date.offset)
+	date = s.resolveDoubt(agent, b, date)
+	order := s.noteNumber(agent, b, date)
+	s.noteDoubt(b, date)
 	s.unshelve(agent, b)
 	for i := range b.Flows {
 		s.topo.Define(agent, b.ID.Incarnation, &b.Flows[i])
@@ -114,8 +144,8 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, route Route, be
 		s.topo.Lead(agent, current)
 	}
 	refs := s.topo.Refs(agent, b.ID.Incarnation)
-	s.addTraces(b, refs, offset)
-	s.sendMirrors(b, refs, offset)
+	s.addTraces(b, refs, date)
+	s.sendMirrors(b, refs, date)
 	s.Traced = s.chart.AddTests(s.tally.Now, agent, b.AliasTests) || s.Traced
 	// In a loop of their own, the look-ups' waits for memory overlap.
 	s.ids = s.ids[:0]
@@ -124,11 +154,13 @@ func (s *Shard) addLive(b *evidence.Batch, offset time.Duration, route Route, be
 	}
 	room := -1
 	for i, id := range s.ids {
-		if p := &b.Probes[i]; id != 0 {
-			s.tally.AddOrdered(agent, id, p, p.Time.Add(offset), order)
+		if p := &b.Probes[i]; id != 0 && date.Unproved {
+			s.tally.AddPresumed(agent, id, p, uint32(len(p.RTTs)), date.of(p.Time), date.Doubt)
+		} else if id != 0 {
+			s.tally.AddOrdered(agent, id, p, date.of(p.Time), order)
 		} else {
 			o := Orphan{Agent: agent, Incarnation: b.ID.Incarnation, Probes: *p, Everywhere: route == Everywhere}
-			o.Probes.Time = p.Time.Add(offset)
+			o.Probes.Time, o.Presumed = date.of(p.Time), date.Presumed
 			room = s.await(o, s.orphanRoom(room))
 		}
 	}
@@ -173,17 +205,36 @@ func SiteOf(b *evidence.Batch) string {
 	return ""
 }
 
-func (s *Shard) addTraces(b *evidence.Batch, refs *topo.Refs, offset time.Duration) {
+func (s *Shard) addTraces(b *evidence.Batch, refs *topo.Refs, date dating) {
+	// An agent restates a path together with its flow's definition.
+	defined := map[evidence.Ref]bool{}
+	for i := 0; i < len(b.Flows) && !b.Recorded; i++ {
+		defined[b.Flows[i].Ref] = true
+	}
+	restated := date.of
+	if len(defined) > 0 {
+		restated = s.restatedDating(b, date)
+	}
 	for i := range b.Traces {
 		t := &b.Traces[i]
+		at, origin := date.of(t.Time), topo.Origin(0)
+		if topo.Amends(t) && defined[t.Flow] {
+			at, origin = restated(t.Time), topo.Restated
+		}
+		if delete(defined, t.Flow); date.Unproved {
+			origin |= topo.Presumed
+		}
 		if id := refs.Get(t.Flow); id != 0 {
-			s.tally.AddTrace(id, t, t.Time.Add(offset))
+			s.tally.AddTraceOf(id, t, at, origin)
+		} else if !b.Recorded {
+			s.awaitTrace(b, *t, date)
 		}
 	}
 }
 
 // settleOrphans queues the results whose flows have been defined since, and returns whom to ask about the rest.
 func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
+	s.settleStrays(now)
 	s.summed = nil
 	sums := len(s.Sums)
 	overdue = s.settle(&s.Sums, now, func(id topo.FlowID, o *Orphan) { s.tally.AddSum(o.Agent, id, &o.Probes, o.Replies, o.Span) },
@@ -200,6 +251,12 @@ func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
 		})...)
 }
 
+// hopeless reports whether a definition that has been awaited for so long will not come.
+func (s *Shard) hopeless(who start, waited time.Duration) bool {
+	run := s.Shelf.Starts[who]
+	return waited > backlogWait || waited > orphanWait && !run.lacks()
+}
+
 // settle asks stays about each that has waited for orphanWait, if its definition may be in a missing batch.
 // One that does not stay is for it to sum up or give up.
 func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID, *Orphan), stays func(i int, o *Orphan) bool) (overdue []start) {
@@ -212,13 +269,16 @@ func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID
 	*orphans = nil
 	for i := range waiting {
 		o := &waiting[i]
-		if id := s.topo.Refs(o.Agent, o.Incarnation).Get(o.Probes.Flow); id != 0 {
+		if id := s.topo.Refs(o.Agent, o.Incarnation).Get(o.Probes.Flow); id != 0 && o.Unproved {
+			s.tally.AddPresumed(o.Agent, id, &o.Probes, o.Replies+uint32(len(o.Probes.RTTs)), o.Probes.Time.Add(-o.Span), o.Span+o.Doubt)
+			continue
+		} else if id != 0 {
 			queue(id, o)
 			continue
 		}
 		waited, who := now.Sub(o.Arrived), start{s.topo.Agents[o.Agent].Name, o.Incarnation}
 		if waited > orphanWait {
-			if run := s.Shelf.Starts[who]; waited > backlogWait || !run.lacks() {
+			if s.hopeless(who, waited) {
 				s.giveUp(o)
 			} else if stays(i, o) {
 				kept = append(kept, *o)

@@ -6,203 +6,234 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/gaissmai/bart"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard/tally"
 	"hopscope/internal/shard/topo"
 )
 
-const (
-	// detourHops is how many routers before and after a place are tried as the ends of its ECMP branch.
-	detourHops = 4
-	// A path that nothing has shown for pathLasts before a fault began says nothing of the traffic that it hurts.
-	pathLasts = 15 * time.Minute
-)
+// A path that nothing has shown for pathLasts before a fault began says nothing of the traffic that it hurts.
+const pathLasts = 15 * time.Minute
 
 // Ends are the two ends of a flow. They hold no pointers, since one answer may have 100,000.
 type Ends struct {
-	// Site is a place in the finding's Sites. Dest is zero for an agent.
-	Site topo.SiteID
-	Dest topo.IP
-	// Last is the last router that answers before the destination, if that was reached.
-	Last topo.IP
+	// Dest is zero for an agent.
+	Goal
+	// Site is a place in the finding's Sites, each of which is an evidence.Origin.
+	Site uint32
 	// Measured is set if the flow has been probed since the fault began.
 	Measured bool
 }
 
-// Junction is one router, by the address that stands for all of its own. Site is set for a gateway, whose address other sites may use too.
-type Junction struct {
-	Addr netip.Addr
-	Site string
+// current reports whether a flow's path speaks for the time since a fault began.
+func (s *Shard) current(id topo.FlowID, since clock.Time) bool {
+	return s.listed(id) && since.Sub(max(s.topo.Flows[id].Traced, s.tally.Flows[id].Newest.Time())) <= pathLasts
 }
 
-// Branch says that some flow goes from one router to the other by way of a fault.
-// Any flow that passes both could have been hashed onto that way.
-type Branch struct{ From, To Junction }
-
-// routers finds each address's router once.
-type routers struct {
-	*Shard
-	of []Junction
+func (r *courses) ends(id topo.FlowID, from *origins, egress string, since clock.Time) Ends {
+	flow := &r.topo.Flows[id]
+	ends := Ends{r.goal(flow), from.number(r.topo.Sites[flow.Site].Name, egress), r.tally.Flows[id].Newest >= tally.SecondOf(since)}
+	if r.toAgent(flow) {
+		ends.Dest, ends.Site = topo.IP{}, from.number(r.topo.Sites[flow.Site].Name, "")
+	}
+	return ends
 }
 
-func (s *Shard) newRouters() routers { return routers{s, make([]Junction, len(s.topo.Addrs))} }
-
-func (r routers) at(id topo.AddrID) Junction {
-	if id != 0 && !r.of[id].Addr.IsValid() {
-		r.of[id] = Junction{r.chart.Router(r.topo.Addr(id)), r.topo.Sites[r.topo.Addrs[id].Site].Name}
-	}
-	return r.of[id]
-}
-
-// addEnds lists a flow, unless its path is too old.
-func (r routers) addEnds(f *Finding, id topo.FlowID, since clock.Time) (listed bool) {
-	flow, probed := &r.topo.Flows[id], r.tally.Flows[id].Newest
-	if !r.listed(id) || since.Sub(max(flow.Traced, probed.Time())) > pathLasts {
-		return false
-	}
-	ends := Ends{Site: flow.Site, Measured: probed >= tally.SecondOf(since)}
-	if !flow.Guest && !flow.Reflects && !slices.ContainsFunc(r.topo.DestFlows(flow.Dest), func(other topo.FlowID) bool { return r.tally.Flows[other].Peer }) {
-		ends.Dest = flow.Tuple.Dst
-	}
-	if links := flow.Path.Links(); flow.Path.Reached && len(links) > 0 {
-		ends.Last = topo.IPOf(r.at(r.topo.Links[links[len(links)-1]].Far).Addr)
-	}
-	f.Ends = append(f.Ends, ends)
-	return true
-}
-
-func (s *Shard) siteNames() []string {
-	names := make([]string, len(s.topo.Sites))
-	for i, site := range s.topo.Sites {
-		names[i] = site.Name
-	}
-	return names
-}
-
-// crossing finds the flows that meet the places, and the branches that lead across them. If back is set, it takes the places' links the other way.
-func (s *Shard) crossing(f *Finding, places []verdict.Place, back bool, since clock.Time) {
-	index, r := s.indexPlaces(places), s.newRouters()
-	links, flows := index.byLink, roaring.New()
-	if back {
-		links = index.byReverse
-	}
-	for l := range links {
-		flows.Or(s.topo.Union(s.topo.LinkFlows(l)))
-	}
-	if !back && len(index.byPrefix)+len(index.bySite) > 0 {
-		for id := range topo.FlowID(len(s.topo.Flows)) {
-			index.visit(&s.topo.Flows[id], func(int) { flows.Add(uint32(id)) })
-		}
-	}
-	// Many flows share the stretch around a link.
-	var stretches []stretch
-	seen := map[stretch]bool{}
-	for id := range flowsIn(flows) {
-		if !r.addEnds(f, id, since) {
-			continue
-		}
-		path := s.topo.Flows[id].Path.Links()
-		for i, l := range path {
-			if links[l] == nil {
+// indexFaults also takes each link into a named far address that may be the named one, whatever address its near end shows.
+func (s *Shard) indexFaults(places []verdict.Place) placeIndex {
+	index := s.indexPlaces(places)
+	for i, p := range places {
+		for n, named := range p.Links {
+			// A link's other direction is listed by the same two addresses, and its far one then stands for another link in.
+			if out := (verdict.Link{Near: named.Far, Far: named.Near, HiddenHops: named.HiddenHops}); slices.Contains(p.Links[:n], out) {
+				for id := range s.reverseLinks([]verdict.Place{{Links: []verdict.Link{out}}}) {
+					index.byLink[id] = []int{i}
+				}
 				continue
 			}
-			if around := s.stretchAround(path, i); !seen[around] {
-				seen[around], stretches = true, append(stretches, around)
+			for _, id := range s.silentExits(p, named) {
+				index.byLink[id] = []int{i}
 			}
-		}
-	}
-	f.Branches, f.Sites = r.branchesOf(stretches), s.siteNames()
-}
-
-// stretch holds the addresses of a path before and after one of its links, nearest first.
-type stretch struct{ before, after [detourHops]topo.AddrID }
-
-func (s *Shard) stretchAround(path []topo.LinkID, at int) (around stretch) {
-	for n := range detourHops {
-		if at-n >= 0 {
-			around.before[n] = s.topo.Links[path[at-n]].Near
-		}
-		if at+n < len(path) {
-			around.after[n] = s.topo.Links[path[at+n]].Far
-		}
-	}
-	return around
-}
-
-func (r routers) branchesOf(stretches []stretch) (branches []Branch) {
-	seen := map[Branch]bool{}
-	for _, around := range stretches {
-		for _, from := range around.before {
-			for _, to := range around.after {
-				if b := (Branch{r.at(from), r.at(to)}); from != 0 && to != 0 && !seen[b] {
-					seen[b], branches = true, append(branches, b)
+			for _, id := range s.topo.In(s.topo.FindAddr(named.Far)) {
+				if index.byLink[id] == nil && s.mayBe(named, s.topo.Addr(s.topo.Links[id].Near)) {
+					index.byLink[id] = []int{i}
 				}
 			}
 		}
 	}
-	return branches
+	return index
 }
 
-// beside finds the flows that pass both ends of a branch.
-func (s *Shard) beside(f *Finding, branches []Branch, since clock.Time) {
-	const starts, ends = 1, 2
-	r, numbers, roles, pairs := s.newRouters(), map[Junction]int32{}, []uint8{0}, map[[2]int32]bool{}
-	number := func(router Junction, role uint8) int32 {
-		if numbers[router] == 0 {
-			numbers[router], roles = int32(len(roles)), append(roles, 0)
-		}
-		roles[numbers[router]] |= role
-		return numbers[router]
+// silentExits returns all ways from a link's near end through silent routers, if the place lists several. The fault then likely lies before they part.
+func (s *Shard) silentExits(p verdict.Place, link verdict.Link) (ids []topo.LinkID) {
+	router := s.chart.Router(link.Near)
+	beside := func(l verdict.Link) bool {
+		return l.Far != link.Far && l.HiddenHops > 0 && s.chart.Router(l.Near) == router
 	}
-	for _, b := range branches {
-		pairs[[2]int32{number(b.From, starts), number(b.To, ends)}] = true
+	if link.HiddenHops == 0 || !slices.ContainsFunc(p.Links, beside) {
+		return nil
 	}
-	numberOf := make([]int32, len(s.topo.Addrs))
-	var from, to [][]topo.FlowID
-	for id := topo.AddrID(1); int(id) < len(s.topo.Addrs); id++ {
-		numberOf[id] = numbers[r.at(id)]
-		for _, l := range s.topo.In(id) {
-			if roles[numberOf[id]]&starts != 0 {
-				from = append(from, s.topo.LinkFlows(l))
-			}
-			if roles[numberOf[id]]&ends != 0 {
-				to = append(to, s.topo.LinkFlows(l))
-			}
+	for id, l := range s.topo.Links {
+		if l.Hidden > 0 && l.Far != 0 && s.chart.Router(s.topo.Addr(l.Near)) == router && !s.isFilled(&l) {
+			ids = append(ids, topo.LinkID(id))
 		}
 	}
-	var passed []int32
-	for id := range flowsIn(roaring.And(s.topo.Union(from...), s.topo.Union(to...))) {
-		passed = passed[:0]
-		for _, l := range s.topo.Flows[id].Path.Links() {
-			n := numberOf[s.topo.Links[l].Far]
-			if n == 0 {
-				continue
-			}
-			if slices.ContainsFunc(passed, func(earlier int32) bool { return pairs[[2]int32{earlier, n}] }) {
-				r.addEnds(f, id, since)
-				break
-			}
-			passed = append(passed, n)
-		}
-	}
-	f.Sites = s.siteNames()
+	return ids
 }
 
-// endingAt finds the flows whose last router is one of those given.
-func (s *Shard) endingAt(f *Finding, lasts []topo.IP, since clock.Time) {
-	r, wanted := s.newRouters(), map[topo.IP]bool{}
-	for _, last := range lasts {
-		wanted[last] = true
+// isFilled reports whether the shard's other traces show a router in a link's one hole, which then was only short of replies.
+func (s *Shard) isFilled(l *topo.Link) bool {
+	return l.Hidden == 1 && slices.ContainsFunc(s.topo.In(l.Far), func(last topo.LinkID) bool {
+		return s.topo.Links[last].Hidden == 0 && s.follows(s.topo.Links[last].Near, s.topo.Addr(l.Near))
+	})
+}
+
+// follows reports whether some trace shows an address right after a router.
+func (s *Shard) follows(addr topo.AddrID, before netip.Addr) bool {
+	return slices.ContainsFunc(s.topo.In(addr), func(id topo.LinkID) bool {
+		return s.topo.Links[id].Hidden == 0 && s.chart.Router(s.topo.Addr(s.topo.Links[id].Near)) == s.chart.Router(before)
+	})
+}
+
+// intoSilence returns the flows whose next hop is hidden after a router at which one of the places goes into silence.
+func (s *Shard) intoSilence(places []verdict.Place) *roaring.Bitmap {
+	routers, flows := map[netip.Addr]bool{}, roaring.New()
+	for _, p := range places {
+		for _, l := range p.Links {
+			routers[s.chart.Router(l.Near)] = routers[s.chart.Router(l.Near)] || l.HiddenHops > 0
+		}
 	}
-	for id := topo.AddrID(1); int(id) < len(s.topo.Addrs); id++ {
-		if flows := s.topo.EndingAt(id); len(flows) > 0 && wanted[topo.IPOf(r.at(id).Addr)] {
-			for _, flow := range flows {
-				r.addEnds(f, flow, since)
+	for id, l := range s.topo.Links {
+		leaves := l.Hidden > 0 && l.Near != 0 && routers[s.chart.Router(s.topo.Addr(l.Near))]
+		if l.Far == 0 || !leaves && !routers[s.chart.Router(s.topo.Addr(l.Far))] {
+			continue
+		}
+		for _, flow := range s.topo.LinkFlows(topo.LinkID(id)) {
+			if p := &s.topo.Flows[flow].Path; leaves || p.Tail > 0 && p.Len > 0 && p.Link[p.Len-1] == topo.LinkID(id) {
+				flows.Add(uint32(flow))
 			}
 		}
 	}
+	return flows
+}
+
+// mayBe reports whether a step from near to a link's far address may take that link. Most routers answer from the link in, which settles it.
+// One also seems to answer from its link out while the addresses before it have yet to be joined.
+func (s *Shard) mayBe(link verdict.Link, near netip.Addr) bool {
+	answers := s.Routers[link.Far].Answers
+	if answers == seam.ByLinkOut {
+		return !s.Routers[near].ID.IsValid() || !s.Routers[link.Near].ID.IsValid()
+	}
+	return answers != seam.ByOneAddress
+}
+
+// across returns the flows on any of the links.
+func (s *Shard) across(links map[topo.LinkID][]int) *roaring.Bitmap {
+	var lists [][]topo.FlowID
+	for l := range links {
+		lists = append(lists, s.topo.LinkFlows(l))
+	}
+	return s.topo.Union(lists...)
+}
+
+// crossing finds the flows that meet the places, and the branches that lead across them.
+func (s *Shard) crossing(f *Finding, q *Question) {
+	index, r, from := s.indexFaults(q.Places), s.courses(), origins{numbers: map[[2]string]uint32{}}
+	links := index.byLink
+	if q.Back {
+		links = index.byReverse
+	}
+	for id := range links {
+		f.Joined, f.Left = max(f.Joined, s.topo.Links[id].Joined), max(f.Left, s.topo.Links[id].Left)
+	}
+	flows := s.across(links)
+	if q.IntoSilence {
+		flows = s.intoSilence(q.Places)
+	}
+	if !q.Back && len(index.byPrefix)+len(index.bySite) > 0 {
+		for id := range topo.FlowID(len(s.topo.Flows)) {
+			index.visit(&s.topo.Flows[id], func(int) { flows.Add(uint32(id)) })
+		}
+	}
+	for id := range flowsIn(flows) {
+		if way := r.egresses.wayOut(&s.topo.Flows[id]); way.bound {
+			f.Found = true
+		} else if s.current(id, q.Since) {
+			f.Ends = append(f.Ends, r.ends(id, &from, way.egress, q.Since))
+		}
+	}
+	f.Vicinity, f.Sites = r.vicinity(links, q.Since), from.names
+}
+
+// beside finds the flows that a hash could have sent across the fault.
+func (s *Shard) beside(f *Finding, q *Question) {
+	r, from := s.courses(), origins{numbers: map[[2]string]uint32{}}
+	var after [][]topo.FlowID
+	for id := topo.AddrID(1); int(id) < len(s.topo.Addrs); id++ {
+		if _, follows := q.Vicinity.After[r.router(id)]; follows {
+			for _, l := range s.topo.In(id) {
+				after = append(after, s.topo.LinkFlows(l))
+			}
+		}
+	}
+	for id := range flowsIn(s.topo.Union(after...)) {
+		flow := &s.topo.Flows[id]
+		if r.egresses.bound(flow) || !s.current(id, q.Since) {
+			continue
+		}
+		// A branch from the site itself may leave it by another egress than this flow does.
+		if fork := q.Vicinity.Fork(r.of(flow)); fork == 0 {
+			f.Ends = append(f.Ends, r.ends(id, &from, "", q.Since))
+		} else if fork > 0 {
+			f.Ends = append(f.Ends, r.ends(id, &from, r.egresses.wayOut(flow).egress, q.Since))
+		}
+	}
+	f.Sites = from.names
+}
+
+// endingAt returns the flows whose last router is one of those given.
+func (r *courses) endingAt(lasts []Node) *roaring.Bitmap {
+	var lists [][]topo.FlowID
+	lasts = slices.Sorted(slices.Values(lasts))
+	for id := topo.AddrID(1); int(id) < len(r.topo.Addrs); id++ {
+		if _, wanted := slices.BinarySearch(lasts, r.router(id)); wanted {
+			lists = append(lists, r.topo.EndingAt(id))
+		}
+	}
+	return r.topo.Union(lists...)
+}
+
+// goalsOf gives the goals of the question's destinations, of those in its prefixes, and of those behind its last routers.
+func (s *Shard) goalsOf(q *Question) []Goal {
+	r, dests := s.courses(), s.destsIn(q.Prefixes)
+	for _, dest := range q.Dests {
+		dests = append(dests, s.topo.FindDest(dest.Addr()))
+	}
+	if len(q.Lasts) > 0 {
+		for id := range flowsIn(r.endingAt(q.Lasts)) {
+			if flow := &s.topo.Flows[id]; s.current(id, q.Since) && !s.toAgent(flow) {
+				dests = append(dests, flow.Dest)
+			}
+		}
+	}
+	slices.Sort(dests)
+	return r.goals(slices.Compact(dests))
+}
+
+func (s *Shard) destsIn(prefixes []netip.Prefix) (dests []topo.DestID) {
+	var wanted bart.Lite
+	for _, prefix := range prefixes {
+		wanted.Insert(prefix)
+	}
+	for id := topo.DestID(1); len(prefixes) > 0 && int(id) < len(s.topo.Dests); id++ {
+		if wanted.Contains(s.topo.Dests[id].IP.Addr()) {
+			dests = append(dests, id)
+		}
+	}
+	return dests
 }
 
 // Watched returns the watched prefixes that a destination's probes stand for.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard/topo"
 )
 
@@ -9,8 +10,9 @@ import (
 const agentFlows = 64
 
 // agentLoss measures each agent's flows over the last half minute. Each flow counts alike, since suspicion sends more probes down the worst.
-func (s *Shard) agentLoss() (all []api.AgentLoss) {
-	line := s.tally.Timeline()
+// It leaves out the flows to the given hosts, whose loss says nothing of the agent.
+func (s *Shard) agentLoss(hosts []verdict.Place) (all []api.AgentLoss) {
+	line, index := s.tally.Timeline(), s.indexPlaces(hosts)
 	for agent := topo.AgentID(1); int(agent) < len(s.topo.Agents); agent++ {
 		flows := s.topo.AgentFlows(agent)
 		if flows == nil {
@@ -20,6 +22,10 @@ func (s *Shard) agentLoss() (all []api.AgentLoss) {
 		for id := range flowsIn(flows) {
 			f, counts := &s.topo.Flows[id], &s.tally.Flows[id]
 			if skipped++; skipped < stride || f.Guest || f.Reflects || f.Recorded || !counts.Answered {
+				continue
+			}
+			failing := false
+			if index.visit(f, func(int) { failing = true }); failing {
 				continue
 			}
 			var sent, lost float64

@@ -7,6 +7,7 @@ import (
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard/panel"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/topo"
@@ -18,7 +19,8 @@ import (
 // Much of it holds only what has changed, so the hub must be given each one, in order.
 type Report struct {
 	seam.Report
-	Now clock.Time
+	// Obeyed is the cut whose directive the shard had last been given.
+	Now, Obeyed clock.Time
 	// Results counts all that the shard has been given. A batch for several shards is counted by the first.
 	Results uint64
 	// Probes and Unplaced are as in tally.State.
@@ -60,6 +62,8 @@ type Directive struct {
 	Questions []alias.Question
 	Stirs     []topo.Stir
 	Mail      [Count]Mail
+	// Faults are the places that traffic may be steered round.
+	Faults []verdict.Place
 }
 
 // Alias gives an address its router. The zero Router means that it is no longer known.

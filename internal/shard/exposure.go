@@ -3,183 +3,187 @@ package shard
 import (
 	"net/netip"
 	"slices"
+	"sync"
+
+	"github.com/gaissmai/bart"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
-	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard/topo"
 )
 
-// exposure says which of the places the query's flows run into, what they lose, and how fresh that is. Unlike Paths it reads them all.
-func (s *Shard) exposure(f *Finding, q api.Query, places []verdict.Place) {
-	x, index := &f.Exposure, s.indexPlaces(places)
-	x.Flows, x.Back = make([]int, len(places)), make([]int, len(places))
-	x.AtHop = q.Addr.IsValid() && s.topo.FindAddr(q.Addr) != 0
-	line, sites := s.tally.Timeline(), make([]bool, len(s.topo.Sites))
-	last, lastBack := make([]topo.FlowID, len(places)), make([]topo.FlowID, len(places))
-	for id := range s.selected(q) {
-		if !s.listed(id) {
-			continue
-		}
-		flow, counts := &s.topo.Flows[id], &s.tally.Flows[id]
-		index.visit(flow, func(place int) {
-			if last[place] != id {
-				last[place], x.Flows[place] = id, x.Flows[place]+1
-			}
-		})
-		for _, l := range flow.Path.Links() {
-			for _, place := range index.byReverse[l] {
-				if lastBack[place] != id {
-					lastBack[place], x.Back[place] = id, x.Back[place]+1
-				}
-			}
-		}
-		sites[flow.Site], x.Probed = true, max(x.Probed, counts.Newest.Time())
-		if !s.tally.Usable(id) {
-			continue
-		}
-		for i := range line.Len() {
-			c := line.Cell(counts, i)
-			x.Sent, x.Lost = x.Sent+uint64(c.Sent), x.Lost+uint64(c.Lost)
-		}
-		// A flow's last result stands for the present only while its agent would have reported a newer one.
-		if heard := s.heard(flow); s.vouches(id) && s.tally.Now.Sub(counts.Newest.Time()) <= api.WatchedFor {
-			x.Heard = max(x.Heard, heard)
-			if s.tally.Now.Sub(heard) <= api.SilentAfter && s.tally.Now.Sub(s.lastThrough(id, 0).Time()) <= api.WatchedFor {
-				f.Fresh = append(f.Fresh, flow.Tuple.Dst)
-			}
-		}
-	}
-	for site, has := range sites {
-		if has {
-			x.Sites = append(x.Sites, s.topo.Sites[site].Name)
-		}
-	}
-}
-
-// heard returns the newest evidence of the agent that measures a flow. A way back is measured by the agent that it leads to.
-func (s *Shard) heard(f *topo.Flow) clock.Time {
-	if f.Mirror != 0 && (f.Guest || f.Reflects) {
-		f = &s.topo.Flows[f.Mirror]
-	}
-	return s.topo.Agents[f.Agent].Newest
-}
-
-// vouches reports whether a flow can make a read fresh. Where there are agents, a file cannot.
-func (s *Shard) vouches(id topo.FlowID) bool {
-	return !s.topo.Flows[id].Recorded || s.planner.Fleet == 0
-}
-
-// placeIndex finds the places that a flow runs into.
-type placeIndex struct {
+// exposer reads the shard for all the subjects of one question.
+type exposer struct {
 	*Shard
-	places []verdict.Place
-	byLink map[topo.LinkID][]int
-	// byReverse has the links that may be the other direction of a place's.
-	byReverse map[topo.LinkID][]int
-	byPrefix  map[netip.Prefix][]int
-	// bySite has the places that are only sites.
-	bySite map[string][]int
+	question *Question
+	index    placeIndex
+	egresses egresses
+	// blind marks the agents that cannot measure.
+	blind []bool
+	// inPrefixes has the destinations that any subject's prefix may select, so that many subjects cost one pass over all.
+	inPrefixes func() []topo.DestID
+	networks   func() map[uint32]*network
 }
 
-func (s *Shard) indexPlaces(places []verdict.Place) placeIndex {
-	x := placeIndex{s, places, map[topo.LinkID][]int{}, s.reverseLinks(places), map[netip.Prefix][]int{}, map[string][]int{}}
-	for i, p := range places {
-		for _, id := range s.linksOf(p) {
-			x.byLink[id] = append(x.byLink[id], i)
+func (s *Shard) exposures(q *Question) []Exposed {
+	e := exposer{Shard: s, question: q, index: s.indexPlaces(q.Places), egresses: s.egresses(), blind: make([]bool, len(s.topo.Agents))}
+	for id := range s.topo.Agents {
+		_, e.blind[id] = slices.BinarySearch(q.Blind, s.topo.Agents[id].Name)
+	}
+	e.inPrefixes, e.networks = sync.OnceValue(e.destsAsked), sync.OnceValue(e.networksAsked)
+	all := make([]Exposed, len(q.Subjects))
+	for i, subject := range q.Subjects {
+		all[i] = e.expose(subject)
+	}
+	return all
+}
+
+func (e *exposer) destsAsked() (dests []topo.DestID) {
+	var asked bart.Lite
+	for _, subject := range e.question.Subjects {
+		asked.Insert(subject.Prefix)
+	}
+	for id := range topo.DestID(len(e.topo.Dests)) {
+		if addr := e.topo.Dests[id].IP.Addr(); asked.Contains(addr) || len(e.lists.probedAt(addr)) > 0 {
+			dests = append(dests, id)
 		}
-		if len(p.Links)+len(p.Routers) > 0 {
+	}
+	return dests
+}
+
+// Exposed is one shard's part of a subject's exposure, with what only all shards together can judge.
+type Exposed struct {
+	api.Exposure
+	// Exact is set if a link is known by just the subject's two addresses.
+	Exact bool
+	// Links says of each that carries the subject's flows whether it has fresh replies. A router's addresses make one link.
+	Links map[uint32]bool
+	// Fresh has the destinations with fresh replies, if the subject has a prefix.
+	Fresh []topo.IP
+	// Dark has the watched prefixes that some site tries, and has no fresh reply from.
+	Dark []netip.Prefix
+}
+
+// reading gathers one subject's exposure.
+type reading struct {
+	*exposer
+	Exposed
+	subject api.Subject
+	sites   []bool
+	// last and lastBack have the flow that was last counted for each place.
+	last, lastBack []topo.FlowID
+}
+
+func (e *exposer) expose(subject api.Subject) Exposed {
+	n := len(e.question.Places)
+	r := reading{
+		exposer: e, Exposed: Exposed{Exposure: *api.NewExposure(n), Links: map[uint32]bool{}}, subject: subject,
+		sites: make([]bool, len(e.topo.Sites)), last: make([]topo.FlowID, n), lastBack: make([]topo.FlowID, n),
+	}
+	r.AtHop = subject.Near.IsValid() || subject.Far.IsValid() || subject.Subnet.IsValid() ||
+		subject.Addr.IsValid() && (!subject.Traffic || e.topo.FindAddr(subject.Addr) != 0)
+	if !subject.Traffic || r.AtHop || subject.ASN != 0 {
+		r.readPlace()
+	}
+	if subject.Traffic {
+		r.readTraffic()
+	}
+	for site, has := range r.sites {
+		if has {
+			r.Sites = append(r.Sites, e.topo.Sites[site].Name)
+		}
+	}
+	return r.Exposed
+}
+
+// readTraffic reads all of the subject's flows. Those bound to an egress show how a router or link is, but not how any traffic fares.
+func (r *reading) readTraffic() {
+	var fresh, dark []topo.FlowID
+	for id := range r.selectedAmong(r.subject.Query, r.inPrefixes) {
+		flow := &r.topo.Flows[id]
+		if !r.listed(id) || !r.AtHop && r.egresses.bound(flow) || !r.inNetwork(flow) {
 			continue
 		}
-		for _, prefix := range p.Prefixes {
-			x.byPrefix[prefix] = append(x.byPrefix[prefix], i)
+		if r.meet(id); r.AtHop {
+			continue
 		}
-		for _, site := range p.Sites {
-			if p.Prefixes == nil {
-				x.bySite[site] = append(x.bySite[site], i)
-			}
+		if r.witness(id) {
+			fresh = append(fresh, id)
+		} else if r.awaited(id) {
+			dark = append(dark, id)
 		}
 	}
-	return x
+	r.Dark = r.darkPrefixes(fresh, dark)
+	for i := 0; r.subject.Prefix.IsValid() && i < len(fresh); i++ {
+		r.Fresh = append(r.Fresh, r.topo.Flows[fresh[i]].Tuple.Dst)
+	}
 }
 
-// linksOf returns the map's links into a place's routers, and those that may be its links.
-func (s *Shard) linksOf(p verdict.Place) (ids []topo.LinkID) {
-	for _, router := range p.Routers {
-		for _, addr := range s.topo.FindAddrs(nil, router) {
-			ids = append(ids, s.topo.In(addr)...)
-		}
+// darkPrefixes goes by site, since one site's replies say nothing of another's way.
+func (r *reading) darkPrefixes(fresh, dark []topo.FlowID) (prefixes []netip.Prefix) {
+	type pair struct {
+		site   topo.SiteID
+		prefix netip.Prefix
 	}
-	for _, named := range p.Links {
-		for _, far := range s.topo.FindAddrs(nil, named.Far) {
-			for _, id := range s.topo.In(far) {
-				l := &s.topo.Links[id]
-				if l.Hidden > 0 || named.HiddenHops > 0 || s.chart.Router(s.topo.Addr(l.Near)) == s.chart.Router(named.Near) {
-					ids = append(ids, id)
-				}
+	pairs := map[pair]bool{}
+	for _, id := range dark {
+		if f := &r.topo.Flows[id]; r.lists.listed(f.Tuple.Dst.Addr()) {
+			for _, prefix := range r.lists.Watched(f.Tuple.Dst.Addr()) {
+				pairs[pair{f.Site, prefix}] = true
 			}
 		}
 	}
-	return ids
+	for i := 0; i < len(fresh) && len(pairs) > 0; i++ {
+		f := &r.topo.Flows[fresh[i]]
+		for _, prefix := range r.lists.Watched(f.Tuple.Dst.Addr()) {
+			delete(pairs, pair{f.Site, prefix})
+		}
+	}
+	for p := range pairs {
+		prefixes = append(prefixes, p.prefix)
+	}
+	return prefixes
 }
 
-// reverseLinks finds the links from a named link's far router to its near one. Aliases may not show that, so the far address's subnet counts too.
-func (s *Shard) reverseLinks(places []verdict.Place) map[topo.LinkID][]int {
-	found, byRouters := map[topo.LinkID][]int{}, map[netip.Addr]map[netip.Addr][]int{}
-	for i, p := range places {
-		for _, named := range p.Links {
-			from := s.chart.Router(named.Far)
-			if byRouters[from] == nil {
-				byRouters[from] = map[netip.Addr][]int{}
-			}
-			byRouters[from][s.chart.Router(named.Near)] = append(byRouters[from][s.chart.Router(named.Near)], i)
-			if mate := s.mate(named.Far); named.HiddenHops == 0 && mate != 0 && s.chart.Router(s.topo.Addr(mate)) != from {
-				for _, id := range s.topo.In(mate) {
-					found[id] = append(found[id], i)
-				}
+// meet counts the places that a flow runs into, and its probes. What a verdict elsewhere explains is no loss of a link's.
+func (r *reading) meet(id topo.FlowID) {
+	flow, counts, explained := &r.topo.Flows[id], &r.tally.Flows[id], false
+	r.index.visit(flow, func(place int) {
+		if explained = true; r.last[place] != id {
+			r.last[place], r.Flows[place] = id, r.Flows[place]+1
+		}
+	})
+	for _, l := range flow.Path.Links() {
+		for _, place := range r.index.byReverse[l] {
+			if explained = true; r.lastBack[place] != id {
+				r.lastBack[place], r.Back[place] = id, r.Back[place]+1
 			}
 		}
 	}
-	for near := topo.AddrID(1); len(byRouters) > 0 && int(near) < len(s.topo.Addrs); near++ {
-		if to := byRouters[s.chart.Router(s.topo.Addr(near))]; to != nil {
-			for _, id := range s.topo.Out(near) {
-				if places := to[s.chart.Router(s.topo.Addr(s.topo.Links[id].Far))]; places != nil {
-					found[id] = append(found[id], places...)
-				}
-			}
+	r.sites[flow.Site], r.Probed = true, max(r.Probed, counts.Newest.Time())
+	if !r.tally.Usable(id) || explained && !r.subject.Traffic {
+		return
+	}
+	line := r.tally.Timeline()
+	for i := range line.Len() {
+		c := line.Cell(counts, i)
+		r.Sent, r.Lost = r.Sent+uint64(c.Sent), r.Lost+uint64(c.Lost)
+	}
+}
+
+// answering returns those of some watched prefixes in which a destination has ever answered.
+func (s *Shard) answering(prefixes []netip.Prefix) (found []netip.Prefix) {
+	for _, id := range s.destsIn(prefixes) {
+		if d := &s.topo.Dests[id]; d.Answers {
+			found = append(found, s.lists.Watched(d.IP.Addr())...)
 		}
 	}
 	return found
 }
 
-// mate returns the other address of a link's subnet, if it is on the map. That is a /30 only if no address shows it to be cut into /31s.
-func (s *Shard) mate(addr netip.Addr) topo.AddrID {
-	mates := verdict.Mates(addr)
-	if id := s.topo.FindAddr(mates[0]); id != 0 || len(mates) == 1 || s.topo.FindAddr(verdict.Mates(mates[1])[0]) != 0 {
-		return id
+// ListedIn returns the listed prefixes within one.
+func (l *Lists) ListedIn(prefix netip.Prefix) []netip.Prefix {
+	if l.prefixes == nil {
+		return nil
 	}
-	return s.topo.FindAddr(mates[1])
-}
-
-func (x placeIndex) visit(f *topo.Flow, found func(place int)) {
-	site := x.topo.Sites[f.Site].Name
-	for _, l := range f.Path.Links() {
-		for _, i := range x.byLink[l] {
-			found(i)
-		}
-	}
-	for _, i := range x.bySite[site] {
-		found(i)
-	}
-	if len(x.byPrefix) == 0 {
-		return
-	}
-	home, _ := x.lists.Home(f.Tuple.Dst.Addr())
-	for _, prefix := range []netip.Prefix{x.lists.Prefix(f.Tuple.Dst.Addr()), home} {
-		for _, i := range x.byPrefix[prefix] {
-			if sites := x.places[i].Sites; sites == nil || slices.Contains(sites, site) {
-				found(i)
-			}
-		}
-	}
+	return slices.Collect(l.prefixes.Subnets(prefix))
 }

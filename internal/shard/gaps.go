@@ -41,6 +41,11 @@ type Run struct {
 	Needed clock.Time
 	// Excused is when the wait for its paths was last given up.
 	Excused clock.Time
+	// Mistaken is set by doubtPaths.
+	Mistaken bool
+	// Offset is that of its clock, as of the batch that came last. It is Guessed if that was in doubt.
+	Offset  time.Duration
+	Guessed bool
 }
 
 // take relies on the log to give no number twice.
@@ -101,13 +106,13 @@ func (r *Run) mayLackPaths(now clock.Time) bool {
 }
 
 // noteNumber must come before the batch's flows are defined. It returns what the batch may have overtaken.
-func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) tally.Order {
+func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch, date dating) tally.Order {
 	refs := s.topo.Refs(agent, b.ID.Incarnation)
 	restates := len(b.Traces) > 0 && slices.ContainsFunc(b.Flows, func(f evidence.FlowDef) bool { return refs.Get(f.Ref) != 0 })
 	who := start{b.ID.Agent, b.ID.Incarnation}
 	before := s.Shelf.Starts[who]
 	run := before.take(b, restates, s.tally.Now)
-	if run.mayLackPaths(s.tally.Now) {
+	if run.Offset, run.Guessed = date.placing(), date.Doubt > 0; run.mayLackPaths(s.tally.Now) {
 		s.tryPlanner(func() { s.planner.Restate(b.ID.Agent, b.ID.Incarnation) })
 	}
 	if s.Shelf.Starts == nil {
@@ -132,6 +137,26 @@ func (s *Shard) noteNumber(agent topo.AgentID, b *evidence.Batch) tally.Order {
 	return tally.Overtaking
 }
 
+// doubtPaths notes that some trace of a start was dropped, or may have been taken for older than it is.
+func (s *Shard) doubtPaths(who start) {
+	run := s.Shelf.Starts[who]
+	run.Mistaken = true
+	s.Shelf.Starts[who] = run
+}
+
+// noteDoubt asks such a start for its paths, once its clock is proved.
+func (s *Shard) noteDoubt(b *evidence.Batch, date dating) {
+	who := start{b.ID.Agent, b.ID.Incarnation}
+	switch run := s.Shelf.Starts[who]; {
+	case date.Doubt > 0 && len(b.Traces) > 0:
+		s.doubtPaths(who)
+	case run.Mistaken && !date.Unproved && s.planner.Incarnation(who.Agent) == who.Incarnation:
+		run.Mistaken = false
+		s.Shelf.Starts[who] = run
+		s.tryPlanner(func() { s.planner.Restate(who.Agent, who.Incarnation) })
+	}
+}
+
 // awaits reports whether a start's batches may have overtaken others that can still come. Numbers show that within
 // a start. The spool of an earlier one has no known end, and is awaited for as long as the agent is behind.
 func (s *Shard) awaits(agent topo.AgentID, run *Run) bool {
@@ -143,8 +168,13 @@ func (s *Shard) awaits(agent topo.AgentID, run *Run) bool {
 func (s *Shard) lacksBatches(id topo.FlowID) bool {
 	f := &s.topo.Flows[id]
 	run, known := s.Shelf.Starts[start{s.topo.Agents[f.Agent].Name, f.Incarnation}]
+	// A new start leads its flows only once it has taken orders.
+	newer := func(name topo.Name) bool {
+		other := s.Shelf.Starts[start{s.topo.Agents[f.Agent].Name, name.Incarnation}]
+		return other.Began > run.Began && s.awaits(f.Agent, &other)
+	}
 	return !known || s.awaits(f.Agent, &run) || s.tally.Now.Sub(run.Changed) <= lateAfter ||
-		len(s.topo.Former[id]) > 0 && s.tally.Now.Sub(run.Began) <= lateAfter
+		len(s.topo.Former[id]) > 0 && s.tally.Now.Sub(run.Began) <= lateAfter || slices.ContainsFunc(s.topo.Former[id], newer)
 }
 
 // noteMissing takes the agents whose batches are missing to be behind.

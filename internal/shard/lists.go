@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/gaissmai/bart"
 
 	"hopscope/internal/base/prefixes"
 	"hopscope/internal/model/listfile"
 	"hopscope/internal/model/plan"
+	"hopscope/internal/model/seam"
 )
 
 // Lists are what operators have told the cluster. They never change, so the hub and every
@@ -27,11 +29,16 @@ type Lists struct {
 	shared map[netip.Addr][]plan.Target
 	// fellows counts, for the heaviest of each, the others that lie apart from it.
 	fellows map[netip.Prefix]int
+	// shares gives each listed prefix's part of all traffic. Few need it, so it is made on demand.
+	shares func() map[netip.Prefix]float64
+	// groups has each listed address's place in Aliases.
+	groups map[netip.Addr]int
 }
 
 // WithTargets replaces the watched prefixes.
 func (l Lists) WithTargets(targets []plan.Target) *Lists {
 	l.Targets, l.prefixes = targets, new(bart.Lite)
+	l.shares = sync.OnceValue(func() map[netip.Prefix]float64 { return sharesOf(targets) })
 	for _, t := range targets {
 		l.prefixes.Insert(t.Prefix)
 	}
@@ -57,6 +64,25 @@ func (l Lists) WithTargets(targets []plan.Target) *Lists {
 	return &l
 }
 
+func sharesOf(targets []plan.Target) map[netip.Prefix]float64 {
+	shares, total := make(map[netip.Prefix]float64, len(targets)), 0.0
+	for _, t := range targets {
+		total += t.Weight
+	}
+	for i := 0; i < len(targets) && total > 0; i++ {
+		shares[targets[i].Prefix.Masked()] += targets[i].Weight / total
+	}
+	return shares
+}
+
+// Share returns the part of all traffic that the list gives to a prefix, or 1 if it gives none.
+func (l *Lists) Share(prefix netip.Prefix) float64 {
+	if l.shares == nil {
+		return 1
+	}
+	return cmp.Or(l.shares()[prefix.Masked()], 1)
+}
+
 // WithForbidden replaces the prefixes that are never probed.
 func (l Lists) WithForbidden(prefixes []netip.Prefix) *Lists {
 	l.Forbidden = prefixes
@@ -74,14 +100,33 @@ func (l Lists) WithNetworks(networks []listfile.Network) *Lists {
 
 // WithAliases replaces the groups of addresses that are known to be one router.
 func (l Lists) WithAliases(groups [][]netip.Addr) *Lists {
-	l.Aliases = groups
+	l.Aliases, l.groups = groups, map[netip.Addr]int{}
+	for i, group := range groups {
+		for _, addr := range group {
+			l.groups[addr] = i
+		}
+	}
 	return &l
+}
+
+// Router returns one address for all those that may be one router's. The map's routers lack the listed addresses that no trace shows.
+func (l *Lists) Router(addr netip.Addr, routers map[netip.Addr]seam.Router) netip.Addr {
+	group, listed := l.groups[addr]
+	if kin := routers[addr].Kin; kin.IsValid() || !listed {
+		return cmp.Or(kin, addr)
+	}
+	for _, other := range l.Aliases[group] {
+		if kin := routers[other].Kin; kin.IsValid() {
+			return kin
+		}
+	}
+	return l.Aliases[group][0]
 }
 
 // Joined adds the lists that other has.
 func (l Lists) Joined(other *Lists) *Lists {
 	if other.prefixes != nil {
-		l.Targets, l.prefixes, l.shared, l.fellows = other.Targets, other.prefixes, other.shared, other.fellows
+		l.Targets, l.prefixes, l.shared, l.fellows, l.shares = other.Targets, other.prefixes, other.shared, other.fellows, other.shares
 	}
 	if other.networks != nil {
 		l.Networks, l.networks = other.Networks, other.networks
@@ -90,7 +135,7 @@ func (l Lists) Joined(other *Lists) *Lists {
 		l.Forbidden = other.Forbidden
 	}
 	if other.Aliases != nil {
-		l.Aliases = other.Aliases
+		l.Aliases, l.groups = other.Aliases, other.groups
 	}
 	return &l
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
@@ -12,7 +11,7 @@ import (
 // traced by the far agent. So the near agent's shard holds that flow too, as a guest.
 
 // sendMirrors puts what a batch says of ways back into the next report.
-func (s *Shard) sendMirrors(b *evidence.Batch, refs *topo.Refs, offset time.Duration) {
+func (s *Shard) sendMirrors(b *evidence.Batch, refs *topo.Refs, date dating) {
 	if len(b.Traces)+len(b.Retired) == 0 {
 		return
 	}
@@ -25,7 +24,7 @@ func (s *Shard) sendMirrors(b *evidence.Batch, refs *topo.Refs, offset time.Dura
 				return
 			}
 			// The other shard cannot tell which start is the present one, so it hears only the leading name.
-			trace.Flow, trace.Time, trace.Hops = f.Ref, trace.Time.Add(offset), slices.Clone(trace.Hops)
+			trace.Flow, trace.Time, trace.Hops = f.Ref, date.of(trace.Time), slices.Clone(trace.Hops)
 			s.queueMirror(&Mirror{b.ID.Agent, s.topo.Sites[f.Site].Name, f.Incarnation, f.Tuple.Flow(), trace, retired})
 		}
 	}

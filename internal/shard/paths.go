@@ -9,6 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard/topo"
 )
@@ -69,6 +70,19 @@ func (s *Shard) isFlow(id topo.FlowID, f *verdict.FlowEvidence) bool {
 }
 
 func (s *Shard) selected(q api.Query) iter.Seq[topo.FlowID] {
+	return s.selectedAmong(q, s.allDests)
+}
+
+func (s *Shard) allDests() []topo.DestID {
+	dests := make([]topo.DestID, len(s.topo.Dests))
+	for i := range dests {
+		dests[i] = topo.DestID(i)
+	}
+	return dests
+}
+
+// selectedAmong seeks the query's prefix only among the given destinations.
+func (s *Shard) selectedAmong(q api.Query, dests func() []topo.DestID) iter.Seq[topo.FlowID] {
 	var sets []*roaring.Bitmap
 	if q.Site != "" && s.topo.FindSite(q.Site) == 0 {
 		return flowsIn(roaring.New())
@@ -88,7 +102,7 @@ func (s *Shard) selected(q api.Query) iter.Seq[topo.FlowID] {
 		sets = append(sets, s.flowsAt(q.Addr))
 	}
 	if sets == nil {
-		return s.flowsTo(q.Prefix)
+		return s.flowsTo(q.Prefix, dests)
 	}
 	return func(yield func(topo.FlowID) bool) {
 		for id := range flowsIn(roaring.FastAnd(sets...)) {
@@ -132,13 +146,32 @@ func (s *Shard) linksInto(addr netip.Addr) (links []topo.LinkID) {
 	return links
 }
 
-// flowsAcross takes near as any address of its router, as verdicts do.
+// linksAcross takes near as any address of its router, as verdicts do. That includes its own on the link, which no trace need show.
+func (s *Shard) linksAcross(near, far netip.Addr) []topo.LinkID {
+	router, into := s.lists.Router(near, s.Routers), s.linksInto(far)
+	links := slices.DeleteFunc(slices.Clone(into), func(id topo.LinkID) bool {
+		from := s.topo.Links[id].Near
+		return from == 0 || s.lists.Router(s.topo.Addr(from), s.Routers) != router
+	})
+	if len(links) == 0 && s.sharesSubnet(near, far) {
+		return into
+	}
+	return links
+}
+
+// sharesSubnet reports whether near is the other end of the link by which probes come to far.
+func (s *Shard) sharesSubnet(near, far netip.Addr) bool {
+	mates, answers := verdict.Mates(far), s.Routers[far].Answers
+	if answers == seam.ByLinkOut || answers == seam.ByOneAddress || !slices.Contains(mates, near) {
+		return false
+	}
+	return near == mates[0] || s.topo.FindAddr(mates[0]) == 0 && s.topo.FindAddr(verdict.Mates(near)[0]) == 0
+}
+
 func (s *Shard) flowsAcross(near, far netip.Addr) *roaring.Bitmap {
-	flows, router := roaring.New(), s.chart.Router(near)
-	for _, id := range s.linksInto(far) {
-		if from := s.topo.Links[id].Near; from != 0 && s.chart.Router(s.topo.Addr(from)) == router {
-			flows.Or(s.topo.Union(s.topo.LinkFlows(id)))
-		}
+	flows := roaring.New()
+	for _, id := range s.linksAcross(near, far) {
+		flows.Or(s.topo.Union(s.topo.LinkFlows(id)))
 	}
 	return flows
 }
@@ -150,13 +183,16 @@ func flowsIn(set *roaring.Bitmap) iter.Seq[topo.FlowID] {
 }
 
 // flowsTo yields every flow if the prefix is unset.
-func (s *Shard) flowsTo(prefix netip.Prefix) iter.Seq[topo.FlowID] {
+func (s *Shard) flowsTo(prefix netip.Prefix, dests func() []topo.DestID) iter.Seq[topo.FlowID] {
+	if !prefix.IsValid() {
+		dests = s.allDests
+	}
 	return func(yield func(topo.FlowID) bool) {
-		for dest := range s.topo.Dests {
+		for _, dest := range dests() {
 			if prefix.IsValid() && !s.lists.within(prefix, s.topo.Dests[dest].IP.Addr()) {
 				continue
 			}
-			for _, id := range s.topo.DestFlows(topo.DestID(dest)) {
+			for _, id := range s.topo.DestFlows(dest) {
 				if !yield(id) {
 					return
 				}

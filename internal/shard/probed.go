@@ -2,10 +2,7 @@ package shard
 
 import (
 	"iter"
-	"net/netip"
 	"time"
-
-	"github.com/RoaringBitmap/roaring/v2"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
@@ -15,13 +12,6 @@ import (
 
 // recentEnough ends the search for a newer probe.
 const recentEnough = 5 * time.Second
-
-// lastProbed returns, to within recentEnough, when a probe was last seen to cross the link, or 0.
-// With one end unset, it takes any link at the other. So it does with both the same.
-func (s *Shard) lastProbed(near, far netip.Addr, live bool) (at clock.Time, exact bool) {
-	witnesses, exact := s.witnesses(near, far)
-	return s.newestThrough(witnesses, live), exact
-}
 
 func (s *Shard) newestThrough(witnesses iter.Seq[topo.FlowID], live bool) clock.Time {
 	var newest tally.Second
@@ -55,20 +45,41 @@ func (s *Shard) lastThrough(id topo.FlowID, known tally.Second) tally.Second {
 	return known
 }
 
-// witnesses takes near for another address of its router only if no link is known to start at it:
-// two routers may pass for one because their links end at the same address.
-func (s *Shard) witnesses(near, far netip.Addr) (flows iter.Seq[topo.FlowID], isExact bool) {
-	if near == far {
-		return flowsIn(s.flowsThrough(near)), false
+// measurer returns the agent that measures a flow. A way back is measured by the agent that it leads to.
+func (s *Shard) measurer(f *topo.Flow) topo.AgentID {
+	if f.Mirror != 0 && (f.Guest || f.Reflects) {
+		f = &s.topo.Flows[f.Mirror]
 	}
-	var exact []*roaring.Bitmap
-	for _, id := range s.linksInto(far) {
-		if from := s.topo.Links[id].Near; from != 0 && s.topo.Addr(from) == near {
-			exact = append(exact, s.topo.Union(s.topo.LinkFlows(id)))
-		}
+	return f.Agent
+}
+
+// witness notes how far a flow vouches for the subject, and reports whether it has fresh replies. Where there are agents, a file cannot vouch.
+func (r *reading) witness(id topo.FlowID) bool {
+	f, probed, now := &r.topo.Flows[id], r.tally.Flows[id].Newest.Time(), r.tally.Now
+	if f.Recorded && r.planner.Fleet > 0 || !r.tally.Usable(id) || now.Sub(probed) > api.WatchedFor {
+		return false
 	}
-	if exact == nil {
-		return s.selected(api.Query{Near: near, Far: far}), false
+	agent, through := r.measurer(f), r.lastThrough(id, 0).Time()
+	if r.Through = max(r.Through, through); r.blind[agent] {
+		return false
 	}
-	return flowsIn(roaring.FastOr(exact...)), true
+	// A flow's last result stands for the present only while its agent would have reported a newer one.
+	heard := r.topo.Agents[agent].Newest
+	if f.Retired {
+		heard = min(heard, probed.Add(time.Second))
+	}
+	r.Heard = max(r.Heard, heard)
+	return now.Sub(heard) <= api.SilentAfter && now.Sub(through) <= api.WatchedFor
+}
+
+// awaited reports whether a flow should have fresh replies: it was probed lately, or its agent is there and has never got through.
+func (r *reading) awaited(id topo.FlowID) bool {
+	f, counts, now := &r.topo.Flows[id], &r.tally.Flows[id], r.tally.Now
+	if f.Recorded && r.planner.Fleet > 0 {
+		return false
+	}
+	if !counts.Answered {
+		return !f.Path.Reached && now.Sub(r.topo.Agents[f.Agent].Newest) <= api.WatchedFor || !r.tally.Usable(id) && now.Sub(counts.Newest.Time()) <= api.WatchedFor
+	}
+	return !f.Retired && now.Sub(counts.Newest.Time()) <= api.WatchedFor
 }

@@ -24,23 +24,31 @@ const (
 	// AboutLinks asks for the counts of Links: Links. AboutMap asks for all: Links and Dests.
 	AboutLinks
 	AboutMap
-	// AboutExposure asks which of Places the flows of Query run into: Exposure and Fresh.
-	AboutExposure
+	_ // Topics go between nodes by number.
 	// AboutUplinks reads Owners and fills Uplinks, and AboutReplies fills Answered.
 	AboutUplinks
 	AboutReplies
-	// AboutProbed asks when a probe last crossed from Query.Near to Query.Far: Probed, and Found if just that link is known.
-	AboutProbed
-	// AboutEachProbed asks that of each of Links: Each.
-	AboutEachProbed
-	// AboutCrossing asks for the flows that meet Places, or if Back is set their links' other direction: Ends, Sites and Branches.
-	// AboutBeside asks for those that pass both ends of one of Branches: Ends and Sites. AboutBehind asks for those that end at Lasts: Ends.
-	// All three read Since.
+	_
+	_
+	// AboutCrossing asks for the flows that meet Places, or if Back is set their links' other direction: Ends, Sites and Vicinity.
+	// It leaves out those that are bound to an egress, and sets Found if there are any.
+	// AboutBeside asks for those that a hash could send across the fault of Vicinity: Ends and Sites.
+	// AboutBehind asks where the flows end that go to Dests, into Prefixes, or to any host behind Lasts: Goals. All three read Since.
 	AboutCrossing
 	AboutBeside
 	AboutBehind
-	// AboutAgents fills Agents.
+	// AboutAgents fills Agents, without the flows to Places.
 	AboutAgents
+	// AboutDetours asks how Sites can reach Dests and Lasts, and which ways lead across Places: WaysOut, Detours and Vicinity.
+	AboutDetours
+	// AboutEgresses fills Astray.
+	AboutEgresses
+	// AboutParts asks what the flows across Links have lost lately, and after Since: Parts.
+	AboutParts
+	// AboutExposures asks how Subjects fare, and which of Places they run into. It reads Owners and Blind: Exposures.
+	AboutExposures
+	// AboutAnswering asks which of Prefixes have ever answered: Answering.
+	AboutAnswering
 )
 
 // Question is one step of a look-up. Every shard is asked it.
@@ -50,16 +58,23 @@ type Question struct {
 	Flows  []verdict.FlowEvidence
 	Links  []verdict.Link
 	Places []verdict.Place
-	// Live leaves out imported flows when it asks of probes.
-	Live bool
+	// IntoSilence asks instead for the flows that go into silence where the places do.
+	IntoSilence bool
+	Subjects    []api.Subject
+	// Blind names, in order, the agents that vouch for nothing.
+	Blind []string
 	// Owners has the networks of the addresses that the operator's list gives to another.
 	Owners map[netip.Addr]uint32
 
 	Back     bool
-	Branches []Branch
-	Lasts    []topo.IP
+	Vicinity *Vicinity
+	Lasts    []Node
 	// Since is when a fault began.
 	Since clock.Time
+
+	Prefixes []netip.Prefix
+	Sites    []string
+	Dests    []topo.IP
 }
 
 // Finding is one shard's part of the answer, as of its last cut.
@@ -73,23 +88,22 @@ type Finding struct {
 	// Links have no owners and no Watch. Their RoundTripLoss is in probes a second, so that shards add up.
 	Links []api.MapLink
 	// Dests has a hash of each destination, whose lowest bit is set if it has answered.
-	Dests    []uint64
-	Exposure api.Exposure
-	Uplinks  []api.Uplink
-	Answered []netip.Addr
-	Probed   clock.Time
-	Each     []Crossing
-	// Fresh has the destinations of the flows that Exposure.Heard is about, some more than once.
-	Fresh    []topo.IP
-	Ends     []Ends
-	Branches []Branch
-	Agents   []api.AgentLoss
-}
+	Dests     []uint64
+	Exposures []Exposed
+	Answering []netip.Prefix
+	Uplinks   []api.Uplink
+	Answered  []netip.Addr
+	Ends      []Ends
+	Vicinity  *Vicinity
+	// Joined and Left are when a route last moved onto the links that AboutCrossing asks about, and off them.
+	Joined, Left clock.Time
+	Agents       []api.AgentLoss
 
-// Crossing is when a probe last crossed a link. It is Exact if just that link is known.
-type Crossing struct {
-	At    clock.Time
-	Exact bool
+	Goals   []Goal
+	Parts   map[uint64]Part
+	WaysOut []WayOut
+	Detours []Detour
+	Astray  []api.StrayEgress
 }
 
 // Answer reads the shard, and changes nothing that it will report.
@@ -109,27 +123,28 @@ func (s *Shard) Answer(q *Question) *Finding {
 		f.Links = s.linksAmong(q.Links)
 	case AboutMap:
 		s.survey(f)
-	case AboutExposure:
-		s.exposure(f, q.Query, q.Places)
+	case AboutExposures:
+		f.Exposures = s.exposures(q)
+	case AboutAnswering:
+		f.Answering = s.answering(q.Prefixes)
 	case AboutCrossing:
-		s.crossing(f, q.Places, q.Back, q.Since)
+		s.crossing(f, q)
 	case AboutBeside:
-		s.beside(f, q.Branches, q.Since)
+		s.beside(f, q)
 	case AboutBehind:
-		s.endingAt(f, q.Lasts, q.Since)
+		f.Goals = s.goalsOf(q)
+	case AboutParts:
+		f.Parts = s.parts(q)
+	case AboutDetours:
+		s.detours(f, q)
+	case AboutEgresses:
+		f.Astray = s.astray()
 	case AboutAgents:
-		f.Agents = s.agentLoss()
+		f.Agents = s.agentLoss(q.Places)
 	case AboutUplinks:
 		f.Uplinks = s.uplinks(q.Owners)
 	case AboutReplies:
 		f.Answered = s.answered()
-	case AboutProbed:
-		f.Probed, f.Found = s.lastProbed(q.Query.Near, q.Query.Far, q.Live)
-	case AboutEachProbed:
-		f.Each = make([]Crossing, len(q.Links))
-		for i, l := range q.Links {
-			f.Each[i].At, f.Each[i].Exact = s.lastProbed(l.Near, l.Far, q.Live)
-		}
 	}
 	return f
 }

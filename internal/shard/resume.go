@@ -7,5 +7,6 @@ func (s *Shard) Resume() {
 	clear(s.Routers)
 	s.desk.CatchUp()
 	s.desk.Resume()
+	s.rollup.Resume()
 	s.tryPlanner(s.planner.Resume)
 }

@@ -23,6 +23,7 @@ import (
 	"hopscope/internal/shard/panel"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/planner/chart"
+	"hopscope/internal/shard/rollup"
 	"hopscope/internal/shard/tally"
 	"hopscope/internal/shard/topo"
 )
@@ -40,6 +41,8 @@ const viewedPerSecond = 8000
 type Config struct {
 	// Index is which shard it is, from 0 to Count-1.
 	Index int
+	// Series has it sum results over time, for CutSeries.
+	Series bool
 }
 
 // Shard is the state machine.
@@ -52,6 +55,7 @@ type Shard struct {
 	planner *planner.Planner
 	chart   *chart.Chart
 	desk    *panel.Desk
+	rollup  *rollup.Rollup
 
 	// crash waits for the next report.
 	crash string
@@ -70,6 +74,7 @@ type own struct {
 	Results uint64
 	Waiting []Orphan
 	Sums    []Orphan
+	Strays  []Stray
 	Shelf   Shelf
 	Routers map[netip.Addr]seam.Router
 	// Mirrors wait for the next report.
@@ -81,6 +86,9 @@ type own struct {
 	Salvaged []clock.Time
 	// Granted is set if a directive has renewed the agents' orders since the last cut.
 	Granted bool
+	// Obeyed is the cut that the last directive answered.
+	Obeyed  clock.Time
+	Standby Standby
 }
 
 // New returns a shard that has seen nothing.
@@ -94,6 +102,7 @@ func (s *Shard) SetLists(lists *Lists) {
 		s.planner.SetForbidden(lists.Forbidden)
 	}
 	s.lists = lists
+	s.rollup.Rename(lists)
 }
 
 // Plan returns the parts of the agent's plan that differ from those it has.
@@ -117,10 +126,10 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	overdue = append(overdue, s.markUnsure()...)
 	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)
 
-	r := &Report{Now: s.tally.Now, Results: s.Results, Probes: s.tally.Probes, Unplaced: s.tally.Unplaced, Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}
+	r := &Report{Now: s.tally.Now, Results: s.Results, Probes: s.tally.Probes, Unplaced: s.tally.CountUnplaced(), Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}
 	r.Report, s.Mirrors, s.mirrored = s.desk.Report(), nil, nil
 	r.Flows, r.Policed, r.Errands, s.desk.Errands = s.desk.Rates.Flows, s.desk.Counted, s.desk.Errands, nil
-	r.Idle = s.desk.Rates.Idle
+	r.Idle, r.Obeyed = s.desk.Rates.Idle, s.Obeyed
 	for _, site := range s.topo.Sites[1:] {
 		if site.Name != "" && s.owns(site.Name) {
 			r.Sites = append(r.Sites, site)
@@ -175,12 +184,13 @@ func (s *Shard) Obey(d *Directive) {
 	for _, errand := range mail.Errands {
 		s.desk.Run(errand)
 	}
+	s.tryPlanner(func() { s.reviewStandby(d.Faults) })
 	s.grant()
-	s.Granted = true
+	s.Granted, s.Obeyed = true, d.Cut
 }
 
 func (s *Shard) grant() {
-	s.tryPlanner(func() { s.planner.Grant(s.chart, s.desk.Requests(), s.desk.Granted) })
+	s.tryPlanner(func() { s.planner.Grant(s.chart, append(s.desk.Requests(), s.standbyRequest()), s.desk.Granted) })
 }
 
 func (s *Shard) owns(site string) bool { return Of(site) == s.config.Index }
@@ -203,7 +213,9 @@ func (s *Shard) forget(prune bool) {
 		gone := s.topo.Prune()
 		s.topo.PruneSites(s.tally.Now.Add(-keepSite))
 		topo.Clear(s.tally.Links, gone.Links)
-		s.chart.Forget(gone)
+		if s.chart.Forget(gone); len(gone.Addrs) > 0 {
+			s.rollup.Rename(s.lists)
+		}
 		s.tidyShelf()
 		s.Traced = s.chart.Tests.Review(s.tally.Now) || s.Traced
 	}

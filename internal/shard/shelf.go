@@ -34,6 +34,7 @@ type Shelf struct {
 	Behind map[string]clock.Time
 	Flows  map[FlowName]Shelved
 	Starts map[start]Run
+	Filed  map[FiledName]Filed
 }
 
 // FlowName is how batches name a flow.
@@ -51,8 +52,12 @@ type Shelved struct {
 	// Hops packs an address, or none, for each TTL.
 	Hops      []byte
 	Scattered uint64
-	// Earlier has the paths that it took before Traced.
-	Earlier []ShelvedPath
+	Restless  bool
+	// Earlier has the paths that it took before Told. Those before Forgotten, if that is set, are no longer known.
+	Earlier         []ShelvedPath
+	Told, Forgotten clock.Time
+	// Unanswered counts its probes, if none was answered.
+	Unanswered uint64
 	// Since, Delay and Echoes are what was normal on its path. Learnt anew, that would hold a delay that went on meanwhile.
 	Since  clock.Time
 	Delay  tally.Delay
@@ -66,7 +71,7 @@ type ShelvedPath struct {
 }
 
 func (s *Shelf) clone() Shelf {
-	return Shelf{maps.Clone(s.Behind), maps.Clone(s.Flows), maps.Clone(s.Starts)}
+	return Shelf{maps.Clone(s.Behind), maps.Clone(s.Flows), maps.Clone(s.Starts), maps.Clone(s.Filed)}
 }
 
 func (s *Shard) silent(agent topo.AgentID) bool {
@@ -76,6 +81,12 @@ func (s *Shard) silent(agent topo.AgentID) bool {
 // behind reports that the agent may have a backlog.
 func (s *Shard) behind(agent topo.AgentID) bool {
 	return s.Shelf.Behind[s.topo.Agents[agent].Name] != 0
+}
+
+// awaited reports that old evidence of a flow may yet come. Files may be imported in any order, but analyze sorts them.
+func (s *Shard) awaited(id topo.FlowID) bool {
+	f := &s.topo.Flows[id]
+	return f.Recorded && !s.tally.KeepRecorded || s.behind(f.Agent)
 }
 
 func (s *Shard) setBehind(agent string) {
@@ -98,23 +109,21 @@ func (s *Shard) noteLateness(agent topo.AgentID, b *evidence.Batch, offset time.
 func (s *Shard) shelve(id topo.FlowID) {
 	f := &s.topo.Flows[id]
 	agent, names := s.topo.Agents[f.Agent].Name, s.topo.Names(id)
-	if f.Guest || f.Loose || f.Recorded || f.Traced == 0 || len(s.Shelf.Flows)+len(names) > maxShelved {
+	switch {
+	case f.Guest || f.Loose || f.Traced == 0:
 		return
-	}
-	if s.silent(f.Agent) {
+	case f.Recorded:
+		s.file(id)
+		return
+	case len(s.Shelf.Flows)+len(names) > maxShelved:
+		return
+	case s.silent(f.Agent):
 		s.setBehind(agent)
-	} else if s.Shelf.Behind[agent] == 0 {
+	case s.Shelf.Behind[agent] == 0:
 		return
 	}
-	kept := Shelved{
-		Tuple: f.Tuple, Answered: s.tally.Flows[id].Answered, Reached: f.Path.Reached,
-		Traced: f.Traced, At: s.tally.Now, Scattered: f.Path.Scattered,
-		Since: f.Since, Delay: s.tally.Flows[id].Delay, Echoes: f.Path.Echoes(),
-	}
-	for _, addr := range s.topo.Hops(&f.Path) {
-		kept.Hops = fields.AppendAddr(kept.Hops, addr)
-	}
-	kept.Earlier = s.earlierPaths(id)
+	kept := s.pack(id)
+	kept.Earlier, kept.Forgotten = s.earlierPaths(id)
 	if s.Shelf.Flows == nil {
 		s.Shelf.Flows = map[FlowName]Shelved{}
 	}
@@ -123,6 +132,19 @@ func (s *Shard) shelve(id topo.FlowID) {
 		s.Shelf.Flows[FlowName{agent, name.Incarnation, name.Ref}] = kept
 	}
 	s.shelved = nil
+}
+
+func (s *Shard) pack(id topo.FlowID) Shelved {
+	f := &s.topo.Flows[id]
+	kept := Shelved{
+		Tuple: f.Tuple, Answered: s.tally.Flows[id].Answered, Unanswered: s.tally.Unanswered(id), Reached: f.Path.Reached,
+		Traced: f.Traced, Told: f.LastStated(), At: s.tally.Now, Scattered: f.Path.Scattered, Restless: f.Path.Restless,
+		Since: f.PathFrom(), Delay: s.tally.Flows[id].Delay, Echoes: f.Path.Echoes(),
+	}
+	for _, addr := range s.topo.Hops(&f.Path) {
+		kept.Hops = fields.AppendAddr(kept.Hops, addr)
+	}
+	return kept
 }
 
 // owned is a flow's lasting name.
@@ -147,13 +169,9 @@ func (s *Shard) shelvedAs(flow owned) []FlowName {
 	return names
 }
 
-func (s *Shard) earlierPaths(id topo.FlowID) (paths []ShelvedPath) {
-	f, past := &s.topo.Flows[id], s.tally.Pasts[id]
-	if len(past.Stints) == 0 {
-		return nil
-	}
-	last := tally.Stint{From: past.Until, Links: f.Path.Links()}
-	for _, stint := range append(slices.Clip(past.Stints[max(0, len(past.Stints)-maxEarlier):]), last) {
+func (s *Shard) earlierPaths(id topo.FlowID) (paths []ShelvedPath, forgotten clock.Time) {
+	stints, forgotten := s.tally.LastStints(id, maxEarlier)
+	for _, stint := range stints {
 		path := ShelvedPath{From: stint.From}
 		for _, l := range stint.Links {
 			for range s.topo.Links[l].Hidden {
@@ -161,11 +179,11 @@ func (s *Shard) earlierPaths(id topo.FlowID) (paths []ShelvedPath) {
 			}
 			path.Hops = fields.AppendAddr(path.Hops, s.topo.Addr(s.topo.Links[l].Far))
 		}
-		if path.From < f.Traced {
+		if path.From < s.topo.Flows[id].LastStated() {
 			paths = append(paths, path)
 		}
 	}
-	return paths
+	return paths, forgotten
 }
 
 // unshelve puts back the flows that a batch names, or defines again.
@@ -202,15 +220,27 @@ func (s *Shard) putBack(agent topo.AgentID, name FlowName) {
 	}
 	delete(s.Shelf.Flows, name)
 	id := s.topo.Recall(agent, topo.Name{Incarnation: name.Incarnation, Ref: name.Ref, Retired: kept.Retired}, kept.Tuple)
-	if id == 0 {
-		return
+	if id != 0 {
+		s.unpack(id, &kept)
 	}
+}
+
+func (s *Shard) unpack(id topo.FlowID, kept *Shelved) {
 	s.tally.Grow()
 	s.tally.Flows[id].Answered, s.tally.Flows[id].Delay = kept.Answered, kept.Delay
-	trace := kept.trace()
+	if s.tally.RecallUnanswered(id, kept.Unanswered); kept.Forgotten != 0 {
+		s.tally.ForgetBefore(id, kept.Forgotten)
+	}
+	trace, origin := kept.trace(), topo.Origin(0)
+	if kept.Restless {
+		origin = topo.Restless
+	}
 	// The first trace dates the path.
-	s.tally.AddTrace(id, trace, kept.Since)
-	s.tally.AddTrace(id, trace, kept.Traced)
+	s.tally.AddTraceOf(id, trace, kept.Since, origin)
+	s.tally.AddTraceOf(id, trace, max(kept.Since, kept.Traced), origin)
+	if kept.Told > max(kept.Since, kept.Traced) {
+		s.tally.AddTraceOf(id, trace, kept.Told, origin|topo.Presumed)
+	}
 	// As older traces, these move nothing.
 	for _, path := range kept.Earlier {
 		s.tally.AddTrace(id, &evidence.Trace{Hops: unpackHops(path.Hops, 0)}, path.From)
@@ -247,6 +277,7 @@ func (f *Shelved) trace() *evidence.Trace {
 // tidyShelf drops what is old, and all that is kept for agents that have caught up.
 func (s *Shard) tidyShelf() {
 	s.tidyStarts()
+	maps.DeleteFunc(s.Shelf.Filed, func(_ FiledName, f Filed) bool { return s.tally.Now.Sub(f.At) > keepShelved })
 	s.shelved = nil
 	maps.DeleteFunc(s.Shelf.Behind, func(agent string, at clock.Time) bool {
 		since := s.tally.Now.Sub(at)

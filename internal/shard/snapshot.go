@@ -12,12 +12,13 @@ import (
 	"hopscope/internal/shard/panel"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/planner/chart"
+	"hopscope/internal/shard/rollup"
 	"hopscope/internal/shard/tally"
 	"hopscope/internal/shard/topo"
 )
 
 // snapshotVersion changes whenever a saved field does. Earlier ones only lack fields.
-const snapshotVersion = 3
+const snapshotVersion = 4
 
 // Snapshot is a copy of a shard's state. It can be written once, while the shard goes on.
 type Snapshot struct {
@@ -33,6 +34,7 @@ type Saved struct {
 	Planner planner.State
 	Chart   chart.State
 	Desk    panel.State
+	Rollup  rollup.State
 
 	space *flat.Space
 }
@@ -47,13 +49,22 @@ func (s *Saved) tables() []flat.Part {
 	}
 }
 
+// sums come last, from version 4 on.
+func (s *Saved) sums() (parts []flat.Part) {
+	for i := range s.Rollup.Sums {
+		parts = append(parts, flat.TableAt(&s.Rollup.Sums[i]))
+	}
+	return append(parts, flat.TableAt(&s.Rollup.Rows))
+}
+
 // agents are cloned first.
 func (s *Saved) agents() flat.Part { return flat.ListAt(&s.Planner.Agents, 16) }
 
 // Snapshot copies the state.
 func (s *Shard) Snapshot() *Snapshot {
-	snapshot := &Snapshot{saved: Saved{Own: s.own, Topo: s.topo.State, Tally: s.tally.Saved(), Planner: s.planner.State, Chart: s.chart.State, Desk: s.desk.State}}
+	snapshot := &Snapshot{saved: Saved{Own: s.own, Topo: s.topo.State, Tally: s.tally.Saved(), Planner: s.planner.State, Chart: s.chart.State, Desk: s.desk.State, Rollup: s.rollup.State}}
 	c := &snapshot.saved
+	c.Own.Standby = s.Standby.clone()
 	for _, t := range c.tables() {
 		snapshot.parts = append(snapshot.parts, t.Take(1))
 	}
@@ -61,8 +72,10 @@ func (s *Shard) Snapshot() *Snapshot {
 	c.Topo.Flows, snapshot.parts = nil, append(snapshot.parts, s.topo.FreezeFlows().Write)
 	c.Topo, c.Tally, c.Planner, c.Chart, c.Desk = c.Topo.Clone(), c.Tally.Clone(), c.Planner.Clone(), c.Chart.Clone(), c.Desk.Clone()
 	c.Own.Waiting, c.Own.Routers, c.Own.Mirrors = slices.Clone(s.Waiting), cloneRouters(s.Routers), slices.Clone(s.Mirrors)
-	c.Own.Shelf, c.Own.Sums = s.Shelf.clone(), slices.Clone(s.Sums)
-	snapshot.parts = append(snapshot.parts, c.agents().Take(1))
+	c.Own.Shelf, c.Own.Sums, c.Own.Strays = s.Shelf.clone(), slices.Clone(s.Sums), slices.Clone(s.Strays)
+	for _, part := range append([]flat.Part{c.agents()}, c.sums()...) {
+		snapshot.parts = append(snapshot.parts, part.Take(1))
+	}
 	runtime.KeepAlive(s) // Its tables go with it.
 	return snapshot
 }
@@ -78,8 +91,12 @@ func Read(r io.Reader) (*Saved, error) {
 	if err == nil && (version < 1 || version > snapshotVersion) {
 		err = fmt.Errorf("it has version %d, but this build reads versions 1 to %d", version, snapshotVersion)
 	}
+	parts := append(s.tables(), flat.TableAt(&s.Topo.Flows), s.agents())
+	if version >= 4 {
+		parts = append(parts, s.sums()...)
+	}
 	if err == nil {
-		err = flat.Load(dec, s, append(s.tables(), flat.TableAt(&s.Topo.Flows), s.agents()), space)
+		err = flat.Load(dec, s, parts, space)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read shard snapshot: %w", err)
@@ -101,7 +118,10 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 	prefix := func(dest netip.Addr) netip.Prefix { return shard.lists.Prefix(dest) }
 	listed := func(dest netip.Addr) bool { return shard.lists.listed(dest) }
 	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix, Listed: listed, Routers: shard.Routers}, s.Desk)
-	shard.planner.Steady, shard.tally.Leaving, shard.tally.Awaited = shard.desk.Steady, shard.shelve, shard.behind
+	shard.planner.Steady, shard.tally.Leaving, shard.tally.Awaited = shard.desk.Steady, shard.shelve, shard.awaited
 	shard.tally.Lacks = shard.lacksBatches
+	if shard.rollup = rollup.New(m, shard.tally, s.Rollup, lists); config.Series {
+		shard.tally.Recorder = shard.rollup
+	}
 	return shard
 }

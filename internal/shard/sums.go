@@ -18,15 +18,15 @@ const (
 )
 
 type sumKey struct {
-	agent       topo.AgentID
-	ref         evidence.Ref
-	incarnation uint64
-	span        clock.Time
-	oneWay      bool
+	agent            topo.AgentID
+	ref              evidence.Ref
+	incarnation      uint64
+	span             clock.Time
+	oneWay, unproved bool
 }
 
 func (o *Orphan) sumKey() sumKey {
-	return sumKey{o.Agent, o.Probes.Flow, o.Incarnation, o.Probes.Time / sumSpan, o.Probes.OneWay}
+	return sumKey{o.Agent, o.Probes.Flow, o.Incarnation, o.Probes.Time / sumSpan, o.Probes.OneWay, o.Unproved}
 }
 
 // sum takes a result that has no room to wait whole.
@@ -54,7 +54,7 @@ func (s *Shard) sum(r *Orphan) {
 	o, replies := &s.Sums[i], min(uint32(len(p.RTTs)), p.Sent)
 	first := min(o.Probes.Time.Add(-o.Span), p.Time)
 	o.Probes.Time = max(o.Probes.Time, p.Time)
-	o.Span = o.Probes.Time.Sub(first)
+	o.Span, o.Doubt = o.Probes.Time.Sub(first), max(o.Doubt, r.Doubt)
 	o.Probes.Sent += p.Sent
 	o.Probes.Arrived += max(replies, min(p.Arrived, p.Sent))
 	o.Replies += replies

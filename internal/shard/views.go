@@ -17,7 +17,7 @@ func (s *Shard) survey(f *Finding) {
 	counts, unlisted := s.tally.CountLinks(), s.unlisted()
 	f.Links = make([]api.MapLink, 0, len(s.topo.Links))
 	for id := range topo.LinkID(len(s.topo.Links)) {
-		if s.topo.Links[id].Near != 0 && (counts[id].Sent > 0 || len(s.topo.LinkFlows(id)) > 0) {
+		if s.topo.Links[id].Near != 0 && (counts[id].Sent > 0 || s.topo.Links[id].Left != 0 || len(s.topo.LinkFlows(id)) > 0) {
 			f.Links = append(f.Links, s.linkView(id, &counts[id], unlisted[id]))
 		}
 	}

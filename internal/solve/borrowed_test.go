@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"testing"
+	"time"
 
 	"hopscope/internal/model/seam"
 )
@@ -74,7 +75,17 @@ func TestAnOnsetShowsNoFaultBesideHeavyLossThatWasSetAside(t *testing.T) {
 			v.renewChart()
 			v.fit()
 			v.eliminate()
-			if got := v.sinceOnset(mostContrast, nil, 0) > 0; got != want {
+			// The link has long carried all of its load, and the flows were well.
+			v.Suspect, v.gauges, v.tested = place{Kind: arrival, Far: hopAddr('m')}, new(gauges), v.panel
+			v.gauges.link()
+			v.gauges.set(v.atlas, 0, &seam.Rate{Step: seam.Step{Near: hopAddr('a'), Far: hopAddr('m')}, PerSecond: 500})
+			v.gauges.byPlace[v.Suspect].Carried = 500
+			v.Onset = v.Onset.Add(time.Minute)
+			for _, w := range v.tested {
+				w.Past = []bygone{{Count: count{N: 50}}}
+			}
+			weighed, _ := v.response()
+			if got := weighed.borne > 0; got != want || weighed.unsettled == want {
 				t.Errorf("seed %d: beside a loss of %v the onset counts: %v, want %v", seed, beside, got, want)
 			}
 		}

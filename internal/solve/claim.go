@@ -28,10 +28,14 @@ type claim struct {
 	awaited []place
 	// unfilled is set if its links cannot be listed yet: one of its hops is a guess, or a parallel link is in doubt.
 	unfilled bool
+	// mixed is set if it is unfilled until all the flows at one of its addresses are shown to suffer.
+	mixed bool
 	// askHoles is set if a hop that has ignored its flow may yet answer.
 	askHoles bool
 	// partial is set if its rival also stands for links from other routers, which it does not list.
 	partial bool
+	// strangers counts the rival's suffering flows that show neither of that link's routers. Only a guess makes them one link's.
+	strangers int
 }
 
 // bounds says where a claim starts and ends on a flow that suffers.
@@ -51,7 +55,7 @@ const (
 
 // allowed is the chance that a claim may leave to the rivals outside it.
 func (v *view) allowed() float64 {
-	waited := v.now.Sub(max(v.Aimed, v.Finding.At)).Seconds() / v.stretched(2*v.Patience).Seconds()
+	waited := v.inForce(max(v.Aimed, v.Finding.At)).Seconds() / v.stretched(2*v.Patience).Seconds()
 	if v.p > 0.9 && isEven(v.cell) && (v.Symptom == delay || v.Finding.placed()) {
 		// Where every probe suffers, luck plays no part and all the evidence is in within seconds.
 		return math.Exp((v.Ease+0.5)*min(1, 3*waited) - v.Sure)
@@ -243,7 +247,7 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 	own := best.on[slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w })]
 	at, spans := own.ttl, 0
 	// No one link out of a router explains the harm on its others.
-	if c.Scope = scopeOf(c.Links); best.Kind == router && (best.chance >= surelyRouter || c.along.from == at-1) {
+	if c.Scope = scopeOf(c.Links); best.Kind == router && (best.chance >= surelyRouter || c.along.stretch == own.within) {
 		v.addRouter(c, best)
 	}
 	for _, r := range rivals {
@@ -254,7 +258,9 @@ func (v *view) spell(c *claim, rivals []*rival, best *rival) {
 	for _, x := range best.sufferers() {
 		// Such a rival's other flows may cross the claim the other way, or not at all.
 		if best.Kind >= fan && c.Scope != verdict.ScopeRouter && (x.path[x.ttl-1].Kin != w.path[at-1].Kin || x.path[x.ttl].Kin != w.path[at].Kin) {
-			c.partial = c.partial || x.path[x.ttl-1].Kin != w.path[at-1].Kin
+			near, far := &x.path[x.ttl-1], &x.path[x.ttl]
+			c.partial = c.partial || near.Kin != w.path[at-1].Kin
+			c.strangers += int(oneIf(!near.hole() && !far.hole() && near.Kin != w.path[at-1].Kin && far.ID != w.path[at].ID))
 			continue
 		}
 		// An address that flows come to from both sides is a whole router's.
@@ -338,6 +344,18 @@ func (v *view) gainsOver(l verdict.Link) (sum gains) {
 // isClear reports whether a link's own flows come back.
 func (v *view) isClear(l verdict.Link) bool { return v.gainsOver(l)[v.cell] <= -v.Sure }
 
+// gainsAsTraced is gainsOver for the flows that show the link's very addresses. It trusts no joining of those.
+func (v *view) gainsAsTraced(l verdict.Link) gains {
+	return total(keep(slices.Concat(v.panel, v.others), func(w *witness) bool {
+		for _, s := range w.Flow.Steps() {
+			if s.Near == l.Near && s.Far == l.Far {
+				return true
+			}
+		}
+		return false
+	}))
+}
+
 // addLink adds one step. A hole in it may be a router that is only short of replies, which other traces then show.
 func (v *view) addLink(c *claim, b bounds) {
 	link := b.link()
@@ -345,13 +363,17 @@ func (v *view) addLink(c *claim, b bounds) {
 	var between []netip.Addr
 	for _, way := range v.waysThrough(b) {
 		for i, l := range way {
-			// Most flows across one link of a way may leave it there, so they clear no other.
-			if v.isClear(l) {
+			// Most flows across one link of a way may leave it there, so they clear no other. Nor do a lookalike's outvote its own.
+			if own := v.gainsAsTraced(l)[v.cell]; v.isClear(l) && (own <= -v.Sure || own <= 0 && !slices.ContainsFunc(way, func(o verdict.Link) bool { return !v.isClear(o) })) {
 				continue
 			}
 			// What no trace shows may not be there, and cannot be left out either.
 			l, traced := v.asTraced(l)
 			c.unfilled = c.unfilled || !traced
+			// The way goes on from another address, which may be another router's unless its flows suffer too.
+			if i+1 < len(way) && l.Far != way[i+1].Near && v.Live && v.gainsAsTraced(way[i+1])[v.cell] < 0 && !slices.Contains(v.after(l.Far, uint8(way[i+1].HiddenHops)), way[i+1].Far) {
+				c.unfilled, c.askHoles = true, true
+			}
 			c.list(v.atlas, l)
 			if hidden := v.router(way[max(1, i)].Near).Kin; !slices.Contains(between, hidden) {
 				between, c.beside = append(between, hidden), append(c.beside, place{Kind: span, Near: v.router(l.Near).ID, Far: l.Far})
@@ -360,13 +382,8 @@ func (v *view) addLink(c *claim, b bounds) {
 	}
 	// A fault that spares some flows may lie on a way that no trace has shown yet.
 	c.unfilled = c.unfilled || len(between) > 0 && !isEven(v.cell) && v.Live || v.mayHideRouters(link)
-	if len(between) == 0 && v.Live && v.interlocks(link) {
+	if v.hidesLastRouter(b) || v.answersWithin(b) || len(between) == 0 && v.Live && (v.interlocks(link) || !v.waited(3*v.Patience) && v.shownOtherWay(link)) {
 		c.unfilled, c.askHoles = true, true
-	}
-	// An address stands for one link in, as a rule, so a router that other traces show right before it is what the last hole hides.
-	if far := &b.path[b.to]; link.HiddenHops > 0 && len(between) == 0 && far.oneLink() && b.to <= len(b.Flow.Hops) {
-		// If it stays a hole however often it is asked, the address stands for the whole router.
-		c.unfilled = c.unfilled || v.oftenShown(far.addr) && (!v.Live || !v.waited(2*v.Patience) || v.Asked == 0)
 	}
 	for ttl := b.from; ttl <= b.to; ttl++ {
 		c.unfilled = c.unfilled || v.guessed(b.witness, ttl)
@@ -423,26 +440,32 @@ func (v *view) latelyWell(ends []bounds) bool {
 // narrow cuts a named segment down as its own routers' replies come in. What lies outside it was removed before.
 func (v *view) narrow(all []*rival) {
 	f := &v.Finding
-	w := v.byID[f.Along]
-	if !f.narrowing(v.now) || w == nil || !w.crosses || w.Flow.Since > f.At || f.To >= len(w.path) {
+	if f.narrowing(v.now) && v.outgrewProof() {
+		return
+	}
+	v.dropWellParallels()
+	// Its own flow is gone once traffic has been steered away.
+	along := v.along()
+	w := along.witness
+	if !f.narrowing(v.now) || w == nil {
 		return
 	}
 	if v.why == onWayBack || v.why == noDirection && !f.TwoWay {
 		return
 	}
-	elsewhere := keep(v.panel, func(o *witness) bool { return o.meet(w.path[f.From].Kin) < 0 })
+	elsewhere := keep(v.panel, func(o *witness) bool { return o.meet(w.path[along.from].Kin) < 0 })
 	if v.Aimed > f.At && (v.Suspect.Kind >= router || 4*len(elsewhere) > len(v.panel)) {
 		return // The panel now has flows whose harm was never shown to lie on their way out.
 	}
 	chances, inside := chancesAlong(all, []crossing{{witness: w}})[w], 0.0
 	for i := range chances {
-		if i < 2*f.From || i > 2*f.To {
+		if i < 2*along.from || i > 2*along.to {
 			chances[i] = 0
 		}
 		inside += chances[i]
 	}
 	for _, best := range all {
-		i := slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w && x.ttl > f.From && x.ttl <= f.To })
+		i := slices.IndexFunc(best.on, func(x crossing) bool { return x.witness == w && x.ttl > along.from && x.ttl <= along.to })
 		if i < 0 || best.against > 0 || inside < surelyInside || best.isEnd() {
 			continue
 		}
@@ -450,7 +473,7 @@ func (v *view) narrow(all []*rival) {
 		c.along, c.doubt = best.on[i].enclose(chances, inside, v.allowed())
 		v.spell(&c, all, best)
 		near, far := v.bracket(c.ends)
-		if v.mayNotNarrow(&c, near) {
+		if v.mayNotNarrow(&c, along.stretch, near) {
 			return
 		}
 		if f.TwoWay {
@@ -461,16 +484,15 @@ func (v *view) narrow(all []*rival) {
 			c.mirror()
 		}
 		if len(c.Links) < len(f.Links) {
-			f.Place, f.Holds, f.From, f.To = c.Place, c.holds, c.along.from, c.along.to
+			f.Place, f.Holds, f.Along, f.From, f.To = c.Place, c.holds, w.Flow.ID, c.along.from, c.along.to
 		}
 		return
 	}
 }
 
 // mayNotNarrow reports whether anything stands against cutting the finding down to a claim, whose first router's replies give the evidence near.
-func (v *view) mayNotNarrow(c *claim, near float64) bool {
-	f := &v.Finding
-	return c.along.from > f.From && (near >= v.Bracket || v.mayLieBefore(c.along, near)) || c.along.to < f.To && v.runsOn(c) ||
+func (v *view) mayNotNarrow(c *claim, was stretch, near float64) bool {
+	return c.along.from > was.from && (near >= v.Bracket || v.mayLieBefore(c.along, near)) || c.along.to < was.to && v.runsOn(c) ||
 		c.unfilled || v.forgets(c) || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 

@@ -123,3 +123,16 @@ func TestAHoleIsFilledByARouterThatShowsAnotherAddressOnEachWayIn(t *testing.T) 
 		}
 	}
 }
+
+func TestALinkInAHoleIsListedIfItsOwnFlowsSuffer(t *testing.T) {
+	// The branches a and x pass for one router, and x's flows are well.
+	v, flows := viewOf(map[string]float64{"a*c": 20, "ab*": 10, "xbc": -40})
+	v.atlas = newAtlas(&seam.Globals{Routers: map[netip.Addr]seam.Router{hopAddr('a'): {Kin: hopAddr('a')}, hopAddr('x'): {Kin: hopAddr('a')}}})
+	for _, w := range flows {
+		w.path = v.path(w.Flow)
+	}
+	var c claim
+	if v.addLink(&c, bounds{flows["a*c"], stretch{1, 3}}); !slices.Contains(c.Links, verdict.Link{Near: hopAddr('a'), Far: hopAddr('b')}) {
+		t.Errorf("it lists only %v", c.Links)
+	}
+}

@@ -92,6 +92,22 @@ func (v *view) stop(w *witness) int {
 	return 0
 }
 
+// stopsUnknown reports whether some flows die while others are spared, and traces have yet to show where they stop.
+// Until then a dead branch cannot be told from the links of their old paths.
+func (v *view) stopsUnknown() bool {
+	return v.tracesMayStop() && v.p > 0.9 && !isEven(v.cell) && !v.waited(2*v.Patience) &&
+		(v.now.Sub(v.Opened) < v.Patience || len(keep(v.panel, func(w *witness) bool { return w.dead() && v.stop(w) > 0 })) < leastAdrift)
+}
+
+// mayDieEarlier reports whether no probe for a dead target is seen to reach its last router. A filter before that may drop just this host.
+func (v *view) mayDieEarlier(end *rival) bool {
+	return v.tracesMayStop() && v.p >= 0.9 && !slices.ContainsFunc(end.on, func(c crossing) bool {
+		last := len(c.Flow.Hops)
+		replies := c.hopAt(last)
+		return replies.K < replies.N || last > 0 && v.retraced(c.witness) && c.Flow.Hops[last-1].Fresh
+	})
+}
+
 // findDeadEnd returns the router at which most of the panel's harm ends, if those flows may have left it by a branch that their paths do not show.
 func (v *view) findDeadEnd() (router netip.Addr) {
 	if !v.tracesMayStop() {
@@ -111,10 +127,32 @@ func (v *view) findDeadEnd() (router netip.Addr) {
 			}
 		}
 	}
-	if 2*lostAll <= lost || ends[router] < leastAdrift || 2*ends[router] <= stopped || !v.adrift(router) {
+	if 2*lostAll <= lost || ends[router] < leastAdrift || 2*ends[router] <= stopped || v.repliesMayDie(router) || v.deadByOtherWays(router) || !v.adrift(router) {
 		return netip.Addr{}
 	}
 	return router
+}
+
+// deadByOtherWays reports whether the suspect is a host whose flows all die, with or without passing a router.
+// Their traces may then stop only because the next router is short of replies.
+func (v *view) deadByOtherWays(router netip.Addr) bool {
+	avoiding := keep(v.panel, func(w *witness) bool { return w.dead() && v.stop(w) > 0 && w.meet(router) < 0 })
+	return v.Suspect.Kind == target && isEven(v.cell) && len(avoiding) >= leastAdrift
+}
+
+// repliesMayDie reports whether flows that kept their ways stop at or past the far router of a dead link.
+// Their replies may cross that link backward, and their traces then stop wherever those first do.
+func (v *view) repliesMayDie(router netip.Addr) bool {
+	past := func(l verdict.Link) bool {
+		return slices.ContainsFunc(v.panel, func(w *witness) bool {
+			ttl := w.meet(v.router(l.Far).Kin)
+			return w.dead() && ttl > 0 && ttl <= w.meet(router)
+		})
+	}
+	return !v.rerouted() && !v.wasDeadEnd(router) && slices.ContainsFunc(v.faults, func(t *trial) bool {
+		f := &t.Finding
+		return t.Symptom == loss && !v.is(t) && (f.Rate > 0.9 || f.Bursts && v.bursts) && slices.ContainsFunc(f.Links, past)
+	})
 }
 
 // An outlet counts the flows whose paths leave a router for one address. Of the dead ones, some are seen to stop at the router, and none to get past.
@@ -158,16 +196,12 @@ func (s *Solver) wasDeadEnd(router netip.Addr) bool {
 // mayHaveRehashed has the flows on a router's other branches traced again, and reports whether it has yet to be seen that they kept their ways.
 // A new branch may take its flows from just one of the others, but that one then gets some of theirs.
 func (v *view) mayHaveRehashed(router netip.Addr, outlets map[netip.Addr]outlet) bool {
-	through := keep(slices.Concat(v.panel, v.others), func(w *witness) bool {
-		ttl := w.meet(router)
-		return w.Flow.Live && !w.Flow.Peer && ttl > 0 && ttl < len(w.Flow.Hops)
-	})
-	dests, moved := map[netip.Addr]bool{}, 0
+	through := v.passing(router)
+	dests := map[netip.Addr]bool{}
 	for _, w := range through {
 		dests[w.Flow.Tuple.Dst] = dests[w.Flow.Tuple.Dst] || w.dead()
-		moved += int(oneIf(w.Flow.Moved && w.Flow.Since >= v.Onset.Add(-v.Patience)))
 	}
-	if moved >= leastAdrift {
+	if v.hasMovedFlows(router) {
 		return true
 	}
 	beside := keep(through, func(w *witness) bool {
@@ -180,6 +214,20 @@ func (v *view) mayHaveRehashed(router netip.Addr, outlets map[netip.Addr]outlet)
 		v.trace(untraced[i], 0)
 	}
 	return 4*len(untraced) > len(beside)
+}
+
+// passing returns the flows to targets that go on from a router to another.
+func (v *view) passing(router netip.Addr) []*witness {
+	return keep(slices.Concat(v.panel, v.others), func(w *witness) bool {
+		ttl := w.meet(router)
+		return w.Flow.Live && !w.Flow.Peer && ttl > 0 && ttl < len(w.Flow.Hops)
+	})
+}
+
+// hasMovedFlows reports whether some flows through a router have changed their paths since about the onset.
+func (v *view) hasMovedFlows(router netip.Addr) bool {
+	moved := func(w *witness) bool { return w.Flow.Moved && w.Flow.Since >= v.Onset.Add(-v.Patience) }
+	return len(keep(v.passing(router), moved)) >= leastAdrift
 }
 
 func (v *view) outlets(router netip.Addr) map[netip.Addr]outlet {

@@ -27,16 +27,33 @@ const (
 // publish tells each incident what trials have found, and returns the verdicts.
 func (s *Solver) publish() (verdicts []verdict.Verdict) {
 	for _, p := range s.Problems {
-		if f := s.describe(p); f != nil {
+		f := s.putBackDead(p)
+		if f == nil {
+			f = s.describe(p)
+		}
+		if f != nil {
 			p.life.Describe(f, s.Now)
 		}
+		s.doubtOnset(p)
 		s.survey(p)
 	}
 	s.Book.Publish()
 	for _, p := range s.Problems {
-		verdicts = append(verdicts, p.shown())
+		v := p.shown()
+		v.SinceUnknown = v.SinceUnknown || p.open() && s.datedByBurst(p)
+		verdicts = append(verdicts, v)
 	}
 	return verdicts
+}
+
+// listed leaves out of all problems' verdicts those that only watch a closed one's place.
+func (s *Solver) listed(all []verdict.Verdict) (listed []verdict.Verdict) {
+	for i, p := range s.Problems {
+		if p.life.Listed() {
+			listed = append(listed, all[i])
+		}
+	}
+	return listed
 }
 
 // describe returns what there is to say of a problem's harm, or nil.
@@ -73,7 +90,7 @@ func (s *Solver) describe(p *problem) *incident.Finding {
 		} else if there := !h.WayBack && anyPair(h.suspects(), p.Links, s.alike) || h.about(p.Holds) && p.atHost(); there && !p.unplaced() {
 			f.Reason = verdict.Retesting
 		}
-		if f.Reason == verdict.Retesting && p.verdict().State == verdict.Named {
+		if (f.Reason == verdict.Retesting || s.echoesInherited(h, p)) && p.verdict().State == verdict.Named {
 			return nil
 		}
 	}
@@ -83,16 +100,27 @@ func (s *Solver) describe(p *problem) *incident.Finding {
 	return f
 }
 
+// echoesInherited reports whether a harm is only the echo of a name that has the longer time of an upgrade to be proved again.
+// Replies that suffer behind another place are no test of it.
+func (s *Solver) echoesInherited(h *harm, p *problem) bool {
+	return p.life.NameUntil.Sub(s.Now) > blindAfter && h.WayBack && !h.Adrift && !slices.Contains(p.Holds, h.Place)
+}
+
+// claim returns the place of a problem's best finding, with the links of the others.
+func (p *problem) claim() verdict.Place {
+	claim := p.found[0].Finding.Place
+	if claim.Routers = p.Routers; len(p.Links) > len(claim.Links) {
+		if claim.Links = p.Links; claim.Scope == verdict.ScopeLink {
+			claim.Scope = verdict.ScopeSegment
+		}
+	}
+	return claim
+}
+
 func (s *Solver) describeFound(p *problem) *incident.Finding {
 	t := p.found[0]
 	found := &t.Finding
-	p.Firm = p.Firm || s.Now.Sub(found.At) > s.params.Window
-	f := &incident.Finding{Place: found.Place, Only: t.shownKind()}
-	if len(p.Links) > len(found.Links) {
-		if f.Place.Links = p.Links; f.Place.Scope == verdict.ScopeLink {
-			f.Place.Scope = verdict.ScopeSegment
-		}
-	}
+	f := &incident.Finding{Place: p.claim(), Only: t.shownKind()}
 	if f.Reason = found.Doubt; len(found.Links)+len(found.Prefixes)+len(found.Sites) > 0 {
 		f.Candidates = []verdict.Place{found.Place}
 	}
@@ -101,7 +129,9 @@ func (s *Solver) describeFound(p *problem) *incident.Finding {
 	for _, o := range p.found {
 		reach.Share = max(reach.Share, s.reach(o).Share)
 	}
-	p.size(f, found.Loss, reach, found.Measured, found.Evidence)
+	own := *p
+	own.Excess = s.ownDelay(p)
+	own.size(f, found.Loss, reach, found.Measured, found.Evidence)
 	return f
 }
 
@@ -127,20 +157,25 @@ func (s *Solver) describeHarms(p *problem) *incident.Finding {
 		// Each trial sees a part, and the gauges read low while trials load their flows.
 		reach.Share = max(reach.Share, v.Impact.TrafficShare)
 	}
+	if p.Symptom == loss && main.Rate > 0.9 && main.wide() {
+		reach = s.withOutage(p, reach)
+	}
 	p.Rate, p.Excess, f.Only = main.Rate, main.Excess, main.Only
 	p.size(f, main.Rate, reach, seen, main.Evidence)
-	if s.mayBeForward(p, main, replied) {
-		p.Forward = s.Now
+	if s.awaitWayOut(p, main); s.mayBeForward(p, main, replied) {
+		p.Forward = max(p.Forward, s.Now)
 	}
-	rerouted := p.Symptom == delay && slices.ContainsFunc(p.Harms, func(h *harm) bool { return h.Rerouted })
+	p.Renewed = max(p.Renewed, seen)
+	p.Rehashed = p.Rehashed || v.State != verdict.Named && slices.ContainsFunc(p.Harms, func(h *harm) bool { return h.Rehashed })
+	rerouted := p.Rehashed || p.Symptom == delay && slices.ContainsFunc(p.Harms, func(h *harm) bool { return h.Rerouted })
 	p.BesideReroute = s.besideReroute(p, main)
 	p.Detour = p.Detour && !p.BesideReroute && (!main.Outward || (main.Stirred || !main.Even) && p.Excess < 2*slightDetour)
 	ripe := s.Now.Sub(p.Began.At) >= wayBackAfter && s.Now.Sub(p.Forward) >= wayBackAlone && s.Now.Sub(seen) <= wayBackAfter && p.life.Phase == incident.Hurt
 	enough := len(back.Prefixes) >= wayBackPrefixes || p.Symptom == delay && len(back.Prefixes) > 0
 	switch {
-	case v.State == verdict.Named && !main.Sure && !rerouted && (s.Now.Sub(seen) <= wayBackFor || p.life.Phase != incident.Hurt):
+	case v.State == verdict.Named && !main.Sure && !rerouted && (s.Now.Sub(p.Renewed) <= wayBackFor || p.life.Phase != incident.Hurt):
 		f.Place = v.Place
-	case enough && ripe && !rerouted && p.Began.From != 0 && (p.Symptom == loss || p.Excess >= leastWayBack && !s.stirredBefore(p.Began.At)):
+	case enough && p.seconded() && ripe && !rerouted && p.Began.From != 0 && (p.Symptom == loss || p.Excess >= leastWayBack && !s.stirredBefore(p.Began.At)):
 		f.Place = back
 	default:
 		if f.Reason, f.Candidates = s.reasonOf(p, main, f.Impact.TrafficShare), candidatesOf(p.Harms); len(f.Candidates) == 0 && f.Evidence != nil {
@@ -175,7 +210,7 @@ func (s *Solver) reasonOf(p *problem, main *harm, share float64) verdict.ReasonC
 func candidatesOf(harms []*harm) (places []verdict.Place) {
 	for i := range maxOpen {
 		for _, h := range harms {
-			if i < len(h.Candidates) && len(places) < 2*maxOpen {
+			if i < len(h.Candidates) && (i == 0 || len(places) < 2*maxOpen) {
 				places = withPlace(places, h.Candidates[i])
 			}
 		}
@@ -190,7 +225,9 @@ func (s *Solver) mayBeForward(p *problem, main *harm, sites []string) bool {
 		return h.Symptom == p.Symptom && h.Began.meets(p.Began) && !h.background(s.Now) &&
 			(h.Outward || h.Traced || !h.WayBack && h.wide() && (h.Even || !mostlyAmong(h.Reach.Sites, sites)))
 	}
-	return slices.ContainsFunc(s.Problems, func(o *problem) bool { return s.coincide(o, main) || slices.ContainsFunc(o.Harms, forward) })
+	return slices.ContainsFunc(s.Problems, func(o *problem) bool {
+		return s.coincide(o, main) || o.mayHurtReplies(main) || slices.ContainsFunc(o.Harms, forward)
+	})
 }
 
 // size gives a finding its figures, and its evidence with the ends that suffer.

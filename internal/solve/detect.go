@@ -31,16 +31,10 @@ func (a *alarm) betweenAgents() bool {
 	return !slices.ContainsFunc(a.witnesses, func(h seam.Harm) bool { return !h.Flow.Peer || h.Flow.Agent != a.witnesses[0].Flow.Agent })
 }
 
-// streak is a CUSUM on one flow, for harm to a target that its links' other flows would drown.
-type streak struct {
-	Sum        float64
-	Began, End clock.Time
-}
-
+// The rules that keep a storm from hiding a fault.
 const (
-	// streakShare is the least share of traffic for which a flow is followed by itself.
-	streakShare = 1e-5
-	streakRise  = 0.15
+	ruleLightFlows Rule = "light-flows"
+	ruleNewsFirst  Rule = "news-first"
 )
 
 // A blow is one flow's bad probes of a cut, with the gauges on its path.
@@ -49,6 +43,19 @@ type blow struct {
 	symptom symptom
 	weight  float64
 	on      []*gauge
+	// heavy is set if the flow was losing much already.
+	heavy bool
+	// owed is the rate that the findings on its path add, and explained is set if that accounts for it.
+	owed      float64
+	explained bool
+}
+
+// part is the share of a meter's harm that could be this blow's too. A busy link's dead flows excuse no other flow's light loss.
+func (b *blow) part(m *meter) float64 {
+	if b.heavy || m.Heavy == 0 {
+		return 1
+	}
+	return max(0, 1-m.Heavy/m.Lately.K)
 }
 
 // listen feeds a cut's reports to the gauges, and returns the alarms of single flows.
@@ -63,15 +70,29 @@ func (s *Solver) listen(cut *seam.Cut, seconds float64) (alarms []alarm) {
 		}
 	}
 	blows, lost := s.blows(cut), 0.0
+	for i := range blows {
+		b := &blows[i]
+		switch b.addGross(); {
+		case b.symptom != loss || !b.Flow.Live:
+		case b.explained:
+			s.endRun(b.Flow.ID)
+		default:
+			s.extendRun(b)
+		}
+	}
+	blows = slices.DeleteFunc(blows, func(b blow) bool { return b.explained })
 	for _, b := range blows {
 		for _, g := range b.on {
 			g.Meters[b.symptom].hit(b.Harm, b.weight)
+			g.Meters[b.symptom].Heavy += b.weight * oneIf(b.heavy)
 		}
 		if b.symptom == loss {
 			lost += b.weight
 		}
 	}
 	s.Gauges.count(seconds, lost)
+	s.findExcesses()
+	s.countAtRest(blows)
 	for i := range blows {
 		b := &blows[i]
 		anyway := s.attribute(b)
@@ -81,14 +102,17 @@ func (s *Solver) listen(cut *seam.Cut, seconds float64) (alarms []alarm) {
 	}
 	slowly := math.Exp(-seconds / 200)
 	inBlocks(len(s.Gauges.All), func(i int) {
+		s.Gauges.All[i].noteCalm(seconds)
 		for sym := range symptoms {
-			s.Gauges.All[i].Meters[sym].tick(sym, slowly)
+			m := &s.Gauges.All[i].Meters[sym]
+			m.Gross.date(s.Now, m.usual)
+			m.tick(sym, slowly)
 		}
 	})
 	return alarms
 }
 
-// blows returns the cut's harm that no finding explains.
+// blows returns the cut's harm.
 func (s *Solver) blows(cut *seam.Cut) []blow {
 	byShard := make([][]blow, len(cut.Reports))
 	parallel.Each(runtime.GOMAXPROCS(0), len(byShard), func(_, i int) {
@@ -96,9 +120,12 @@ func (s *Solver) blows(cut *seam.Cut) []blow {
 		for j := range cut.Reports[i].Harm {
 			h := &cut.Reports[i].Harm[j]
 			for sym, bad := range [symptoms]uint32{loss: h.Lost, delay: h.Slow} {
-				if bad > 0 && !s.explained(symptom(sym), h.Flow, nil) {
+				if sym := symptom(sym); bad > 0 {
 					on = s.Gauges.crossedBy(on[:0], h.Flow)
-					byShard[i] = append(byShard[i], blow{h, symptom(sym), float64(bad) * float64(h.Weight), slices.Clone(on)})
+					byShard[i] = append(byShard[i], blow{
+						Harm: h, symptom: sym, weight: float64(bad) * float64(h.Weight), on: slices.Clone(on),
+						heavy: sym == loss && s.losesHeavily(h), owed: s.owed(sym, h.Flow, nil), explained: s.explained(sym, h.Flow, nil),
+					})
 				}
 			}
 		}
@@ -110,18 +137,22 @@ func (s *Solver) blows(cut *seam.Cut) []blow {
 // It counts only as far as it is a surprise beside the harm at a likelier place, or at one that suffers far more.
 // Else one bad link rings hundreds.
 func (s *Solver) attribute(b *blow) (steepest float64) {
-	hottest := new(meter)
+	hottest, suffers := new(meter), false
 	for _, g := range b.on {
-		if m := &g.Meters[b.symptom]; m.heat > s.params.Alarm {
-			if steepest = max(steepest, m.hot); m.heat > hottest.heat {
+		m := &g.Meters[b.symptom]
+		if suffers = suffers || m.heat > s.params.Alarm; b.part(m)*m.heat > s.params.Alarm {
+			if steepest = max(steepest, b.part(m)*m.hot); b.part(m)*m.heat > b.part(hottest)*hottest.heat {
 				hottest = m
 			}
 		}
 	}
+	if suffers && b.symptom == loss && b.Flow.Live {
+		s.noteLoss(b)
+	}
 	for _, g := range b.on {
-		m, anyway := &g.Meters[b.symptom], hottest.hot
+		m, anyway := &g.Meters[b.symptom], b.part(hottest)*hottest.hot
 		switch {
-		case steepest > 2*max(m.hot, m.own().rate(), m.usual):
+		case steepest > 2*max(b.part(m)*max(m.hot, m.own().rate()), m.usual):
 			anyway, m.elsewhere = steepest, m.elsewhere+b.weight
 		case m == hottest:
 			anyway = 0
@@ -131,25 +162,10 @@ func (s *Solver) attribute(b *blow) (steepest float64) {
 	return steepest
 }
 
-func (s *Solver) lengthen(alarms []alarm, h *seam.Harm, weight, anyway float64) []alarm {
-	st, base := s.streaks[h.Flow.ID], s.Gauges.background()
-	if st.Sum -= streakRise * float64(h.Flow.Rate) * max(0, h.At.Sub(st.End).Seconds()); st.Sum <= 0 || st.End == 0 {
-		st.Sum, st.Began = 0, h.At
-	}
-	st.Sum, st.End = st.Sum+weight*math.Log(1+streakRise/max(base, anyway)), h.At
-	if st.Sum >= s.params.Hurt {
-		p := place{Kind: target, Far: h.Flow.Tuple.Dst}
-		alarms = append(alarms, alarm{place: p, witnesses: []seam.Harm{*h}, urgency: -1, base: base, onset: st.Began})
-		st.Sum = s.params.Hurt / 2
-	}
-	s.streaks[h.Flow.ID] = st
-	return alarms
-}
-
 // tidy forgets what has gone out of use.
 func (s *Solver) tidy() {
 	s.Gauges.reindex(s.Now)
-	maps.DeleteFunc(s.streaks, func(_ seam.FlowID, st streak) bool { return s.Now.Sub(st.End) > time.Minute })
+	maps.DeleteFunc(s.streaks, func(_ seam.FlowID, st streak) bool { return s.Now.Sub(max(st.End, st.Hit)) > time.Minute })
 }
 
 // ringing returns the gauges' alarms, and the places that deserve another try.
@@ -185,7 +201,13 @@ const (
 
 // open starts a trial for each alarm that no other may explain, as far as there is room.
 func (s *Solver) open(alarms []alarm) {
-	slices.SortStableFunc(alarms, func(a, b alarm) int { return cmp.Compare(b.urgency, a.urgency) })
+	// A new fault must not wait behind the hundreds of alarms that a storm keeps ringing.
+	news := func(a *alarm) float64 {
+		return oneIf(a.urgency > 0 && a.meter != nil && a.meter.Level == 0 && s.Now.Sub(a.onset) < 4*s.params.Patience && s.stormy(ruleNewsFirst))
+	}
+	slices.SortStableFunc(alarms, func(a, b alarm) int {
+		return cmp.Or(cmp.Compare(news(&b), news(&a)), cmp.Compare(b.urgency, a.urgency))
+	})
 	room := max(6, math.Floor(s.params.Focus*float64(s.Gauges.Fleet)/1e6/(s.params.PanelRate+s.params.PairRate+2*s.params.ControlRate)))
 	room = min(room, s.params.Trials/4)
 	testing, busy, retries := newIndex[*trial](), 0.0, 0.0
@@ -208,8 +230,8 @@ func (s *Solver) open(alarms []alarm) {
 		for _, h := range a.witnesses {
 			if testing.any(h.Flow, func(t *trial) bool {
 				// Only a look shows what it has heard. The counts of an outage come late, and all at once.
-				deaf[t] = deaf[t] || t.Looked == s.Now && t.missed(&h)
-				return !deaf[t] && t.speaksFor(&a, s.Now)
+				deaf[t] = deaf[t] || t.Looked == s.Now && t.missed(&h, s.late)
+				return !deaf[t] && t.speaksFor(&a, s.obeyed()) && !s.spares(t, h.Flow)
 			}) {
 				spoken++
 			}
@@ -229,13 +251,13 @@ func (s *Solver) open(alarms []alarm) {
 
 // missed reports whether other flows have crossed the suspect well after the trial's own fell silent, as when their agents restart.
 // It would wait for them in vain, and keep another trial from opening. So would one that began on flows which were already gone.
-func (t *trial) missed(h *seam.Harm) bool {
+func (t *trial) missed(h *seam.Harm, late time.Duration) bool {
 	const silence = 3 * time.Second
 	heard := t.Heard
 	if t.mostlyGone() {
 		heard = 0
 	}
-	return !t.Finding.placed() && h.Flow.Live && h.At.Sub(max(heard, t.Aimed, t.Opened)) > silence
+	return !t.Finding.placed() && h.Flow.Live && h.At.Sub(max(heard, max(t.Aimed, t.Opened).Add(late))) > silence
 }
 
 // mostlyGone reports whether agents hold under half of a trial's flows. The few that a new start makes again by chance are no panel.
@@ -252,7 +274,7 @@ func (t *trial) mostlyGone() bool {
 // weakest returns the oldest trial that has had its time and has nothing to show for the way out, or nil.
 func (s *Solver) weakest() *trial {
 	for _, t := range s.Trials {
-		if t.testing() && t.Live && !t.Leaning && !t.Evicted && (!t.Hopeful || s.Now.Sub(t.Opened) > 4*s.params.Patience) && s.Now.Sub(t.Aimed) > s.params.Patience {
+		if t.testing() && t.Live && !t.Leaning && !t.Evicted && (!t.Hopeful || s.obeyed().Sub(t.Opened) > 4*s.params.Patience) && s.obeyed().Sub(t.Aimed) > s.params.Patience {
 			return t
 		}
 	}
@@ -271,6 +293,11 @@ func (t *trial) speaksFor(a *alarm, now clock.Time) bool {
 		return 2*t.Rise >= min(a.rise, 0.2)
 	}
 	return 0.7*t.Rise >= min(a.rise, 0.2)
+}
+
+// spares reports whether a flow across a trial's suspect has not had its loss, in the time that it takes to show.
+func (s *Solver) spares(t *trial, f *seam.Flow) bool {
+	return t.Symptom == loss && t.Live && s.Now.Sub(t.Onset).Seconds() > latelySeconds && s.losesLess(f, t.Rise)
 }
 
 // unexplained returns an alarm's witnesses that no finding covers. If they are few, the alarm was that finding's.

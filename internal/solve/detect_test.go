@@ -15,7 +15,7 @@ func TestATrialThatBeganOnFlowsWhichWereGoneMakesWay(t *testing.T) {
 		live, want bool
 	}{{4 * time.Second, true, true}, {2 * time.Second, true, false}, {4 * time.Second, false, false}} {
 		harm := seam.Harm{Flow: &seam.Flow{Live: c.live}, At: opened.Add(c.after)}
-		if got := (&trial{Opened: opened}).missed(&harm); got != c.want {
+		if got := (&trial{Opened: opened}).missed(&harm, 0); got != c.want {
 			t.Errorf("%+v: %v", c, got)
 		}
 	}

@@ -1,10 +1,12 @@
 package solve
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
 
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
@@ -15,18 +17,22 @@ import (
 // A match is a pair of which one flow crosses the suspect and the other does not.
 type match struct{ treated, control *witness }
 
-// parts reports whether the control shows another way where the treated flow meets the suspect. A hole shows nothing.
-func (m match) parts() bool {
-	a, b := m.treated, m.control
+// parts reports whether the control b shows another way where a meets the suspect. A hole shows nothing.
+func (v *view) parts(a, b *witness) bool {
 	for ttl := a.at.from; ttl <= a.at.to; ttl++ {
 		if ttl >= len(b.path)-1 {
 			return len(a.path) != len(b.path)
 		}
 		switch mine, theirs := &a.path[ttl], &b.path[ttl]; {
+		case ttl == a.at.to && theirs.hole() && !mine.hole() && b.path[ttl+1].addr == mine.addr && b.path[a.at.from].addr == a.path[a.at.from].addr:
+			return true // It takes a hop more between the same two addresses.
 		case ttl == 0 || theirs.hole():
 		case mine.hole():
 			return ttl <= len(a.Flow.Hops) && a.Flow.Hops[ttl-1].Unheard
 		case mine.Kin != theirs.Kin, ttl == a.at.to && mine.addr != theirs.addr && mine.Answers != seam.ByLinkOut:
+			return true
+		case ttl == a.at.from && mine.ID != theirs.ID && v.Suspect.Kind == span && len(v.Tried) > 1:
+			// Branches that meet at one address pass for one router. The trial has moved here because only this one suffers.
 			return true
 		}
 	}
@@ -39,6 +45,7 @@ func (v *view) pairUp() {
 		site string
 		far  netip.Addr
 	}
+	v.shedOtherWay()
 	for back := 1; back <= 2; back++ {
 		of := func(w *witness) ends { return ends{w.Flow.Site, w.path[len(w.path)-back].ID} }
 		free := func(w *witness) bool { return w.Fair && !w.Paired && !w.Flow.Peer && of(w).far.IsValid() }
@@ -48,7 +55,7 @@ func (v *view) pairUp() {
 		}
 		for _, w := range keep(v.panel, free) {
 			waiting := controls[of(w)]
-			if i := slices.IndexFunc(waiting, func(c *witness) bool { return match{w, c}.parts() }); i >= 0 {
+			if i := slices.IndexFunc(waiting, func(c *witness) bool { return w.sharesHome(c) && v.parts(w, c) }); i >= 0 {
 				v.pair(w.member, waiting[i].member)
 				controls[of(w)] = slices.Delete(waiting, i, i+1)
 			}
@@ -56,12 +63,34 @@ func (v *view) pairUp() {
 	}
 }
 
+// shedOtherWay parts the flows that go straight between the suspect's routers from those that pass silent ones, if one lot is well.
+// Those are controls. In the panel they would make a fault on all flows of a link pass for one that spares some.
+func (v *view) shedOtherWay() {
+	if v.Suspect.Kind < span || v.Suspect.Kind > bundle {
+		return
+	}
+	hurt := keep(v.panel, func(w *witness) bool { return w.at.to == w.at.from+1 })
+	well := keep(v.panel, func(w *witness) bool { return w.at.to > w.at.from+1 })
+	if total(hurt)[v.cell] < total(well)[v.cell] {
+		hurt, well = well, hurt
+	}
+	sum := total(hurt)
+	if cell, gain := sum.best(); gain < v.Hurt || !isEven(cell) || total(well)[cell] > -v.Sure {
+		return
+	}
+	for _, w := range well {
+		w.crosses = false
+	}
+	v.panel, v.others = hurt, append(v.others, well...)
+	v.fit()
+}
+
 // pairs returns the matches whose treated flow is among the given ones, or any if those are nil.
 func (v *view) pairs(among map[*witness]bool) []match {
 	var matches []match
 	for _, p := range v.Couples {
 		a, b := v.byID[p.A], v.byID[p.B]
-		if a == nil || b == nil || a.crosses == b.crosses {
+		if a == nil || b == nil || a.crosses == b.crosses || !a.sharesHome(b) {
 			continue
 		}
 		if b.crosses {
@@ -71,7 +100,7 @@ func (v *view) pairs(among map[*witness]bool) []match {
 		if v.Symptom == delay && b.Flow.Since > max(a.Flow.Since.Add(v.Patience), v.Onset.Add(-time.Minute)) {
 			continue
 		}
-		if m := (match{a, b}); !m.parts() {
+		if m := (match{a, b}); !v.parts(a, b) {
 			v.trace(b, min(a.at.to, len(b.Flow.Hops)))
 		} else if among == nil || among[a] {
 			matches = append(matches, m)
@@ -104,7 +133,7 @@ func (v *view) spares() map[*witness][]*witness {
 		for _, m := range pairs {
 			t, had := m.treated, spares[m.treated]
 			switch {
-			case !t.sharesEnds(w), len(had) >= maxSpares, len(had) > 0 && had[0].crosses != w.crosses, !w.crosses && !(match{t, w}).parts():
+			case !t.sharesEnds(w), len(had) >= maxSpares, len(had) > 0 && had[0].crosses != w.crosses, !w.crosses && !v.parts(t, w):
 			case best == nil || len(had) < len(spares[best]):
 				best = t
 			}
@@ -116,10 +145,16 @@ func (v *view) spares() map[*witness][]*witness {
 	return spares
 }
 
+// sharesHome reports whether two flows' replies have the same routes to choose from. An egress with an address of its own has its provider's.
+func (w *witness) sharesHome(o *witness) bool {
+	a, b := w.Flow, o.Flow
+	return a.Site == b.Site && (a.Tuple.Src == b.Tuple.Src || !evidence.IsEgress(a.Agent) && !evidence.IsEgress(b.Agent))
+}
+
 // sharesEnds reports whether two flows go from one site to one target, or to one last router.
 func (w *witness) sharesEnds(o *witness) bool {
 	last, other := &w.path[len(w.path)-2], &o.path[len(o.path)-2]
-	return w.Flow.Site == o.Flow.Site && (w.Flow.Tuple.Dst == o.Flow.Tuple.Dst || !last.hole() && last.ID == other.ID)
+	return w.sharesHome(o) && (w.Flow.Tuple.Dst == o.Flow.Tuple.Dst || !last.hole() && last.ID == other.ID)
 }
 
 // compare weighs a pair with its spares.
@@ -172,8 +207,10 @@ func (w *witness) hopAt(ttl int) (sum count) {
 // A bearing is the evidence that probes suffer on their way out.
 type bearing struct {
 	// siblings compares pairs end to end. Routers that hash a flow and its reply alike can fool it.
-	// They fool neither oneWay, which counts at the far agent, nor hops, which compares the pairs' hop replies.
+	// They fool neither oneWay, which counts at the far agent or listener, nor hops, which compares the pairs' hop replies.
 	siblings, oneWay, hops float64
+	// borrowed and datagrams compare flows with one way back. The second weighs some of the siblings' probes again.
+	borrowed, datagrams float64
 	// twins is the part of siblings that compares the hop replies of suffering and spared flows.
 	twins float64
 	// controls is the evidence that the pairs' other flows suffer too.
@@ -183,9 +220,15 @@ type bearing struct {
 	blocker *rival
 }
 
-func (b bearing) outward() float64 { return b.siblings + b.oneWay + max(0, b.hops) }
+func (b bearing) outward() float64 {
+	siblings := b.siblings
+	if b.datagrams > 0 {
+		siblings = max(siblings, b.datagrams)
+	}
+	return siblings + b.oneWay + b.borrowed + max(0, b.hops)
+}
 
-func (b bearing) second() float64 { return b.oneWay + b.hops }
+func (b bearing) second() float64 { return b.oneWay + b.hops + b.borrowed + b.datagrams }
 
 // A unit is one pair's part in a bearing, or that of one flow with one-way counts.
 type unit struct {
@@ -203,10 +246,22 @@ func (v *view) direction(claim *claim, all, open []*rival) bearing {
 			b.oneWay, units = b.oneWay+c.gain[v.cell], append(units, unit{match{treated: c.witness}, c.gain[v.cell]})
 		}
 	}
-	b.oneWay += v.bySize()
+	if evenness(claim.ends) <= -v.Witness {
+		v.Uneven = v.now
+	}
+	told := v.split(witnessesOf(claim.ends))
+	borrowed, lent := v.byBorrows(claim.ends, among)
+	least := math.Inf(-1)
+	if isUplink(claim.ends) {
+		least = 0 // Its replies have no other way home, so it is named whichever direction suffers.
+	}
+	b.oneWay, b.borrowed, units = b.oneWay+max(least, told.outward())+v.bySize(), max(least, borrowed), slices.Concat(units, told.units, lent)
+	noControl := func(w *witness) bool {
+		return claim.Scope == verdict.ScopeRouter && v.surelyOn(open[0], w) || claim.holdsAll(w)
+	}
 	spares := v.spares()
 	for _, m := range v.pairs(among) {
-		if claim.Scope == verdict.ScopeRouter && v.surelyOn(open[0], m.control) || claim.holdsAll(m.control) {
+		if noControl(m.control) {
 			continue
 		}
 		if b.controls += m.control.gain[v.cell]; v.mute(m) {
@@ -224,7 +279,7 @@ func (v *view) direction(claim *claim, all, open []*rival) bearing {
 		}
 		units = append(units, u)
 	}
-	if !isEven(v.cell) {
+	if b.datagrams = v.byDatagrams(among, noControl); !isEven(v.cell) && v.uses(ruleTwins) {
 		// Linux may hash an error as the probe that it quotes, so this needs a second witness as siblings do.
 		b.twins = max(0, v.twins(among))
 		b.siblings += b.twins
@@ -244,7 +299,7 @@ func (v *view) findBlocker(b *bearing, units []unit, along bounds, all, open []*
 		}
 		left := b.outward()
 		for _, u := range units {
-			if may, _ := v.crosses(r, u.treated); may && (u.control == nil || !v.surelyOn(r, u.control)) {
+			if may, _ := v.crosses(r, u.treated); may && (u.control == nil || !v.surelyOn(r, u.control)) && !v.onlyUnasked(r, u.treated) {
 				left -= u.evidence
 			}
 		}
@@ -259,6 +314,13 @@ func (v *view) findBlocker(b *bearing, units []unit, along bounds, all, open []*
 			b.without, b.blocker = left, r
 		}
 	}
+}
+
+// onlyUnasked reports whether an outdone rival needs a silent router on a flow whose holes only wait for their routers' rations.
+// Those are filled at one a second. The links that the map has there remain rivals.
+func (v *view) onlyUnasked(r *rival, w *witness) bool {
+	return r.Kind >= exit && r.Kind <= void && r.outdone >= v.Sure && v.rationed() > 1 &&
+		!slices.ContainsFunc(w.Flow.Hops, func(h seam.Hop) bool { return h.Unheard })
 }
 
 // holdsAll reports whether a flow shows every address of the claim, and so is no control for it.
@@ -283,55 +345,4 @@ func (w *witness) ends() [2]place {
 		area = place{Kind: target, Far: w.Flow.Tuple.Dst}
 	}
 	return [2]place{{Kind: site, Site: w.Flow.Site}, area}
-}
-
-// mayBeOnWayOut reports whether a place on the way out still explains the harm. That some of its flows are spared does not clear it,
-// and siblings that suffer alike do not if they may cross it too, or if the replies of its own routers point to it.
-func (v *view) mayBeOnWayOut(open []*rival) bool {
-	pairs := v.pairs(nil)
-	return slices.ContainsFunc(open, func(r *rival) bool {
-		// The claim's last router speaks only for the claim, and yields to the rival's own routers.
-		unrefuted := v.harmAround(r, pairs) < v.Witness && (min(v.far, r.hops) > -v.Bracket || r.hops >= v.Witness)
-		return !r.isEnd() && (unrefuted || isEven(r.cell) && max(r.beside, r.hops) >= v.Witness)
-	})
-}
-
-// harmAround is the evidence that the siblings suffer which surely go round a rival.
-func (v *view) harmAround(r *rival, pairs []match) (harm float64) {
-	for _, m := range pairs {
-		if may, _ := v.crosses(r, m.control); !may {
-			harm += m.control.gain[v.cell]
-		}
-	}
-	return harm
-}
-
-// inside returns flows that suffer though their own agent and target are well, so that the fault lies between.
-func (v *view) inside() []*witness {
-	sufferers := spread(keep(v.panel, func(w *witness) bool { return w.gain[v.cell] > 2 }), len(v.panel))
-	for _, w := range sufferers[:min(3, len(sufferers))] {
-		v.Open = including(including(v.Open, agentOf(w.Flow)), place{Kind: target, Far: w.Flow.Tuple.Dst})
-	}
-	gainOf := map[netip.Addr]float64{}
-	for _, w := range slices.Concat(v.panel, v.others) {
-		if even := w.gain[v.cell%len(rates)]; even < 0 && !w.oneWay {
-			gainOf[w.Flow.Tuple.Src] += even
-			gainOf[w.Flow.Tuple.Dst] += even
-		} else if !w.oneWay {
-			// Where a host is sick, its flows that seem well are the few that were lucky.
-			gainOf[w.Flow.Tuple.Src] += min(even, 0.3)
-			gainOf[w.Flow.Tuple.Dst] += min(even, 0.3)
-		}
-	}
-	var on []crossing
-	for _, w := range sufferers {
-		on = append(on, crossing{witness: w})
-	}
-	hops := map[netip.Addr]float64{}
-	atEnds := v.only(func(c crossing, ttl int) bool { return ttl == 1 || ttl == len(c.Flow.Hops) })
-	v.testify(on, atEnds, func(i int, evidence float64) { hops[v.heard[i].router] = evidence })
-	return keep(sufferers, func(w *witness) bool {
-		first, last := hops[w.path[1].ID], hops[w.path[len(w.path)-2].ID]
-		return min(gainOf[w.Flow.Tuple.Src], first) <= -v.Witness*1.5 && (gainOf[w.Flow.Tuple.Dst] <= -v.Witness*1.5 || last >= v.Witness)
-	})
 }

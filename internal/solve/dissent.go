@@ -38,27 +38,55 @@ func (v *view) voices(ws []*witness, of func(*witness) count) (each []voice, all
 
 func whole(w *witness) count { return w.count }
 
-// outvote drops the agent that sees least harm where two sites or more see it, and reports whether it did. One site's agents may be sick together.
-// That may be the honest witness who clears the suspect, so it takes a neighbour's word too.
+// outvote drops the agent whose probes speak most against the fault that the others see, and reports whether it did.
+// Those must be at two sites or more, since one site's agents may be sick together.
+// It may be the honest witness who clears the suspect, so it takes a neighbour's word too.
 func (v *view) outvote() bool {
-	each, all := v.voices(v.panel, whole)
-	var odd *voice
-	var suffering []string
-	most := v.Bracket
-	for i := range each {
-		a := &each[i]
-		rest := count{all.N - a.N, all.K - a.K}
-		if a.gain >= v.Witness && 2*a.rate() >= rest.rate() {
-			suffering = including(suffering, a.site)
-		} else if apart := a.versus(max(a.rate(), v.base), rest.rate()); 2*a.rate() < rest.rate() && apart > most {
-			odd, most = a, apart
+	ws := slices.Concat(v.panel, v.alsoAcrossFinding())
+	each, all := v.voices(ws, whole)
+	if len(each) < 3 {
+		return false
+	}
+	sums, lately := map[string]*gains{}, map[string]*count{}
+	for _, a := range each {
+		sums[a.agent], lately[a.agent] = new(gains), new(count)
+	}
+	for _, w := range keep(ws, func(w *witness) bool { return w.N > 0 }) {
+		if sums[w.Flow.Agent].add(&w.gain); v.Finding.placed() && !v.bursts {
+			lately[w.Flow.Agent].add(w.since(v.Heard.Add(-2*v.Patience)), 1)
 		}
 	}
-	if odd == nil || len(suffering) < 2 {
+	var odd *voice
+	var allLately count
+	for _, a := range each {
+		allLately.add(*lately[a.agent], 1)
+	}
+	sum, most, cell := total(ws), v.Bracket, 0
+	for i := range each {
+		a, rest := &each[i], sum
+		for c, gain := range sums[a.agent] {
+			rest[c] -= gain
+		}
+		best, _ := rest.best()
+		apart := max(v.seesLess(a.count, all.count), v.seesLess(*lately[a.agent], allLately), -sums[a.agent][best]*oneIf(isEven(best)))
+		if apart > most {
+			odd, most, cell = a, apart, best
+		}
+	}
+	if odd == nil {
 		return false
 	}
-	if !slices.ContainsFunc(each, func(a voice) bool { return a.site == odd.site && a.gain >= v.Witness && a.rate() > 2*odd.rate() }) {
+	var suffering []string
+	for _, a := range each {
+		if a.agent != odd.agent && sums[a.agent][cell] >= v.Witness {
+			suffering = including(suffering, a.site)
+		}
+	}
+	if odd.agent != v.Finding.Outvoted && (len(suffering) < 2 || !slices.Contains(suffering, odd.site)) {
 		return false
+	}
+	if v.Finding.Kind == inNetwork {
+		v.Finding.Outvoted = odd.agent // A name is held on too few probes for a full vote at every look.
 	}
 	drop := func(w *witness) bool {
 		if w.Flow.Agent == odd.agent {
@@ -68,6 +96,41 @@ func (v *view) outvote() bool {
 	}
 	v.panel, v.others = slices.DeleteFunc(v.panel, drop), slices.DeleteFunc(v.others, drop)
 	return true
+}
+
+// seesLess is the evidence that one agent's part of some probes suffers under half as much as the rest.
+func (v *view) seesLess(own, all count) float64 {
+	rest := count{all.N - own.N, all.K - own.K}
+	if 2*own.rate() >= rest.rate() {
+		return 0
+	}
+	return own.versus(max(own.rate(), v.base), rest.rate())
+}
+
+// alsoAcrossFinding returns the flows outside the panel that cross a named place. The panel may all be one site's, and the odd agent another's.
+func (v *view) alsoAcrossFinding() []*witness {
+	if v.Finding.Kind != inNetwork {
+		return nil
+	}
+	named := v.through(v.Finding.Holds)
+	return keep(v.others, func(w *witness) bool { return w.N > 0 && w.Flow.Crosses(named) })
+}
+
+// soleSufferer returns the agent on whose word all the harm rests, if there is one and the trial has heard others.
+func (v *view) soleSufferer() string {
+	each, all := v.voices(v.hurt(v.panel), whole)
+	i := slices.IndexFunc(each, func(a voice) bool { return 2*a.gain > all.gain && all.gain-a.gain < v.Margin })
+	other := func(m *member) bool { return m.Flow.Agent != each[i].agent }
+	if i < 0 || !v.uses(ruleOneAgent) || !slices.ContainsFunc(v.Members, other) {
+		return ""
+	}
+	return each[i].agent
+}
+
+// seconded reports whether more than one agent says that its ways back suffer.
+func (p *problem) seconded() bool {
+	backs := slices.DeleteFunc(slices.Clone(p.Harms), func(h *harm) bool { return !h.WayBack })
+	return slices.ContainsFunc(backs, func(h *harm) bool { return h.SoleSufferer == "" || h.SoleSufferer != backs[0].SoleSufferer })
 }
 
 // restsOnOne reports whether one agent sees the harm, and the others among these witnesses speak against it.

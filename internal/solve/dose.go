@@ -1,7 +1,7 @@
 package solve
 
 import (
-	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -11,7 +11,7 @@ import (
 
 // A limit lets so many probes through, so it loses more of a higher load. A fault loses as much of any.
 // Much of the load is traces, which no count shows and no order stops. So a trial swings its own part
-// up and down, and compares each stretch of time with the next. See journal/policers.md.
+// up and down, and weighs how the loss responds. See journal/limit-or-fault.md.
 
 const (
 	// All trials swing together, so that those which share a limit unawares add up.
@@ -20,18 +20,23 @@ const (
 	orderLag = 500 * time.Millisecond
 	// A push is pushDose times a panel's rate. A lull leaves lullShare of the most that was sent.
 	pushDose, lullShare = 2.5, 0.4
-	// loadError is how far a load may be off.
-	loadError = 0.1
 	// No policer forwards fewer probes a second than leastPoliced, and no host answers fewer than leastAnswered.
 	leastPoliced, leastAnswered = 15, 1
-	// So many probes a second may load a place unseen. New agents' traces make it far more where it was never well.
-	unseenLoad, unseenChronic, unseenAtHost = 300, 1200, 10
-	// A burst of traces can spoil any one comparison, so none counts for more than mostContrast.
-	mostContrast = 5
+	// So many traces a second may load a place unseen, and so many steady probes may cross it behind holes.
+	unseenTraces, unseenAtHost, mostHidden = 300, 30, 1500
+	// tracedFor is how long agents trace new flows.
+	tracedFor = 25 * time.Second
 	// Loss above heavy is a limit's usual kind: one that is passed at all is seldom passed by less.
 	heavy = 0.08
 	// A place is settled once it has carried this share of its steady load without loss.
 	settledShare = 0.7
+)
+
+// The rules that keep loss which is no fault's from a verdict.
+const (
+	ruleObscured Rule = "obscured"
+	ruleOldHarm  Rule = "old-harm"
+	ruleFewHosts Rule = "few-hosts"
 )
 
 // A swing is a trial's changes of its load.
@@ -51,6 +56,8 @@ type swing struct {
 type dose struct {
 	count
 	load float64
+	// beside is the part of that which trials sent on other flows. Those may go round a limit.
+	beside float64
 	// at is its slot, if it is of just one.
 	at int64
 }
@@ -67,88 +74,140 @@ func pooled(doses []dose) (sum dose) {
 // dosed reports whether the harm is known to be a fault. Until it is named, each look judges afresh. If it turns out to be a limit, the trial ends.
 func (v *view) dosed() bool {
 	switch {
-	case v.Symptom == delay || v.Suspect.Kind == site || v.Live && v.vouches(v.Suspect, v.p):
+	case v.Symptom == delay || v.wholeSite() || v.vouched():
 		v.Dosed = true
 	case !v.Live:
 		v.Dosed = v.Dosed && (!v.testing() || v.heldLevel()) || v.p > 0.98 || !v.grewAtOnset() && !v.outgrewCalm() && !v.alwaysFull()
-	case v.tested == nil && (v.testing() || !v.Dosed):
+	case v.tested == nil && (v.testing() || !v.Dosed || v.outgrewProof()):
 		v.testDose()
 	}
 	return v.Dosed
 }
 
-func (v *view) testDose() {
-	v.tested = keep(v.panel, func(w *witness) bool {
-		return (isEven(v.cell) || w.suffers[v.cell] > 0.7) && !v.otherwiseHurt(w)
+// wholeSite reports whether a site's flows all suffer steadily, and were well before. No gauge shows a site's load, so that takes no test.
+func (v *view) wholeSite() bool {
+	if v.Suspect.Kind != site || !v.Live {
+		return v.Suspect.Kind == site
+	}
+	// A site's first seconds are calm behind any policer, while its agents have few flows.
+	return isEven(v.cell) && !v.recurs && isCalm(v.calmOf(v.panel), v.p) && v.wasWell() && v.Onset.Sub(pastOf(v.panel)[0].At) > 2*v.Patience
+}
+
+// calmOf sums some flows' probes from before the onset.
+func (v *view) calmOf(ws []*witness) (calm count) {
+	for _, w := range ws {
+		for _, b := range w.Past {
+			if slotOf(b.At) <= slotOf(v.Onset)-4 && (b.Count.K == 0 || !v.wasFault(w.Flow, b.At)) {
+				calm.add(b.Count, 1)
+			}
+		}
+	}
+	return calm
+}
+
+// isCalm reports whether probes from before the onset show that the given loss is new.
+func isCalm(calm count, rate float64) bool {
+	return calm.N-calm.K >= 30 && calm.K <= max(2, calm.N*max(heavy/4, rate/8))
+}
+
+// toTest returns the flows that a dose test weighs. A full limit starves some more than others, and those alone would pass for an outage.
+func (v *view) toTest() []*witness {
+	return keep(v.panel, func(w *witness) bool {
+		return (isEven(v.cell) || w.suffers[v.cell] > 0.7 || v.plainly(w) && 4*w.rate() > v.p) && !v.otherwiseHurt(w)
 	})
+}
+
+func (v *view) testDose() {
+	v.tested = v.toTest()
 	rested := v.doubt()
-	lanes := v.gauges.across(v.selector(v.Suspect))
-	load, carried := steady(lanes)
-	mapping := v.p > heavy && v.mapping(load, carried)
-	part := shares[v.cell/len(rates)]
-	spells := v.spells(lanes, load, part)
-	all := pooled(slices.Concat(spells...))
+	v.Chronic = v.Chronic || !v.wasWell()
+	r, carried := v.response()
+	all, odds := pooled(r.doses), v.oddsOnTop(r)
+	if r.obscured && !v.beganLikeAFault(r) {
+		odds = min(odds, 0)
+	}
+	v.faultOdds, v.limitOdds = max(0, odds), max(0, -odds)
+	v.Loaded = v.Loaded || v.limitOdds >= v.Witness
+	if v.logger != nil {
+		v.logger(fmt.Sprintf("      doses of #%d: calm %v, %v", v.ID, v.calmOf(v.tested), r))
+	}
 	// Light loss is seldom a limit's, since one that is passed at all is seldom passed by so little.
-	unseen, least, needed, fresh := float64(unseenLoad), float64(leastPoliced), v.Witness*max(1, min(3, 2*all.rate()/heavy)), false
-	if v.Chronic = v.Chronic || !v.wasWell(); !isEven(v.cell) || v.Suspect.Kind == target {
-		carried = v.answered()
+	needed := v.Witness
+	if all.rate() > heavy || v.bursts {
+		needed += v.Bracket * 1.25
+	}
+	needed += steadiness * oneIf(r.unsettled)
+	// The doses reach back further than the panel's harm. If they show a far lighter loss, the trial may have filled a limit on top of that.
+	other := v.p > heavy && !v.bursts && v.p > 3*all.rate()
+	steady, saturable := odds >= needed && !other && !v.shedSurge(r.doses), r.obscured && all.rate() > heavy
+	v.Dosed = steady && (!saturable || !v.beganUnderTrials())
+	// A busy host's own cap leaves a swing little room, so only its silence is shown without a proof.
+	v.Unloaded = r.wasWell && odds > v.Witness*oneIf(r.unsettled || r.obscured) && (!saturable || steady) && (v.Suspect.Kind != target || all.K == all.N)
+	atRest := v.losesAsAtRest() && r.rise() < v.Witness
+	if atRest && r.rise() == 0 && !r.obscured && v.limitsHaveRoom() {
+		v.Dosed = true
 	}
 	switch {
-	case v.Suspect.Kind == target:
-		unseen, least, carried = unseenAtHost, v.leastAnswered(), min(carried, v.sustained())
-	case v.Chronic && v.Swing.Doubted == nil:
-		unseen, carried, needed = unseenChronic, 0, max(needed, v.Margin)
-	case v.Swing.Doubted != nil || v.earlier().versus(2*heavy, v.base) > v.Hurt:
-		// A place that has been full hides most of its flows behind holes, and a large fleet has many.
-		unseen, carried = max(unseen, unseenChronic*v.plenty()*v.plenty()), 0
-	default:
-		if fresh = true; len(reachOf(v.panel).Prefixes) == 1 && len(v.panel) >= v.Controls {
-			unseen = unseenAtHost // All that crosses the link goes to one target, whose cap holds for traces too.
-		}
-	}
-	if fresh && !mapping && v.earlier().versus(v.base, heavy) > 10*v.Hurt && v.waited(2*v.Patience) {
-		// It was long well, and no burst of traces lasts this long. A trial can start too soon after an onset to learn from it.
-		needed = min(needed, 1.5*v.Witness)
-	}
-	fault, limit := v.contrastSpells(spells, unseen)
-	passed, top := least, dose{}
-	for _, s := range spells {
-		d := pooled(s)
-		if passed = max(passed, d.load*(d.N-d.K-math.Sqrt(d.K*(1-d.rate())))/max(1, d.N)/part); d.load > top.load {
-			top = d
-		}
-	}
-	// Losses on flows that seldom answer are reported late.
-	settled := spells[:max(0, len(spells)-2*int(oneIf(v.p > 0.5)))]
-	steadiness := v.steadiness(settled)
-	// Heavy loss that wavers is no fault's. It shows a limit only if it was there at the highest load.
-	wavers := min(-steadiness, 3*mostContrast) * oneIf(all.rate() > heavy)
-	fault, limit = fault+max(0, steadiness), max(limit, wavers*oneIf(2*top.rate() > all.rate()))
-	// An onset speaks for a fault only while no unseen load shows itself.
-	if fresh && !mapping && !v.Suspect.isEnd() && wavers < v.Margin {
-		fault += v.sinceOnset(v.beganUnloaded(lanes, all.rate(), passed), spells, len(settled))
-	}
-	// A limit lets through what it has carried before, so an outage is none, however it comes and goes.
-	outage := blackout(slices.Concat(spells...), max(least, carried, passed*part), unseen)
-	if !rested && outage < v.Bracket {
+	case v.Dosed:
+		v.noteProof(r.doses)
+	case atRest:
+	case !rested && odds < v.Bracket:
 		v.end, v.Swing = atLimit, swing{}
-		return
+	case v.isLimit(r, odds):
+		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(v.passed(r.doses), carried), odds <= -v.Margin
 	}
-	fault += outage
-	if most := 1 - max(least, carried)/(2*all.load+unseen); all.rate() > max(most, 0.5) {
-		fault += all.versus(all.rate(), max(most, 0.5)) * oneIf(all.rate() > 0.85)
+}
+
+// response gathers the tested flows' doses and what is known of their load. It also returns what the suspect has carried.
+func (v *view) response() (r *response, carried float64) {
+	lanes, part := v.gauges.across(v.selector(v.Suspect)), shares[v.cell/len(rates)]
+	load, carried := steady(lanes)
+	beside, _ := steady(v.gauges.withHidden(lanes))
+	doses, calm := v.doses(v.tested, lanes, load), v.calmOf(v.tested)
+	rate, fleet := pooled(doses).rate(), float64(v.gauges.Fleet)/1e6
+	r = &response{doses: doses, base: v.base, traces: min(unseenTraces, fleet/4), hidden: min(mostHidden, 0.3*(beside-load))}
+	r.wasWell = !v.Chronic && (isEven(v.cell) && v.longWell() || calm.N-calm.K >= 30 || v.stranded())
+	// A place that has been full hides most of its flows behind holes.
+	full := !r.wasWell || v.Swing.Doubted != nil || calm.K > max(2, calm.N*max(heavy/4, rate/8))
+	r.full, r.obscured = full, rate < 0.9 && v.uses(ruleObscured) && v.obscured()
+	r.unsettled = full || v.mapping(load, carried) || v.besideHeavyLoss() || calm.N < replyBurst || v.Surged && !v.recurs
+	if !isEven(v.cell) || v.Suspect.Kind == target {
+		carried = max(v.answered(), part*carried)
 	}
-	if outage >= v.Hurt && v.Suspect.Kind != target {
-		limit, wavers, settled = 0, 0, nil
+	least := float64(leastPoliced)
+	switch {
+	case v.Suspect.Kind == target:
+		r.traces, r.hidden = unseenAtHost, unseenAtHost*oneIf(r.unsettled)
+		least, carried = v.leastAnswered(), min(carried, v.sustained())
+	case full:
+		r.hidden, carried = max(r.hidden, min(mostHidden, fleet/4)), 0
+		r.swamped = r.hidden
+	case r.obscured, r.unsettled && rate > heavy && rate < 0.9:
+		// If its router answers from the link out, a suspect is only some of a link's flows.
+		r.hidden = max(r.hidden, min(mostHidden, fleet/4))
+	case rate < heavy && !v.mapping(load, carried):
+		r.hidden = min(r.hidden, unseenTraces/2) // Light loss makes no holes.
 	}
-	// A host that answers only a trickle does so at any dose that a swing can set.
-	trickle := v.Suspect.Kind == target && all.rate() > 0.7 && all.N-all.K >= 3 && passed < unseenAtHost
-	v.Dosed, v.Unloaded = fault-max(limit, wavers, followsLoad(settled)) >= needed && !trickle, limit < fault+v.Bracket
-	v.Dosed = v.Dosed && !v.shedSurge(spells, outage)
-	v.faultOdds, v.limitOdds = fault, limit
-	if v.isLimit(all, outage, fresh, mapping) || trickle && len(v.Swing.Turns) > 1 {
-		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(passed, carried), limit >= fault+v.Margin
+	if !full && !v.mapping(load, carried) && !v.besideHeavyLoss() && calm.N >= 30 && !v.Surged {
+		r.borne = carried
 	}
+	if v.Suspect.Kind == target && v.passed(doses) > carried {
+		r.borne, r.unsettled = 0, true // Its load has grown, and how much of it is on other flows is not known.
+	}
+	r.passes, r.swamped = max(least, carried, pooled(doses).load*(1-rate)/2), r.swamped+r.traces
+	return r, max(least, carried)
+}
+
+// besideHeavyLoss reports whether flows across the suspect were set aside for what may be a full limit's loss. The rest were picked for losing less.
+func (v *view) besideHeavyLoss() bool { return v.aside.rate() > heavy }
+
+// passed is the most probes a second that surely got through the suspect during one step of the swing.
+func (v *view) passed(doses []dose) (most float64) {
+	for step := range slices.Chunk(doses, int(swingStep/slotLength)) {
+		d := pooled(step)
+		most = max(most, d.load*(d.N-d.K-math.Sqrt(d.K*(1-d.rate())))/d.N/shares[v.cell/len(rates)])
+	}
+	return most
 }
 
 // leastAnswered is the fewest replies a second that a limit would leave the suspect. A known limit counts only against a long silence.
@@ -159,93 +218,31 @@ func (v *view) leastAnswered() float64 {
 	return max(leastAnswered, float64(v.Limits[v.Suspect.Far]))
 }
 
-// contrastSpells sums the evidence of each spell and the next, for a fault and for a limit.
-func (v *view) contrastSpells(spells [][]dose, unseen float64) (fault, limit float64) {
-	for i := 1; i < len(spells); i++ {
-		e := v.contrastDoses(spells[i-1], spells[i], unseen)
-		fault, limit = fault+max(0, e), limit-min(0, e)
-	}
-	return fault, limit
-}
-
-// blackout is the evidence that for some doses nothing got through, where a limit that passes so much a second would have let some.
-func blackout(doses []dose, passes, unseen float64) float64 {
-	// A burst of traces can leave a few percent, and a dead link lets strays through as it goes down.
-	const mostDue, strays = 0.05, 0.001
-	// Outages that lie apart add up, but for what chance gives to any of many runs.
-	const byChance = 2
-	run, peak, most, sum := 0.0, 0.0, 0.0, 0.0
-	for _, d := range doses {
-		due := max(2*strays, min(mostDue, passes/(2*d.load+unseen)))
-		run = max(0, run+d.K*math.Log((1-strays)/(1-due))+(d.N-d.K)*math.Log(strays/due))
-		if most, peak = max(most, run), max(peak, run); run == 0 {
-			sum, peak = sum+max(0, peak-byChance), 0
-		}
-	}
-	return sum + max(0, peak-byChance) + min(most, byChance)
-}
-
 // mapping reports whether flows have lately come to a place or left it. Agents then trace, at many times its steady load.
 func (v *view) mapping(load, carried float64) bool {
+	if v.Suspect.Kind == target {
+		before := keep(v.tested, func(w *witness) bool { return w.Flow.Since < v.Onset })
+		return v.p < 0.98 && 4*len(keep(before, func(w *witness) bool { return v.Onset.Sub(w.Flow.Since) < tracedFor })) > len(before)
+	}
 	return carried < settledShare*load || v.p < 0.98 && (3*load < carried || v.Remapped)
 }
 
 // isLimit reports whether the dose test is over, and has not shown a fault.
-func (v *view) isLimit(all dose, outage float64, fresh, mapping bool) bool {
-	swung, lean := len(v.Swing.Turns), v.faultOdds-v.limitOdds
-	if swung > 1 && v.limitOdds >= 3*mostContrast+3*v.faultOdds {
-		return true
-	}
-	// Heavy loss may be more than a swing can move. It is then taken for a limit, and tried again once the traces have died down.
-	// Loss that struck a settled place before the trial did gets the whole test, and is shown by its end.
-	// So does what looks like an outage. The calm after it would pass for the swing's doing, and the next one settles it.
-	// An alarm at a busier place, which the trial has since left, shows only a part of the loss.
-	struck := fresh && !mapping && (v.Alarmed > heavy || v.Tried[0] != v.Suspect) || outage >= v.Bracket
-	giveUpAt := v.Bracket
-	if fresh {
-		giveUpAt = -v.Witness // The place was well, and a limit gets no verdict. One unlucky swing must not hide a fault.
-	}
-	hopeless := swung > 8 && lean < 2*v.Witness || swung > 3 && !struck && lean < giveUpAt || v.Chronic && v.Swing.Doubted == nil && v.neverWell(all)
-	return hopeless && all.rate() > heavy && v.Suspect.Kind != target && !v.Dosed
-}
-
-// sinceOnset adds to the evidence of an onset. A sure one shows that no unseen traces were filling the place.
-func (v *view) sinceOnset(onset float64, spells [][]dose, settled int) float64 {
+// Heavy loss may be more than a swing can move. It is then capped as a guess, and tried again once the traces have died down.
+// The less the place is known to have been well, the sooner that is.
+func (v *view) isLimit(r *response, odds float64) bool {
+	swung, all := len(v.Swing.Turns), pooled(r.doses)
 	switch {
-	case v.aside.rate() > heavy:
-		return 0 // That loss may be a full limit's, and the rest were picked for losing less.
-	case onset < mostContrast:
-	case v.p > 0.5:
-		return onset + float64(settled) // Too few probes may get through for a swing to show.
-	case len(spells) > 2:
-		// Nor do traces keep it full for long, where agents have too few probes for a swing.
-		lasted := float64(settled-2) * oneIf(v.p > heavy)
-		return onset + v.contrastDoses(spells[0], slices.Concat(spells[2:]...), unseenLoad) + lasted
+	case swung > 1 && odds <= -v.Margin:
+		return true
+	case all.rate() <= heavy || v.Suspect.Kind == target && (all.rate() < 0.7 || all.N-all.K < 3):
+		return false
+	case !r.wasWell && odds <= -v.Bracket && v.widely():
+		return true
+	case !r.wasWell || v.Swing.Doubted != nil:
+		return swung > 3 && odds < v.Bracket || swung > 8 && odds < 2*v.Witness
 	}
-	return onset
-}
-
-// followsLoad is the evidence that the spells of most load lost several times more than the rest.
-// A load that sinks slowly, as new agents' traces end, shows in no two spells that follow each other.
-func followsLoad(spells [][]dose) (evidence float64) {
-	const chosen = 4 // The best of several splits overstates.
-	var doses []dose
-	for _, s := range spells {
-		doses = append(doses, pooled(s))
-	}
-	slices.SortStableFunc(doses, func(a, b dose) int { return cmp.Compare(a.load, b.load) })
-	both := pooled(doses).rate()
-	for i := 1; i < len(doses); i++ {
-		if low, high := pooled(doses[:i]), pooled(doses[i:]); 2.5*low.rate() < high.rate() && (1+loadError)*low.load < high.load {
-			evidence = max(evidence, low.versus(max(low.rate(), leastBase/2), both)+high.versus(min(high.rate(), 0.99), both)-chosen)
-		}
-	}
-	return evidence
-}
-
-// neverWell reports whether flows to several targets have had heavy loss from their start, and still get some probes through.
-func (v *view) neverWell(all dose) bool {
-	return v.widely() && all.N-all.K >= 10 && all.versus(all.rate(), heavy) > v.Witness && v.earlier().versus(heavy, v.base) > -v.Bracket && len(reachOf(v.tested).Prefixes) > 2
+	return swung > 3 && odds <= -v.Witness || swung > 8 && odds < v.Bracket
 }
 
 // earlier sums the tested flows' probes from well before the onset.
@@ -258,24 +255,6 @@ func (v *view) earlier() (c count) {
 
 // widely reports whether half of a suspect link's flows suffer, or more. Any less, and the harm is likelier at another place.
 func (v *view) widely() bool { return !v.Suspect.isEnd() && shares[v.cell/len(rates)] >= 0.5 }
-
-// steadiness is the evidence that the same share gets through in each spell, against one that follows a wavering load.
-func (v *view) steadiness(spells [][]dose) (evidence float64) {
-	const waver = 0.1
-	var before count
-	for _, s := range spells {
-		d := pooled(s)
-		both := count{before.N + d.N, before.K + d.K}
-		// A spell with no loss to speak of says nothing.
-		if p := both.rate(); min(before.N, d.N)*min(p, 1-p) >= 2 && p > 2*v.base {
-			chance, off := p*(1-p)*(1/before.N+1/d.N), d.rate()-before.rate()
-			loose := chance + waver*waver*(1-p)*(1-p)
-			evidence += max(-mostContrast, (math.Log(loose/chance)-off*off*(1/chance-1/loose))/2)
-		}
-		before = both
-	}
-	return evidence
-}
 
 // withHidden adds the lanes whose flows may cross the same links behind a hole. Thousands may meet at one router, so it reads each one's list once.
 func (gs *gauges) withHidden(lanes []*lane) []*lane {
@@ -306,56 +285,6 @@ func (gs *gauges) withHidden(lanes []*lane) []*lane {
 	}
 	return all
 }
-
-// beganUnloaded is the evidence that the tested flows began to suffer under a load which the suspect has been seen to pass, before or since.
-func (v *view) beganUnloaded(lanes []*lane, rate, passed float64) float64 {
-	if c := v.earlier(); rate > heavy && (c.N < 30 || c.rate() > rate/8) {
-		return 0 // It is new, or has been full before.
-	}
-	load, carried := steady(lanes)
-	near, extras := v.gauges.withHidden(lanes), map[int64]float64{}
-	most := func(from, to int64) (most float64) {
-		for at := from; at < to; at++ {
-			if _, summed := extras[at]; !summed {
-				extras[at] = extra(near, at)
-			}
-			most = max(most, load+extras[at])
-		}
-		return most
-	}
-	past := pastOf(v.tested)
-	first, best, since := len(past), 0.0, 0.0
-	for i, b := range slices.Backward(past) {
-		if since += b.Count.versus(v.over(rate/2), v.base); since > best {
-			first, best = i, since
-		}
-	}
-	// A limit that was only just passed shows itself once the trial's probes have come on top.
-	if first == len(past) || slotOf(past[first].At) < slotOf(v.now)-loadSlots+8 || v.Heard.Sub(past[first].At) < swingStep+orderLag {
-		return 0
-	}
-	began := slotOf(past[first].At)
-	bound := max(1.4*carried, passed, (1+loadError)*most(began-8, began-2)*carried/max(carried, load, 1))
-	if opened := slotOf(v.Opened); v.Sudden && 2*v.Alarmed > rate && opened-began <= 4 && most(began-2, opened) <= bound {
-		return mostContrast // On a busy link the alarm is all that comes before the trial's own probes.
-	}
-	// A load a little over the bound will do, since a limit would lose only that little.
-	var early count
-	excess := 0.0
-	for i := first; i+1 < len(past); i++ {
-		over := 1 - bound/max(bound, most(began-2, slotOf(past[i+1].At)))
-		if over > min(rate, 0.5)/3 {
-			break
-		}
-		early.add(past[i].Count, 1)
-		excess = over
-	}
-	// The alarm picked this time for its losses.
-	return max(0, min(mostContrast, early.versus(max(min(rate, 0.9)*0.8, v.base), v.eased(rate)+excess)/2))
-}
-
-// eased is what a limit may lose of a load that it can carry, to bursts of traces.
-func (v *view) eased(rate float64) float64 { return v.over(min(rate, heavy) / 5) }
 
 // extra is the probes a second that trials sent across some steps in one slot.
 func extra(lanes []*lane, at int64) (sum float64) {
@@ -392,82 +321,52 @@ func (v *view) wasWell() bool {
 	return carried >= now/3 && (v.longWell() || slices.ContainsFunc(v.panel, func(w *witness) bool { return w.Flow.Moved || w.Flow.Since < v.Onset.Add(-2*v.Patience) }))
 }
 
-// spells returns the doses of each whole slot, parted where the trial changed its load. Of the load that
-// is not on the tested flows, part goes their way. Slots are never sorted by load, since its errors would pass for a swing.
-func (v *view) spells(lanes []*lane, steady, part float64) [][]dose {
-	first := max(v.course[v.start()].at, slotOf(v.now)-loadSlots+1)
-	doses := make([]dose, max(0, slotOf(v.Heard.Add(-slotLength/2))-first))
-	for _, w := range v.tested {
+// doses returns those of each whole slot since the onset.
+// Of the load that is not on those flows, a part goes their way: as large a one as suffers.
+func (v *view) doses(tested []*witness, lanes []*lane, steady float64) (doses []dose) {
+	first, opened, onset := slotOf(v.now)-loadSlots+1, slotOf(v.Opened), slotOf(v.Onset)
+	doses = make([]dose, max(0, slotOf(v.Heard.Add(-slotLength/2))-first))
+	add := func(at int64, c count, load float64) {
+		if i := int(at - first); i >= 0 && i < len(doses) {
+			doses[i].add(c, 1)
+			doses[i].load += load / slotLength.Seconds()
+		}
+	}
+	for _, w := range tested {
+		for _, b := range w.Past {
+			// The alarm picked its time for its losses, which matters only if they are few.
+			if at := slotOf(b.At); at > onset && at < opened && v.p > heavy && !v.Suspect.isEnd() && !v.Surged && !v.wasFault(w.Flow, b.At) {
+				add(at, b.Count, 0)
+			}
+		}
 		for _, a := range w.Arms {
 			for _, s := range a.Slots {
-				if i := int(s.At - first); i >= 0 && i < len(doses) && (a.TTL == 0 || int(a.TTL) >= w.at.to) {
-					if doses[i].load += (s.Both.N + s.OneWay.N) / slotLength.Seconds(); a.TTL == 0 {
-						doses[i].add(s.Both, 1)
-						doses[i].add(s.OneWay, 1)
-					}
+				c := count{s.Both.N + s.OneWay.N, s.Both.K + s.OneWay.K}
+				if s.At >= opened && a.TTL == 0 {
+					add(s.At, c, c.N)
+				} else if s.At >= opened && int(a.TTL) >= w.at.to {
+					add(s.At, count{}, c.N)
 				}
 			}
 		}
 	}
-	turns := append([]clock.Time{v.Opened, v.Opened.Add(v.starting())}, v.Swing.Turns...)
-	spells := make([][]dose, 1)
-	for i, d := range doses {
+	for i := range doses {
+		d := &doses[i]
 		d.at = first + int64(i)
-		d.load += part * (steady + max(0, extra(lanes, d.at)-d.load))
-		for len(turns) > 0 && d.at >= slotOf(turns[0].Add(orderLag+slotLength/2)) {
-			turns, spells = turns[1:], append(spells, nil)
-		}
 		if d.N > 0 {
-			spells[len(spells)-1] = append(spells[len(spells)-1], d)
+			part := shares[v.cell/len(rates)]
+			d.beside = part * max(0, extra(lanes, d.at)-d.load)
+			d.load = max(1, d.load+part*steady+d.beside)
 		}
 	}
-	// Spells whose probes are forgotten must not pass for time that the loss has lasted.
-	for len(spells) > 3 && len(spells[0])+len(spells[1])+len(spells[2]) == 0 {
-		spells = spells[1:]
-	}
-	return spells
-}
-
-// contrastDoses is the evidence of two spells for a fault, against a limit that bears an unseen load too.
-func (v *view) contrastDoses(a, b []dose, unseen float64) float64 {
-	if pooled(a).load > pooled(b).load {
-		a, b = b, a
-	}
-	low, high := pooled(a), pooled(withoutBursts(b))
-	if max(low.rate(), high.rate()) < heavy {
-		unseen = min(unseen, unseenLoad) / 2 // A small change of any load would show.
-	}
-	unseen += low.load
-	ratio := ((1+loadError)*low.load + unseen) / (high.load + unseen)
-	if low.N == 0 || ratio >= 1 {
-		return 0
-	}
-	fit := func(c count, p float64) float64 { return c.versus(max(p, v.base), 0.5) }
-	both := pooled([]dose{low, high}).count
-	// passed is the likeliest share of the low dose to pass a full limit: a root of the likelihood's slope.
-	through := both.N - both.K
-	half := (through*(1+ratio) + low.K + ratio*high.K) / (2 * ratio * both.N)
-	passed := half - math.Sqrt(max(0, half*half-through/(ratio*both.N)))
-	eased := v.eased(both.rate())
-	limit := max(fit(low.count, max(eased, 1-passed))+fit(high.count, 1-ratio*passed), fit(low.count, eased)+fit(high.count, min(high.rate(), 1-ratio)))
-	most := float64(mostContrast)
-	if fit(low.count, low.rate())+fit(high.count, high.rate())-fit(both, both.rate()) > v.Witness && (low.rate() > high.rate() || high.rate() < heavy) {
-		most /= 2 // Both a fault and a limit explain that only by a burst.
-	}
-	return max(-most, min(most, fit(both, both.rate())-limit))
-}
-
-// withoutBursts leaves out the slots that lost far more than another under as much load. That is not the load's doing.
-func withoutBursts(doses []dose) []dose {
-	return slices.DeleteFunc(slices.Clone(doses), func(d dose) bool {
-		return d.K >= 8 && slices.ContainsFunc(doses[1:], func(o dose) bool { return o.load >= (1-loadError)*d.load && 2*o.N > d.N && 8*o.rate() < d.rate() })
-	})
+	// A limited host answers too high a load for some seconds, from its burst.
+	return slices.DeleteFunc(doses, func(d dose) bool { return d.N == 0 || v.Suspect.Kind == target && d.at < v.began })
 }
 
 // swing pushes the load on the tested flows up, or holds all of the trial's down, while the dose test is open.
 func (v *view) swing(p prescription) {
 	v.heedRation()
-	if v.testing() && !v.Dosed && v.gain >= v.Hurt && v.widely() && v.lasting() {
+	if v.testing() && !v.Dosed && !v.Owed && v.gain >= v.Hurt && v.widely() && v.lasting() {
 		v.dosed() // A full limit makes holes, and may never be placed.
 	}
 	s, n := &v.Swing, len(v.Swing.Turns)

@@ -7,6 +7,7 @@ import (
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/solve/incident"
 )
 
 // When a link is drained, its living flows are traced elsewhere, and those that die elsewhere keep their old paths.
@@ -22,9 +23,21 @@ func (v *view) drainedBesideDead(router, own netip.Addr) bool {
 	if !dead {
 		return false
 	}
-	// A link that dies keeps its flows, and so its steady rate.
-	load, carried := steady(v.gauges.across(v.selector(v.Suspect)))
-	return v.Remapped || v.rerouted() || load < settledShare*carried || v.wasDeadEnd(router)
+	return v.Remapped || v.rerouted() || v.hasMovedFlows(router) || v.wasDeadEnd(router)
+}
+
+// movedBesideDead reports whether the suspect's flows have moved, and its router has another dead branch whose name has lapsed.
+// Once that branch's own flows have left it, no trial has it in sight, and only its verdict remembers it.
+func (v *view) movedBesideDead(router netip.Addr, c *claim) bool {
+	return v.testing() && (v.Remapped || v.rerouted()) && v.hadDeadBranch(router, c.Links)
+}
+
+// hadDeadBranch reports whether flows still end at a router, and an open verdict once named a dead link out of it beside the given ones.
+func (s *Solver) hadDeadBranch(router netip.Addr, beside []verdict.Link) bool {
+	return s.wasDeadEnd(router) && slices.ContainsFunc(s.Problems, func(p *problem) bool {
+		return p.open() && p.Symptom == loss && p.Rate > 0.9 && p.verdict().State != verdict.Named && !anyPair(p.Links, beside, s.atlas.sameLink) &&
+			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return s.kin(l.Near, router) })
+	})
 }
 
 // mayHaveGainedABranch reports whether the flows that a router's only link onward seems to drop may have died on a new branch beside it.
@@ -75,4 +88,29 @@ func (v *view) leftBehind() bool {
 	})
 	stayed := keep(v.panel, func(w *witness) bool { return w.Flow.Since <= f.At })
 	return len(left) >= leastAdrift && len(left) >= 3*len(stayed) && len(stayed) == len(v.panel)
+}
+
+// putBackDead returns the name of a dead link that was drained, once its witnesses die at its near router again.
+// A trace that stops there accuses all of that router's branches, so the link must be the only one.
+func (s *Solver) putBackDead(p *problem) *incident.Finding {
+	v := p.verdict()
+	if !p.open() || !p.wasNamed() || p.proved() || p.Symptom != loss || len(p.Links) != 1 {
+		return nil
+	}
+	link := p.Links[0]
+	if !p.life.DiesAgainAt(func(addr netip.Addr) bool { return s.kin(addr, link.Near) }) {
+		return nil
+	}
+	c, back := s.court(), map[netip.Addr]bool{}
+	for _, f := range p.life.Sufferers() {
+		for _, hop := range f.Hops {
+			back[s.atlas.router(hop.Addr).Kin] = hop.Addr.IsValid()
+		}
+	}
+	branches, _ := c.branches(s.atlas.router(link.Near).Kin)
+	other := func(l verdict.Link) bool { return l.Far != link.Far && !back[s.atlas.router(l.Far).Kin] }
+	if !c.uses(rulePutBack) || slices.ContainsFunc(branches, other) {
+		return nil
+	}
+	return &incident.Finding{Place: verdict.Place{Scope: scopeOf(p.Links), Links: p.Links}, Only: v.Only, Seen: p.life.LastHurt}
 }

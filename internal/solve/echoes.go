@@ -24,6 +24,8 @@ const (
 	countedAfter = 2 * time.Second
 )
 
+const ruleEchoSize Rule = "echo-size"
+
 // echoed returns those of a harm's causes that it may be put down to.
 func (s *Solver) echoed(w *harm) []*problem {
 	return slices.DeleteFunc(s.causes(w), func(in *problem) bool { return s.beyond(w, in) || s.singledOut(w, in) })
@@ -89,10 +91,15 @@ func linksOut(links []verdict.Link, e *verdict.Evidence) []verdict.Link {
 // That link is one of several between those ends, so its echo would spare most flows, and fall on all its prefixes alike.
 func (s *Solver) singledOut(w *harm, in *problem) bool {
 	e := in.verdict().Evidence
-	if !w.total() || e == nil || len(in.Routers) > 0 || s.sameWire(w, in) {
+	if !w.total() || e == nil || in.mayBeRouter() || s.sameWire(w, in) || in.sameDelay(w) && w.Began.At.Sub(in.Began.At) < s.params.Window {
 		return false
 	}
 	return 2*len(w.Reach.Prefixes) <= e.PrefixCount && mostlyAmong(w.Reach.Sites, e.Sites) && mostlyAmong(w.Reach.Prefixes, e.Prefixes)
+}
+
+// mayBeRouter reports whether its place is a router, or leads through one. A router's first name is often such a segment.
+func (in *problem) mayBeRouter() bool {
+	return len(in.Routers) > 0 || anyPair(in.Links, in.Links, func(a, b verdict.Link) bool { return a.Far == b.Near && a.Near != b.Far })
 }
 
 // total reports whether it spares no flow of a place that leads to several prefixes.
@@ -156,7 +163,9 @@ func (s *Solver) mostEcho(causes []*problem, scattered bool) float64 {
 		if in.verdict().Impact == nil || slices.ContainsFunc(s.Trials, fresh) {
 			return 1
 		}
-		largest, sum = max(largest, in.verdict().Impact.TrafficShare), sum+in.verdict().Impact.TrafficShare
+		// No flow to a prefix crosses a site's way in, so that goes by the replies which are known to.
+		share := cmp.Or(in.verdict().Impact.TrafficShare, max(in.Toll.Opposite, in.Toll.Replies.Share))
+		largest, sum = max(largest, share), sum+share
 	}
 	switch {
 	case !s.severalFaults(causes):
@@ -171,22 +180,73 @@ func (s *Solver) mostEcho(causes []*problem, scattered bool) float64 {
 func (s *Solver) causes(w *harm) (causes []*problem) {
 	for _, in := range s.Problems {
 		// Flows that end at a router are no echo. Only a name that stands may speak for them.
-		if (!w.Adrift || in.verdict().State == verdict.Named) && s.coincide(in, w) && within(w.Symptom, w.Rate, w.Excess, in.Rate, in.Excess) {
+		if (!w.Adrift || in.verdict().State == verdict.Named) && s.coincide(in, w) && within(w.Symptom, w.Rate-2*slightLoss, w.Excess, in.Rate, in.Excess) && !slices.Contains(w.Unlike, in.ID) {
 			causes = append(causes, in)
 		}
 	}
 	return causes
 }
 
+// crossings counts a steady fault's probes in the seconds of a harm's: those that go one way, and round trips.
+// It reads another trial's counts, so no look may call it.
+func (s *Solver) crossings(w *harm, in *problem) (oneWay, roundTrip count) {
+	t := s.finder(in)
+	if t == nil || w.Symptom != loss || in.Bursts || in.flaps() || w.Bursts || s.Now.Sub(w.Seen) > settled || !w.wide() {
+		return oneWay, roundTrip
+	}
+	for _, m := range t.Members {
+		if len(m.Arms) == 0 || m.Arms[0].TTL > 0 || !s.acrossAny(m.Flow, []place{t.Suspect}) || s.explained(loss, m.Flow, t) {
+			continue
+		}
+		for _, slot := range m.Arms[0].Slots {
+			oneWay.add(slot.OneWay, oneIf(slot.At >= w.Counted))
+			roundTrip.add(slot.Both, oneIf(slot.At >= w.Counted))
+		}
+	}
+	return oneWay, roundTrip
+}
+
+// plainlyLess reports whether one count's rate is under another's by more than chance, and by more than two ways' backgrounds may differ.
+func (s *Solver) plainlyLess(less, more count) bool {
+	alike := count{less.N + more.N, less.K + more.K}.rate()
+	return less.K > 0 && less.rate() < 0.85*more.rate() && less.versus(less.rate(), alike)+more.versus(more.rate(), alike) >= s.params.Margin
+}
+
+// unlike returns the causes that a harm is not the size to be an echo of. A reply that crosses a fault loses
+// no less than one crossing takes, and no more than one crossing of them all.
+func (s *Solver) unlike(w *harm) (ids []string) {
+	var all []string
+	most, fewest := slightLoss, math.Inf(1)
+	for _, in := range s.causes(w) {
+		oneWay, roundTrip := s.crossings(w, in)
+		// A round trip may cross it twice.
+		if all = append(all, in.ID); s.plainlyLess(w.Count, oneWay) || s.plainlyLess(w.Count, count{2 * roundTrip.N, roundTrip.K}) {
+			ids = append(ids, in.ID)
+		}
+		// So may the harm's flows, where no trace would show that.
+		unseen := in.mayBeRouter() || s.sameWire(w, in) || s.mayCross(w, in) || slices.ContainsFunc(in.Links, func(l verdict.Link) bool { return !plain(l) })
+		roundTrip.add(oneWay, 1)
+		most, fewest = most+roundTrip.rate()*(1+oneIf(unseen)), min(fewest, roundTrip.N)
+	}
+	// The sufferers of harm that spares some flows were picked for their losses.
+	if len(all) > 0 && w.total() && s.plainlyLess(count{fewest, fewest * min(1, most)}, w.Count) {
+		return all
+	}
+	return ids
+}
+
 // coincide reports whether a fault inside the network began with a harm, and has not ended well before it.
 func (s *Solver) coincide(in *problem, w *harm) bool {
-	if v := in.verdict(); in.Symptom != w.Symptom || !in.InNetwork || v.Ended != 0 && w.Seen > v.Ended.Add(s.params.Window) {
+	if v := in.verdict(); !in.hurtsLike(w) || !in.InNetwork || in.spared(w) || v.Ended != 0 && w.Seen > v.Ended.Add(s.params.Window) {
 		return false
+	}
+	if s.uses(ruleSpells) && !w.total() && !w.Outward && in.onsets().meets(w.Began) {
+		return true
 	}
 	if in.Began.From > w.Began.To {
 		return s.datedByEarlier(w, in)
 	}
-	if w.Symptom == delay && w.WayBack && !w.Even && in.asLateAs(2*w.Excess) {
+	if w.Symptom == delay && !w.Outward && !w.Even && in.asLateAs(2*w.Excess) {
 		return true // Its figure may be that of round trips which cross it twice.
 	}
 	// A reroute may bring replies to an old fault, and the pauses between bursts hide when harm began.
@@ -203,7 +263,12 @@ func (s *Solver) datedByEarlier(w *harm, in *problem) bool {
 
 // beganWith takes a delay of the same size for the same one, since a delay's onset is known only from a gauge.
 func (in *problem) beganWith(w *harm) bool {
-	return in.Began.meets(w.Began) || in.strikesWith(w.Began) || w.Symptom == delay && in.asLateAs(w.Excess)
+	return in.Began.meets(w.Began) || in.strikesWith(w.Began) || w.Symptom == delay && in.asLateAs(w.Excess) && !in.spared(w)
+}
+
+// sameDelay reports whether a delay has the very size of the problem's. Two queues would differ.
+func (in *problem) sameDelay(w *harm) bool {
+	return w.Symptom == delay && 100*(w.Excess-in.Excess).Abs() < in.Excess
 }
 
 func (in *problem) asLateAs(excess time.Duration) bool {
@@ -237,6 +302,96 @@ func (s *Solver) sameWire(w *harm, in *problem) bool {
 	})
 }
 
+// partOfEvent reports whether harm that began with placed faults needs no id. Faults seldom begin together, so it must
+// be shown to be another: too large for their echo, or surely on a way out that avoids them. Where several have begun, one more is no surprise.
+func (s *Solver) partOfEvent(w *harm, causes []*problem) bool {
+	if !s.uses(ruleOneEvent) {
+		return false
+	}
+	if p := first(s.Problems, func(p *problem) bool { return s.stopsTraces(p, w) }); p != nil {
+		putDown(w, []*problem{p})
+		return true
+	}
+	own := func(p *problem) bool {
+		return p.open() && p.Began.meets(w.Began) && (s.mayCross(w, p) || p.sameDelay(w) && !w.total())
+	}
+	if all := s.causes(w); !s.storm(all) && slices.ContainsFunc(all, own) {
+		putDown(w, all)
+		return true
+	}
+	if len(causes) == 0 || w.Sure || w.Stranded || s.storm(causes) {
+		return false
+	}
+	// Each trial sees only a part of a fault on a way back.
+	p := causes[0]
+	if old := first(p.Doubtful, func(o *harm) bool { return o.Place == w.Place }); old != nil && w.total() {
+		w.First = min(w.First, old.First) // A trial that takes it for an echo ends too soon to wait that out.
+	}
+	p.Doubtful = slices.DeleteFunc(p.Doubtful, func(o *harm) bool { return o.Place == w.Place || s.Now.Sub(o.Seen) > harmFor })
+	p.Doubtful = append(p.Doubtful[max(0, len(p.Doubtful)+1-mostHarms):], &harm{Place: w.Place, Own: w.Own, Sufferers: w.Sufferers, First: w.First, Seen: w.Seen})
+	if s.outweighs(w, causes) || max(w.Reach.Share, s.sumApart(p.Doubtful)) > s.mostEcho(causes, w.scattered()) {
+		return false
+	}
+	putDown(w, causes)
+	return true
+}
+
+// stopsTraces reports whether a named outage may be why a harm's flows end at a router elsewhere. A trace also stops where the routers' replies begin to cross it.
+func (s *Solver) stopsTraces(p *problem, w *harm) bool {
+	if !w.Adrift || w.Even || p.Symptom != loss || !p.InNetwork || !p.open() || !p.proved() {
+		return false
+	}
+	return (p.Bursts || p.Rate > 0.9 && p.onsets().meets(w.Began)) && (len(p.Routers) > 0 || !s.endsAtPlace(w, p) || s.comeAgainst(w, p))
+}
+
+// comeAgainst reports whether a harm's flows reach a named link's router from where its senders go on to, and from other sites.
+// That link is then a way for their replies, and no sibling of their own way on.
+func (s *Solver) comeAgainst(w *harm, p *problem) bool {
+	t := s.finder(p)
+	if t == nil {
+		return false
+	}
+	// hop returns a flow's address so many steps past the router.
+	hop := func(f *seam.Flow, steps int) (addr netip.Addr) {
+		at := slices.IndexFunc(f.Hops, func(h seam.Hop) bool { return s.kin(h.Addr, w.Place.Far) })
+		if at >= 0 && at+steps >= 0 && at+steps < len(f.Hops) {
+			addr = f.Hops[at+steps].Addr
+		}
+		return addr
+	}
+	senders, onward := s.sendersAmong(t.Members, p.Holds), []verdict.Link(nil)
+	for _, m := range t.Members {
+		if next := hop(m.Flow, 1); next.IsValid() && !m.Flow.Peer && slices.Contains(senders, m.Flow.Site) {
+			onward = including(onward, verdict.Link{Near: w.Place.Far, Far: next})
+		}
+	}
+	return w.mostly(func(f *seam.Flow) bool {
+		return !slices.Contains(senders, f.Site) && anyPair(onward, []verdict.Link{{Near: hop(f, -1), Far: hop(f, 0)}}, s.opposite)
+	})
+}
+
+// mayCross reports whether a harm's flows may cross a placed fault where no trace shows it: past its end, in a long silence, or at a router that may be the culprit.
+func (s *Solver) mayCross(w *harm, p *problem) bool {
+	const longSilence = 3
+	dead := w.Rate > 0.9 && w.mostly(func(f *seam.Flow) bool { return !f.Reached })
+	return slices.ContainsFunc(w.suspects(), func(l verdict.Link) bool {
+		if dead && slices.ContainsFunc(p.Links, func(o verdict.Link) bool { return s.kin(o.Near, l.Far) }) {
+			return true
+		}
+		if l.HiddenHops >= longSilence && slices.ContainsFunc(p.Links, func(o verdict.Link) bool { return !plain(o) }) {
+			return !w.total()
+		}
+		return slices.ContainsFunc(p.Holds, func(o place) bool {
+			return p.Holds[0].Kind == router && s.kin(o.Near, l.Near) || o.Far.IsValid() && o.Far == w.Place.Far && !w.Even
+		})
+	})
+}
+
+// storm reports whether two faults that lie apart began together.
+func (s *Solver) storm(causes []*problem) bool {
+	return anyPair(causes, causes, func(a, b *problem) bool { return a.Began.meets(b.Began) && s.severalFaults([]*problem{a, b}) })
+}
+
 // echoes reports whether a trial is after the replies that cross a placed fault.
 func (s *Solver) echoes(w *harm) bool {
 	return !w.Outward && (w.WayBack || w.Reason == noDirection) && len(s.causes(w)) > 0
@@ -244,6 +399,9 @@ func (s *Solver) echoes(w *harm) bool {
 
 // isEcho reports whether a harm is put down to the replies that cross placed faults, and notes it with the one if it has only one.
 func (s *Solver) isEcho(w *harm) bool {
+	if s.uses(ruleEchoSize) {
+		w.Unlike = append(slices.Clip(w.Unlike), s.unlike(w)...)
+	}
 	if w.total() && w.Partial > w.Began.To && len(s.causes(w)) > 0 {
 		// Its date is that of the echo which it has come on top of.
 		w.Began = period{w.Partial.Add(-s.params.Window / 2), w.Partial, w.Seen}
@@ -252,10 +410,34 @@ func (s *Solver) isEcho(w *harm) bool {
 	w.Rerouted = w.Rerouted || w.Stirred || w.Symptom == delay && !w.Even && s.stirredBefore(w.Began.At)
 	causes := s.echoed(w)
 	w.Echo, w.BesideFault = len(causes) > 0 && w.Echo && !w.total() || s.passesForEcho(w, causes), len(causes) > 0 && !w.Outward
-	if w.Echo && len(causes) == 1 && w.wide() {
-		causes[0].echoes = append(causes[0].echoes, w)
+	// In a storm nothing shows whose echo it would be, and its verdict carries the backlog.
+	if w.Echo = w.Echo && !s.inStorm(w.Symptom, w.Began); w.Echo {
+		putDown(w, causes)
 	}
 	return w.Echo
+}
+
+// putDown notes an echo with its causes. Each lists the ends that suffer, but counts their traffic only if there is no other.
+func putDown(w *harm, causes []*problem) {
+	const mostPlaces = 64
+	for _, p := range causes {
+		if len(p.Echoed) < mostPlaces {
+			p.Echoed = including(p.Echoed, w.Place)
+		}
+		if w.wide() {
+			p.echoes = append(p.echoes, &harm{Sufferers: w.Sufferers, Reach: seam.Reach{Share: w.Reach.Share * oneIf(len(causes) == 1)}})
+		}
+	}
+}
+
+// retryEchoes lets the gauges ring again that were put down to a problem which has ended. Harm that outlasts it was another fault.
+func (s *Solver) retryEchoes(p *problem) {
+	for _, at := range p.Echoed {
+		if g := s.Gauges.nearest(at); g != nil {
+			g.Meters[p.Symptom].Failures = 0
+		}
+	}
+	p.Echoed = nil
 }
 
 // exceedsEcho reports whether a problem hurts too much traffic to be put down to the replies that cross named faults.

@@ -13,8 +13,6 @@ import (
 const (
 	// otherFault is the most that a rival gains from flows outside the panel, since their replies may cross the fault, or another may hurt them.
 	otherFault = 1.5
-	// kinWrong is the most that addresses which only seem to be one router's can prove.
-	kinWrong = 3.5
 	// clearlyDiluted is the evidence at which only some of the flows through a hole are taken to meet a rival.
 	clearlyDiluted = 2
 	// openBy is how far past the margin a rival is still probed, since several such add up.
@@ -51,7 +49,7 @@ func (v *view) eliminate() (all, open []*rival) {
 			likeliest, best, hops = r, r.score(), r.hops
 		}
 	}
-	inlet := v.inletBefore(likeliest, all)
+	unremoved := v.unremoved(likeliest, all)
 	sum := 0.0
 	for _, r := range all {
 		r.against = best - r.score()
@@ -59,7 +57,7 @@ func (v *view) eliminate() (all, open []*rival) {
 			// One router's run of luck must not clear a place that the replies of the others speak for.
 			r.against = max(r.against, r.cleared-max(0, r.hops-hops), r.outdone)
 		}
-		if r == inlet {
+		if slices.Contains(unremoved, r) {
 			r.against = min(r.against, v.Bracket)
 		}
 		r.chance = math.Exp(-r.against)
@@ -255,7 +253,7 @@ func (v *view) weigh(r *rival) {
 	}
 	r.weighed = true
 	// The map's shape is too weak to name on, but where replies all go on through a segment nothing else can cut it down.
-	r.apart = (r.Kind == fan || r.Kind == funnel) && v.Finding.narrowing(v.now) && isEven(v.cell) && v.plainLinks(r)
+	r.apart = v.Finding.narrowing(v.now) && isEven(v.cell) && (r.Kind == fan && v.answersOnward(r) || r.Kind == funnel) && v.plainLinks(r)
 	var all gains
 	for i := range r.parts {
 		p := &r.parts[i]
@@ -271,46 +269,11 @@ func (v *view) weigh(r *rival) {
 	}
 	r.likelihood(r.cell, true)
 	r.hops, r.byHops = v.hear(r)
-	if !isEven(r.cell) {
-		v.tryEven(r, &all, fit)
-	}
 	for i := range r.parts {
 		r.beside += r.parts[i].in * r.parts[i].others[r.cell%len(rates)]
 	}
 	r.byFlows = v.corroborated(r, max(0, r.fit-fit, v.clearedBySiblings(r), v.clearedBySpared(r))) * v.uneased()
-	if r.Kind == exit || r.Kind == void {
-		r.byFlows += min(kinWrong, v.clearedByKin(r))
-	}
 	if r.cleared = r.byFlows + r.byHops; r.Kind == router {
 		r.spared = -v.repliesOf(r.on, func(c crossing, ttl int) bool { return ttl == c.ttl-1 })
 	}
-}
-
-// tryEven takes a rival to hurt all its flows, if the hop replies make up for what that costs in fit.
-func (v *view) tryEven(r *rival, all *gains, fit float64) {
-	uneven := r.cell
-	all.evenOnly()
-	r.cell, _ = all.best()
-	if cost := fit - r.likelihood(r.cell, true); cost < v.Sure {
-		if hops, byHops := v.hear(r); hops-byHops-cost > r.hops-r.byHops {
-			r.hops, r.byHops = hops-cost, byHops
-			return
-		}
-	}
-	r.cell = uneven
-	r.likelihood(r.cell, true)
-}
-
-// clearedByKin is the evidence of the flows that take a rival's top section from another address of what is likely the same router.
-func (v *view) clearedByKin(r *rival) float64 {
-	top, gain := v.chart.sections[r.parts[r.top].section], 0.0
-	kin := v.router(top.near).Kin
-	for _, w := range v.others {
-		if ttl := w.meet(kin); ttl >= 0 && ttl+1 < len(w.legs) {
-			if s := v.chart.sections[w.legs[ttl+1].section]; s.near != top.near && s.far == top.far && s.gap == top.gap {
-				gain += w.gain[r.cell]
-			}
-		}
-	}
-	return max(0, -gain)
 }

@@ -17,7 +17,8 @@ func (v *view) blameEnd(all, open []*rival) {
 	refuses, known := v.refusesProbes(end)
 	news := v.isNews(end) && !refuses
 	if end.Kind == target && news {
-		alone = v.neighboursWell(end) && !v.lastRouterSuffers(end) && !v.picksAgents(end) && alone
+		alone = v.neighboursWell(end) && !v.lastRouterSuffers(end) && !v.mayDieEarlier(end) && !v.picksAgents(end) && alone
+		alone = alone && v.split(v.panel).back < v.Witness
 	}
 	v.atLast = lastReason(end, inside)
 	switch {
@@ -163,6 +164,20 @@ func unevenBy(on []crossing) float64 {
 		sum.add(&c.gain)
 	}
 	return -sum.evenness()
+}
+
+// mayBeLossyHosts reports whether a claim's flows go to so few hosts that all may be lossy, as some always are, and were never seen well.
+// Siblings would tell. Their router's lost replies do not, since the trial's own questions may be more than it answers.
+func (v *view) mayBeLossyHosts(c *claim) bool {
+	const few = 4
+	var hosts []netip.Addr
+	flows := v.hurt(witnessesOf(c.ends))
+	for _, w := range flows {
+		if hosts = including(hosts, w.Flow.Tuple.Dst); len(hosts) > few {
+			return false
+		}
+	}
+	return v.Symptom == loss && v.Live && v.bearing.siblings < v.Witness && !v.longWell() && v.calmOf(flows).versus(v.base, v.over(v.p)) < v.Margin
 }
 
 // mayBeChance reports whether a target's few flows may all have met, by chance, a fault that hurts some flows of its neighbours too.

@@ -3,8 +3,10 @@ package solve
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -28,6 +30,35 @@ func (s *Solver) oppositeShare(links []verdict.Link) (most float64) {
 		most = max(most, float64(cmp.Or(sameSubnet, sameRouters))/1e6)
 	}
 	return most
+}
+
+// onlyWayIn reports whether all traffic leaves a link's far router by that link, and no trace comes in from outside by another. All replies then cross it.
+func (s *Solver) onlyWayIn(link verdict.Link) bool {
+	traffic := func(l *lane) (share int64) {
+		for _, r := range l.Rates {
+			share += r.Share
+		}
+		return share
+	}
+	// The router answers its own site from another address.
+	addrs, out, others := []netip.Addr{link.Far}, int64(0), []*lane{}
+	for _, l := range s.Gauges.Lanes {
+		if l.Step.Far.IsValid() && s.opposite(link, verdict.Link{Near: l.Step.Near, Far: l.Step.Far}) {
+			addrs, out = including(addrs, l.Step.Near), out+traffic(l)
+		} else if len(l.Rates) > 0 && (l.Step.Far != link.Far || !s.kin(l.Step.Near, link.Near)) {
+			others = append(others, l)
+		}
+	}
+	atRouter := func(addr netip.Addr) bool {
+		return addr.IsValid() && slices.ContainsFunc(addrs, func(own netip.Addr) bool { return s.kin(own, addr) })
+	}
+	return !slices.ContainsFunc(others, func(l *lane) bool {
+		// A new flow between agents has a little weight until it gets its plan.
+		if traffic(l) > out/20 {
+			return atRouter(l.Step.Near)
+		}
+		return atRouter(l.Step.Far) && !slices.Contains(addrs[1:], l.Step.Far)
+	})
 }
 
 // fewestSites is how many sites must send traffic across the links, whichever of them is at fault. Until the census is
@@ -56,9 +87,39 @@ func (s *Solver) estimate(tl *toll, links []verdict.Link, sent, counted bool) {
 	if sent {
 		tl.Opposite = 0
 	} else if tl.Asked == s.Now {
-		tl.Opposite = s.oppositeShare(links)
+		tl.Opposite, tl.OnlyWayIn = s.oppositeShare(links), slices.ContainsFunc(links, s.onlyWayIn)
 	}
 	if tl.Fewest = 0; !counted {
 		tl.Fewest = s.fewestSites(links)
 	}
+}
+
+// mostHurt bounds the traffic that suffers at a gauge. One agent's run of losses reads there as loss of nearly all,
+// so harm that only one site shows stands for no more than its shard sends.
+func mostHurt(g *gauge, lanes []*lane, flows []*seam.Flow) float64 {
+	const strays = 2
+	share := g.Share
+	if len(flows) > 0 && len(slices.DeleteFunc(slices.Clone(flows), func(f *seam.Flow) bool { return f.Site == flows[0].Site })) <= min(strays, len(flows)/8) {
+		share = 0
+		for _, l := range lanes {
+			for _, r := range l.Rates {
+				if r.Shard == flows[0].ID.Shard() {
+					share += r.Share
+				}
+			}
+		}
+	}
+	return float64(share) / 1e6
+}
+
+// bounded is mostHurt for a gauge that some of a trial's sufferers cross.
+func (v *view) bounded(g *gauge, sufferers []*witness) float64 {
+	var flows []*seam.Flow
+	for _, w := range sufferers {
+		flows = append(flows, w.Flow)
+	}
+	for _, h := range g.Meters[v.Symptom].Witnesses {
+		flows = append(flows, h.Flow)
+	}
+	return mostHurt(g, v.gauges.across(v.selector(g.Place)), slices.DeleteFunc(flows, func(f *seam.Flow) bool { return f.Peer }))
 }

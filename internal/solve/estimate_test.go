@@ -32,3 +32,28 @@ func TestGaugesStandInForACensus(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSitesRunOfLossesStandsForNoOtherSitesTraffic(t *testing.T) {
+	near, far := netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.3")
+	cut := &seam.Cut{Now: clock.FromSeconds(1.8e9), Globals: new(seam.Globals)}
+	var flows []*seam.Flow
+	for shard := range 6 {
+		cut.Reports = append(cut.Reports, seam.Report{Shard: shard, Rates: []seam.Rate{{Step: seam.Step{Near: near, Far: far}, PerSecond: 10, Share: 1.0 / 6}}})
+		flows = append(flows, &seam.Flow{ID: seam.FlowID(shard) << 56, Site: string(rune('a' + shard)), Hops: []seam.Hop{{Addr: near}, {Addr: far}}})
+	}
+	s := New(Defaults())
+	s.Step(cut)
+	m := &s.Gauges.byPlace[place{Kind: arrival, Far: far}].Meters[loss]
+	m.Run, m.Level = count{K: 13, N: 13}, 1
+	v := &view{court: &court{Params: new(Defaults()), atlas: s.atlas, gauges: &s.Gauges}, trial: &trial{Symptom: loss}, odds: new(odds)}
+	v.p = 1
+	for sites, want := range map[int]float64{1: 1.0 / 6, 6: 12.0 / 13} {
+		m.Witnesses = nil
+		for _, f := range flows[:sites] {
+			m.Witnesses = append(m.Witnesses, seam.Harm{Flow: f})
+		}
+		if got, _ := v.extent([]*witness{{member: &member{Flow: flows[0]}}}); got < want-0.01 || got > want+0.01 {
+			t.Errorf("losses at %d sites stand for %.2f of the traffic, and should for %.2f", sites, got, want)
+		}
+	}
+}

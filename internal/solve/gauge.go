@@ -59,7 +59,8 @@ type gauges struct {
 	// Background counts all probes of the last minutes.
 	Background count
 	// Dark holds the links that have lost their lanes, oldest first. It is replaced, never changed.
-	Dark []darkLink
+	Dark     []darkLink
+	Backlogs [symptoms]backlog
 
 	lanes      map[seam.Step]*lane
 	byPlace    map[place]*gauge
@@ -229,7 +230,7 @@ func (gs *gauges) background() float64 {
 
 // count closes a cut that took so many seconds, and in which lost probes were lost.
 func (gs *gauges) count(seconds, lost float64) {
-	keep, slowly := math.Exp(-seconds/10), math.Exp(-seconds/200)
+	keep, slowly := math.Exp(-seconds/latelySeconds), math.Exp(-seconds/200)
 	gs.Background = count{gs.Background.N*slowly + float64(gs.Fleet)/1e6*seconds, gs.Background.K*slowly + lost}
 	fleet := gs.background()
 	inBlocks(len(gs.All), func(i int) {

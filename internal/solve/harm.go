@@ -38,8 +38,12 @@ type harm struct {
 	Stirred bool
 	// OneAgent is set if only one agent's flows suffer, and its site has others. That hurts no traffic.
 	OneAgent bool
+	// SoleSufferer is the one agent whose flows suffer, at any site, if others were heard.
+	SoleSufferer string
 	// Unsteady is set if only some of each flow's replies are late, as where a balancer sprays them over ways of unequal length.
 	Unsteady bool
+	// Rehashed is set if its replies may only have been moved onto a longer way.
+	Rehashed bool
 	// Whole is set once it is shown to spare no flow of its suspect.
 	Whole bool
 	// Partial is when it was last shown to spare some.
@@ -52,9 +56,18 @@ type harm struct {
 	Began      period
 	// First is when its trial first gave it, and Seen when its flows last suffered.
 	First, Seen clock.Time
+	// WellUntil is a time until which they are known to have been well, or 0.
+	WellUntil clock.Time
 	// Rate is what it adds to the flows that suffer.
 	Rate   float64
 	Excess time.Duration
+	// Unlike lists the placed problems that it has proved too light to be an echo of.
+	Unlike []string
+	// Outlasts lists those in whose pauses it goes on.
+	Outlasts []string
+	// Count is those flows' probes, since the slot Counted.
+	Count   count
+	Counted int64
 	// Sufferers are a few of its flows, and Reach all that were seen.
 	Sufferers []*seam.Flow
 	Reach     seam.Reach
@@ -74,6 +87,10 @@ type harm struct {
 	BesideFault bool
 	// UnlikeALimit is set if its loss was shown to be a fault's, or has not followed the load in a fair test.
 	UnlikeALimit bool
+	// AtRest is set if it went on while no trial loaded its flows.
+	AtRest bool
+	// Over is the problem whose loss it has come on top of, on all flows of its place.
+	Over string
 }
 
 const (
@@ -103,13 +120,18 @@ func (v *view) harmOf() *harm {
 		w.Partial = v.Heard
 	}
 	w.Outward = w.Outward || w.Stranded
+	w.Rehashed = w.WayBack && v.mayBeRehash(sufferers)
+	if v.Harm != nil {
+		w.Unlike = v.Harm.Unlike
+	}
+	w.SoleSufferer = v.soleSufferer()
 	w.Unsteady = v.Symptom == delay && v.steadilyLate() < 0
 	if len(sufferers) > 0 {
 		f := sufferers[0].Flow
 		other := func(x *witness) bool { return x.Flow.Site == f.Site && x.Flow.Agent != f.Agent }
 		w.OneAgent = len(w.Reach.Sites) == 1 && !slices.ContainsFunc(sufferers, other) && slices.ContainsFunc(slices.Concat(v.panel, v.others), other)
 	}
-	if c := counted(sufferers); c.K == c.N {
+	if w.Count, w.Counted = counted(sufferers), v.began; w.Count.K == w.Count.N {
 		w.Rate = 1
 	}
 	for i, n := 0, min(len(sufferers), 12); i < n; i++ {
@@ -131,6 +153,9 @@ func (v *view) harmOf() *harm {
 		before.add(x.Before, 1)
 	}
 	w.News, w.Retracing = v.wereWell(before), mostlyUnsure(sufferers) || v.rerouted() && !v.waited(v.Window)
+	if w.WellUntil = v.wellUntil(w); v.Under != nil && w.Even {
+		w.Over = v.Under.Problem
+	}
 	w.UnlikeALimit = v.Dosed || v.Unloaded && !v.Chronic && len(v.Swing.Doubted) == 0 && len(v.Swing.Turns) >= fairSwings
 	if v.endsAt.IsValid() {
 		v.strand(w)
@@ -188,7 +213,7 @@ func (v *view) extent(sufferers []*witness) (share float64, recent []seam.Harm) 
 					m := &g.Meters[v.Symptom]
 					part := m.rise(v.Base) / v.p
 					if hurt := float64(g.Share) / 1e6 * min(1, part); part >= 0.5 && hurt > share && (m.Level > 0 || m.strength() >= v.Hurt) {
-						share, recent = hurt, m.Witnesses
+						share, recent = max(share, min(hurt, v.bounded(g, sufferers))), m.Witnesses
 					}
 				}
 			}
@@ -209,15 +234,11 @@ func reachOf(ws []*witness) (r seam.Reach) {
 // overdue reports whether harm must be shown though a limit has not been ruled out: its flows
 // were seen well, they suffered before the trial added to them, and the test is dragging on.
 func (t *trial) overdue(now clock.Time, began period) bool {
-	wait := 2 * undosedFor
-	if t.Unloaded {
-		wait = undosedFor
-	}
 	if t.relapsed() {
 		return true
 	}
 	// A target that died under another fault has no date of its own.
-	return now.Sub(t.Opened) >= wait && (began.From != 0 && began.At <= t.Opened && !t.Retry && !t.Chronic || t.masked())
+	return now.Sub(t.Opened) >= undosedFor && (t.Unloaded && began.From != 0 && began.At <= t.Opened && !t.Retry && !t.Chronic || t.masked())
 }
 
 func (t *trial) masked() bool {
@@ -298,7 +319,7 @@ func (w *harm) background(now clock.Time) bool {
 		return true
 	}
 	if w.Symptom == delay {
-		return w.Unsteady && w.Excess < slightDetour || !w.Outward && (w.WayBack && w.Excess < leastWayBack || w.Rerouted && w.Excess < slightDetour)
+		return w.Excess < leastDelay || w.Unsteady && w.Excess < slightDetour || !w.Outward && (w.Excess < leastWayBack || w.Rerouted && w.Excess < slightDetour)
 	}
 	inside := w.Outward || len(w.Prefixes) > 0 || !w.WayBack && w.Reason != tooWeak
 	return w.Began.From == 0 && !w.Stranded && (w.Rate < slightLoss || w.Reason == mayBeEnds || !inside && w.Rate < 10*slightLoss)
@@ -337,6 +358,10 @@ func (w *harm) follow(old *harm) {
 		return
 	}
 	w.Began, w.Rerouted, w.Echo = old.Began, w.Rerouted || old.Rerouted, old.Echo && !w.Sure && own
+	w.WellUntil, w.Outlasts = min(max(w.WellUntil, old.WellUntil), w.Began.From), distinct(slices.Concat(w.Outlasts, old.Outlasts), cmp.Compare)
+	if len(old.Unlike) > len(w.Unlike) {
+		w.Unlike = old.Unlike
+	}
 	// Fewer flows show less of their past. But the target that a trial ends up at may always have been lossy.
 	w.News = w.News || old.News && own && !w.Place.isEnd()
 	w.Whole, w.Partial = w.Whole || old.Whole && w.Even && old.Place == w.Place, max(w.Partial, old.Partial)
@@ -378,6 +403,8 @@ func (v *view) lastHurt() clock.Time {
 	for _, m := range slices.Backward(v.course) {
 		if sum += m.all.versus(v.base, v.over(v.p*shares[v.cell/len(rates)]/2)); sum > most {
 			most, last = sum, slotTime(m.at)
+		} else if sum < most-v.Witness-v.Margin {
+			break // A calm before this spell says nothing of it.
 		}
 	}
 	return last

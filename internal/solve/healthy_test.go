@@ -1,14 +1,13 @@
 package solve
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
 )
 
 // pairOf makes a view of one flow across the link from a to b, and its sibling. Both suffer.
@@ -66,7 +65,7 @@ func TestTheLossOfAPastSurgeIsForgotten(t *testing.T) {
 			doses, probes.Slots = append(doses, d), append(probes.Slots, slot{At: d.at, Both: d.count})
 		}
 		v.Members = []*member{{Arms: []*arm{probes}}}
-		if shed := v.shedSurge([][]dose{doses}, 0); len(probes.Slots) != c.kept || shed != (c.kept < len(c.lost)) {
+		if shed := v.shedSurge(doses); len(probes.Slots) != c.kept || shed != (c.kept < len(c.lost)) {
 			t.Errorf("%s: shed %v and kept %d slots, want %d", name, shed, len(probes.Slots), c.kept)
 		}
 	}
@@ -85,9 +84,9 @@ func TestAnAddressBeforeSilenceMayBeOfALinkOutToo(t *testing.T) {
 }
 
 // The emulator has no such fault, so the counts are written out.
-// linkInIsOpen has the addresses m and n be one router's. It answers at m, and drops a tenth of what it forwards from there. The control's flows are well.
-func linkInIsOpen(control string) bool {
-	v, _ := viewOf(nil)
+// lossInsideARouter has the addresses m and n be one router's. It answers at m, and drops a tenth of what it forwards from there. The control's flows are well.
+func lossInsideARouter(control string) (v *view, all, open []*rival) {
+	v, _ = viewOf(nil)
 	v.atlas = newAtlas(&seam.Globals{Routers: map[netip.Addr]seam.Router{hopAddr('n'): {Kin: hopAddr('m')}}})
 	v.odds, v.scratch, v.Symptom = newOdds(0.001), newScratch(0), loss
 	for i := range 20 {
@@ -110,7 +109,12 @@ func linkInIsOpen(control string) bool {
 	}
 	v.renewChart()
 	v.fit()
-	_, open := v.eliminate()
+	all, open = v.eliminate()
+	return v, all, open
+}
+
+func linkInIsOpen(control string) bool {
+	_, _, open := lossInsideARouter(control)
 	return slices.ContainsFunc(open, func(r *rival) bool { return r.place == place{Kind: arrival, Far: hopAddr('m')} })
 }
 
@@ -122,11 +126,14 @@ func TestLossInsideARouterKeepsItsLinkInOpen(t *testing.T) {
 	}
 }
 
-// All flows of the next link come by the bad way in, so a fault on it would look the same.
-func TestKnownLossInsideARouterIsPutOnItsNextLink(t *testing.T) {
-	var wrong error
-	if !linkInIsOpen("sxnwz") {
-		wrong = errors.New("the way into the router is ruled out")
+// All flows of the next link come by the bad way in, so a fault on it would look the same. Its name is true of both, as it starts at the router.
+func TestLossInsideARouterGetsANameThatHoldsTheRouter(t *testing.T) {
+	for _, control := range []string{"sxnwz", "sxnyz", "sanyz"} {
+		v, all, open := lossInsideARouter(control)
+		links := slices.DeleteFunc(open, (*rival).isEnd)
+		c := v.claimOf(all, links[0])
+		if !slices.ContainsFunc(c.Links, func(l verdict.Link) bool { return l.Near == hopAddr('m') }) {
+			t.Errorf("beside %s the claim is %v", control, c.Links)
+		}
 	}
-	knownbug.Shows(t, wrong)
 }

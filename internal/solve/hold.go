@@ -207,6 +207,7 @@ func (v *view) fell() bool {
 
 // reopen takes a finding back: its flows still suffer, but perhaps for another reason.
 func (v *view) reopen() {
+	v.Oriented = v.Finding.oriented()
 	v.Finding, v.Peak, v.Aimed, v.Opened = finding{}, 0, v.now, max(v.Opened, v.now.Add(-v.Patience))
 }
 

@@ -25,6 +25,14 @@ func (c *court) interlocks(l verdict.Link) bool {
 	return slices.ContainsFunc(c.before(l.Far, 0), func(hidden netip.Addr) bool { return c.interlock(l.Near, hidden) })
 }
 
+// shownOtherWay reports whether traces in the other direction show a router in a gap of several hops.
+// A gap of one does not count: it is mostly a silent ECMP member, and those traces take its siblings.
+func (c *court) shownOtherWay(l verdict.Link) bool {
+	return c.uses(ruleOtherWay) && l.HiddenHops > 1 && slices.ContainsFunc(c.likelyAddrs(l.Near), func(near netip.Addr) bool {
+		return len(c.waysBetween(verdict.Link{Near: l.Far, Far: near, HiddenHops: l.HiddenHops})) > 0
+	})
+}
+
 // interlock reports whether two addresses are such a B and C.
 func (c *court) interlock(first, second netip.Addr) bool {
 	// A router that is seen before C, or between B and D, is the one in that hole.

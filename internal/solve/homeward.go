@@ -13,9 +13,10 @@ import (
 // homeAgents is how many agents' incoming flows one trial follows.
 const homeAgents = 2
 
-// looksBack reports whether the harm looks like that of replies: it spares some flows, and nothing speaks for the way out.
+// looksBack reports whether the harm looks like that of replies: it spares some flows or listeners say so, and nothing speaks for the way out.
 func (v *view) looksBack() bool {
-	return v.Live && v.Symptom == loss && v.testing() && !v.Suspect.isEnd() && v.gain >= v.Witness && !isEven(v.cell) && !v.Leaning
+	return v.Live && v.Symptom == loss && v.testing() && !v.Suspect.isEnd() && v.gain >= v.Witness && !v.Leaning &&
+		(!isEven(v.cell) || v.split(v.panel).onlyBack(v.Params))
 }
 
 // homeward returns the flows that were drawn for coming in to the agents that suffer.

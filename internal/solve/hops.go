@@ -68,7 +68,7 @@ func (v *view) wantHops(want prescription, sufferers []*witness, dose float64) {
 	} else if v.Finding.narrowing(v.now) {
 		v.askAlong(&q, askers)
 	}
-	for _, id := range q.routers {
+	for _, id := range v.affordable(q.routers, askers) {
 		rate := min(v.adapt(id, q.arms[id]), v.HopRate*2.2*dose)
 		parts := 0.0
 		for _, key := range q.arms[id] {
@@ -115,6 +115,10 @@ func (v *view) askAlong(q *questions, askers []*witness) {
 			worth[w.path[ttl].ID] += 1 / float64(4+max(ttl-w.anchor, w.anchor-ttl))
 		}
 	}
+	// A router that has had many questions has said most of what it can.
+	for i := range v.heard {
+		worth[v.heard[i].router] /= 1 + v.heard[i].all.N*v.p/v.Hurt
+	}
 	routers := slices.DeleteFunc(along.routers, func(id netip.Addr) bool { return 8*len(along.arms[id]) < len(askers) })
 	slices.SortStableFunc(routers, func(a, b netip.Addr) int { return cmp.Compare(worth[b], worth[a]) })
 	for _, id := range routers[:min(len(routers), int(hopRouters*v.plenty())+2*rationed)] {
@@ -125,9 +129,14 @@ func (v *view) askAlong(q *questions, askers []*witness) {
 }
 
 func (v *view) askPairs(q *questions) {
-	pairs := v.tellingPairs()
-	for _, p := range pairs[:min(len(pairs), hopFlows)] {
+	// One agent's pairs may count as one. An outage's have soon told all that they can, so only more agents add to that.
+	stuck, asked := v.why == noDirection && v.p > 0.9 && v.testing() && v.waited(v.Patience), map[string]bool{}
+	for i, p := range v.tellingPairs() {
+		if agent := p.treated.Flow.Agent; i >= hopFlows && (!stuck || asked[agent] || len(asked) >= hopFlows) {
+			continue
+		}
 		if a, b, ok := p.meeting(); ok {
+			asked[p.treated.Flow.Agent] = true
 			q.ask(p.treated, a)
 			q.ask(p.control, b)
 		}
@@ -150,7 +159,7 @@ func (t *trial) paceOf(router netip.Addr) *pace {
 func (v *view) adapt(router netip.Addr, arms []armKey) float64 {
 	p := v.paceOf(router)
 	if p == nil {
-		v.Paces = append(v.Paces, pace{Router: router, Rate: v.HopRate, Since: v.now})
+		v.Paces = append(v.Paces, pace{Router: router, Rate: v.HopRate, Since: v.now.Add(v.late)})
 		p = &v.Paces[len(v.Paces)-1]
 	}
 	var c count
@@ -163,10 +172,10 @@ func (v *view) adapt(router netip.Addr, arms []armKey) float64 {
 		c.add(v.byID[key.Flow.ID].hopAt(key.ttl), 1)
 	}
 	if most := v.over(3 * max(v.p, v.Rise)); v.Symptom == loss && p.Rate > 4 && c.rate() > most && c.versus(c.rate(), most) > v.Witness {
-		p.Rate, p.From, p.Eased = max(4, p.Rate*(1-c.rate())/2), v.now.Add(2*slotLength), 0
+		p.Rate, p.From, p.Eased = max(4, p.Rate*(1-c.rate())/2), v.now.Add(v.late+2*slotLength), 0
 	} else if p.Eased == 0 && !p.Rationed && v.Symptom == loss && v.gain >= v.Hurt && c.K >= 6 && c.rate() > v.over(v.p/3) {
 		asked := v.now.Sub(max(p.Since, p.From, slotTime(v.began)))
-		p.Rate, p.Eased = 0.6*min(p.Rate, c.N/max(1, asked.Seconds()-1)), v.now.Add(2*slotLength)
+		p.Rate, p.Eased = 0.6*min(p.Rate, c.N/max(1, asked.Seconds()-1)), v.now.Add(v.late+2*slotLength)
 	}
 	if v.isRationed(p, arms, float64(len(agents))) {
 		// What is ordered beyond a ration is taken from the panel for nothing.

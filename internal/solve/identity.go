@@ -2,27 +2,49 @@ package solve
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/solve/incident"
 )
 
 // One fault shows in many trials: at its link, at that link's other addresses, and at every link whose flows' replies
-// cross it. Each id is a page, so all must come to one incident. A finding joins the incident at its place, or else
-// the one whose witnesses it explains. Harm with no place joins the one whose witnesses it shares, or that it began with.
+// cross it. Each id is a page, so all must come to one incident, and no other fault may.
+//
+// Witnesses give identity. A finding joins the problem to which it has the strongest tie, and the same test says whether it may stay.
+// The trial that made it counts for least, since trials move from one fault to another.
+
+// A tie is a reason to take a finding for a problem's fault. Each is stronger than the one before.
+type tie uint8
+
+const (
+	untied tie = iota
+	// byTrial means only that a trial of the problem found it, and that it is not plainly later.
+	byTrial
+	// byOnset means that it began with the problem, whose flows may meet it from another side or on their way back.
+	byOnset
+	// byWitnesses means that it explains the flows on which the problem was opened.
+	byWitnesses
+	// byPlace means that it lies where the problem was named.
+	byPlace
+)
 
 // identify gives each finding and each new harm its problem, and merges the problems that prove to be one.
 func (s *Solver) identify() {
 	for _, t := range s.Trials {
 		if f := &t.Finding; f.placed() && t.end == notYet && !f.Quiet && !f.vague() && !s.engulfed(t) {
+			s.spareOtherWaysIn(t)
 			s.joinFinding(t)
 		}
 	}
 	for _, p := range s.Problems {
 		s.gather(p)
+		s.anchor(p)
+		s.split(p)
 	}
 	for _, t := range s.Trials {
 		f := &t.Finding
@@ -32,7 +54,9 @@ func (s *Solver) identify() {
 		s.joinHarm(t)
 	}
 	for _, p := range s.Problems {
-		if p.open() && p.life.ReadAt == s.Now {
+		if !p.open() {
+			s.retryEchoes(p)
+		} else if p.life.ReadAt == s.Now {
 			s.reconsider(p)
 		}
 	}
@@ -58,62 +82,209 @@ func (s *Solver) engulfed(t *trial) bool {
 
 func (s *Solver) joinFinding(t *trial) {
 	own := s.problem(t.Problem)
-	settled := own != nil && own.placed() && t.Joined == t.Finding.At
-	p := first(s.Problems, func(p *problem) bool {
-		// A router that is named later gathers the verdicts of its links.
-		return p.verdict().Closed == nil && (!settled || len(p.Routers)+len(t.Finding.Routers) > 0) && s.touches(p, t)
-	})
-	switch {
-	case p != nil:
-	case own != nil && own.open() && !t.hides(own) && (settled || s.mayMoveTo(own, t)):
-		p = own
-	default:
-		p = first(s.Problems, func(p *problem) bool { return s.explains(t, p) })
+	p := s.ownerOf(t)
+	if p != nil && s.mayNarrowAway(&t.Finding, p) {
+		return
+	}
+	if own != nil && own != p {
+		t.Began = own.after(t)
 	}
 	if p == nil {
 		// Another place is another fault, so that a silence on the old id cannot hide it.
 		p = s.newProblem(t.Symptom, t.Began)
+		s.logNew(p, t)
 	}
-	if own != nil && own != p && own.placed() {
-		s.supersede(own, p, t)
+	if own != nil && own != p {
+		s.leave(own, p, t)
 	}
-	if s.relapse(p, t.Began); !p.placed() && t.Began.From != 0 && p.life.Pause == 0 {
-		p.date(t.Began) // Its own flows date it better than those whose replies crossed it.
+	// Its own flows date it better than those whose replies crossed it, unless they were drawn too late to show the onset.
+	if s.relapse(p, t.Began); !p.placed() && t.Began.From != 0 && t.Began.At <= p.Opened && p.life.Pause == 0 {
+		p.First, p.Began = t.Began, t.Began
+	}
+	if own != p || t.Joined != t.Finding.At {
+		p.showOnset(t, t.Began, t.Finding.Rate, s.Now)
 	}
 	if t.Problem, t.Joined, p.found = p.ID, t.Finding.At, append(p.found, t); !p.placed() || p.unplaced() && t.Finding.Doubt == "" {
 		p.take(t)
 	}
 }
 
-// mayMoveTo reports whether a problem takes the place that its own trial has now found.
-func (s *Solver) mayMoveTo(p *problem, t *trial) bool {
-	if p.placed() {
-		return !p.Firm && p.life.Former == nil && t.Joined != 0 && t.Finding.Kind == inNetwork
-	}
-	return t.Finding.Kind == inNetwork || len(p.Harms) < 2
-}
-
-// explains reports whether a finding is the harm of an open problem that has no place: it lies on the paths of its witnesses, or began with it.
-func (s *Solver) explains(t *trial, p *problem) bool {
-	f := &t.Finding
-	if p.Symptom != t.Symptom || !p.open() || !p.unplaced() || p.Firm || t.hides(p) || !within(t.Symptom, p.Rate, p.Excess, f.Rate, t.Excess) {
+// mayNarrowAway reports whether a finding should wait before it reopens a cleared name. A first claim is often wide,
+// and may narrow to the repaired link's neighbour. An outage or a flap is too likely the same link to wait.
+func (s *Solver) mayNarrowAway(f *finding, p *problem) bool {
+	if p.open() || !p.placed() || p.flaps() || f.Rate > 0.9 {
 		return false
 	}
-	if p.life.Mostly(func(flow *seam.Flow) bool { return s.acrossAny(flow, f.Holds) }) {
-		return true
-	}
-	// The trial of a name that was refuted may well find its place again.
-	return f.Kind == inNetwork && p.Wide && p.Began.meets(t.Began) && (!p.placed() || anyPair(p.Links, f.Links, s.meet))
+	return !s.inside(f.forward(), p.Links) && s.Now.Sub(f.At) < s.params.Patience
 }
 
-// supersede deals with a placed problem whose trial has gone over to another. If that is a later fault, its witnesses go on speaking for it.
-func (s *Solver) supersede(own, by *problem, t *trial) {
+// ownerOf returns the problem to which a finding has the strongest tie, or nil. Among equals it is the oldest that is open.
+func (s *Solver) ownerOf(t *trial) (owner *problem) {
+	own, best := s.problem(t.Problem), untied
+	// A finding stays where it is, unless a router that is named later gathers the verdicts of its links.
+	settled := own != nil && own.placed() && t.Joined == t.Finding.At && s.tieOf(t, own) != untied
+	for _, p := range s.Problems {
+		if settled && p != own && !s.gathers(p, t) {
+			continue
+		}
+		tie := s.tieOf(t, p)
+		if settled && tie != untied {
+			tie = byPlace
+		}
+		if tie > best || tie == best && owner != nil && p.open() && !owner.open() {
+			owner, best = p, tie
+		}
+	}
+	return owner
+}
+
+// gathers reports whether a problem or a finding is a router, and one verdict would list both. A merge must hide no name.
+func (s *Solver) gathers(p *problem, t *trial) bool {
+	return p.placed() && len(p.Routers)+len(t.Finding.Routers) > 0 && s.lists(p, t)
+}
+
+func (s *Solver) tieOf(t *trial, p *problem) tie {
+	f, own := &t.Finding, p.ID == t.Problem
+	onPath := func(flow *seam.Flow) bool { return s.acrossAny(flow, f.Holds) }
 	switch {
-	case s.touches(own, t):
+	case own && t.Joined == f.At && slices.Contains(p.Absorbed, t.ID):
+		return byPlace
+	case p.Symptom != t.Symptom, p.verdict().Closed != nil, p.open() && s.hurtsOtherPackets(t, p):
+		return untied
+	case p.placed() && s.anotherWayIn(p, t):
+		return untied
+	case p.placed() && s.atPlace(f, p):
+		if own || !p.life.First(func(flow *seam.Flow) bool { return !onPath(flow) }) {
+			return byPlace
+		}
+		if f.Kind == inNetwork && p.life.Phase == incident.Hurt && !s.lists(p, t) {
+			return untied
+		}
+		return byOnset // Addresses may be wrongly joined, so another problem's witnesses come first.
+	case p.placed() && s.anotherSide(t, p):
+		return byWitnesses
+	case !p.placed() && s.isAboutAnother(p, t):
+		return untied
+	case !p.placed() && f.Kind == inNetwork && alikeInSize(p, t) && s.suspected(p, f.Links):
+		return byWitnesses
+	case !p.open(), t.hides(p):
+		return untied
+	case p.Anchor != nil && alikeInSize(p, t) && anyPair(f.forward(), p.Anchor.Links, s.sameStart) && (!p.proved() || p.Began.meets(t.Began)) && (p.life.First(onPath) || p.life.Mostly(onPath)):
+		return byWitnesses // A flow leaves a router by one link, so this is the same one under other addresses.
+	case p.Anchor != nil:
+		return untied
+	}
+	return s.tieWithNoAnchor(t, p, onPath)
+}
+
+// tieWithNoAnchor is for an open problem whose id does not yet stand for a place.
+func (s *Solver) tieWithNoAnchor(t *trial, p *problem, onPath func(*seam.Flow) bool) tie {
+	f, own := &t.Finding, p.ID == t.Problem
+	// A host that was only suspected may be the first sign of a link's fault. But one host is not the fault of many.
+	suspectsHost := p.atHost() && !p.wasNamed() && f.Kind == inNetwork && p.Began.meets(t.Began)
+	if f.Kind == atEnd && p.Wide && !p.placed() && !p.Began.meets(t.Began) && !p.life.First(onPath) {
+		return untied
+	}
+	enough := (p.unplaced() || suspectsHost) && within(t.Symptom, p.Rate, p.Excess, f.Rate, t.Excess)
+	// A trial may date bursts from the first that it saw.
+	together := p.Began.meets(t.Began) || (f.Bursts || t.Surged) && !p.placed() && p.life.Pause > 0
+	later := s.uses(ruleOwnTrial) && p.olderThan(t.Began)
+	switch {
+	case enough && (p.life.First(onPath) || !later && p.life.Mostly(onPath)):
+		return byWitnesses
+	case enough && f.Kind == inNetwork && p.Wide && together && (!p.placed() || anyPair(p.Links, f.Links, s.meet)):
+		return byOnset
+	case own && p.placed() && (t.Joined == f.At || p.life.Former == nil && t.Joined != 0 && f.Kind == inNetwork),
+		own && !p.placed() && (f.Kind == inNetwork && !later || len(p.Harms) < 2 && len(p.life.Groups) < 2):
+		return byTrial
+	}
+	return untied
+}
+
+// isAboutAnother reports whether an unplaced problem stands for harm on a way out that a finding does not explain.
+// That harm would need a new id as soon as the finding had taken its own. So would an earlier one that spares no flow.
+func (s *Solver) isAboutAnother(p *problem, t *trial) bool {
+	var oldest *harm
+	for _, h := range p.Harms {
+		if (h.Outward || h.total() && p.olderThan(t.Began)) && (oldest == nil || h.First < oldest.First) {
+			oldest = h
+		}
+	}
+	return s.uses(ruleOwnHarm) && p.open() && oldest != nil && oldest.Trial != t.ID && !s.liesAt(oldest, p.placedBy(t))
+}
+
+// placedBy returns the problem as it would be with only the one finding.
+func (p problem) placedBy(t *trial) *problem {
+	p.take(t)
+	p.First, p.Began = t.Began, t.Began
+	return &p
+}
+
+// suspected reports whether one of the links is a problem's likeliest suspect, in either direction.
+func (s *Solver) suspected(p *problem, links []verdict.Link) bool {
+	had := p.verdict().Candidates
+	return s.uses(ruleSameSuspects) && len(had) > 0 && (anyPair(links, had[0].Links, s.eitherWay) || s.atRouter(links, had[0].Routers))
+}
+
+func (s *Solver) eitherWay(a, b verdict.Link) bool { return s.sameAsShown(a, b) || s.opposite(a, b) }
+
+// hurtsOtherPackets reports whether a finding or a problem was shown to hurt one kind of packet, and most of the other's sufferers are not of it.
+func (s *Solver) hurtsOtherPackets(t *trial, p *problem) bool {
+	had, found := p.verdict().Only, t.shownKind()
+	if bothShown := had != evidence.AnyKind && found != evidence.AnyKind; had == found || bothShown || t.Problem == p.ID && len(p.life.Groups) < 2 {
+		return bothShown && had != found
+	}
+	var in, out float64
+	for _, m := range t.Members {
+		if bad := min(1, m.since(0).K) * oneIf(s.acrossAny(m.Flow, t.Finding.Holds)); had.Has(&m.Flow.Tuple) {
+			in += bad
+		} else {
+			out += bad
+		}
+	}
+	return out > in || p.placed() && p.life.First(func(f *seam.Flow) bool { return !found.Has(&f.Tuple) })
+}
+
+// forward returns the links in the direction in which they were traced.
+func (f *finding) forward() []verdict.Link {
+	if f.TwoWay && len(f.Routers) == 0 {
+		return f.Links[:len(f.Links)/2]
+	}
+	return f.Links
+}
+
+// leave deals with a problem whose trial has gone over to another. If that is another fault, its own witnesses go on speaking for it.
+func (s *Solver) leave(own, by *problem, t *trial) {
+	others := slices.ContainsFunc(s.Trials, func(o *trial) bool { return o != t && o.Problem == own.ID && o.Finding.placed() })
+	onPath := func(f *seam.Flow) bool { return s.acrossAny(f, t.Finding.Holds) }
+	onTop := t.Symptom == delay && own.Anchor != nil && !own.Anchor.asLargeAs(t) && own.life.First(onPath)
+	if onTop {
+		by.Over = own.ID
+	}
+	switch {
+	case !own.placed():
+		own.Harms = slices.DeleteFunc(own.Harms, func(h *harm) bool { return h.Trial == t.ID && s.mostlyAcross(h.Sufferers, t.Suspect) })
+	case s.tieOf(t, own) >= byWitnesses:
+		for _, o := range s.Trials {
+			if o.Problem == own.ID && o.Joined != 0 && own.open() {
+				o.Problem, by.Absorbed = by.ID, including(by.Absorbed, o.ID)
+			}
+		}
+		by.found, own.found = append(by.found, own.found...), nil
 		own.life.Merge(by.life, s.Now)
 	case own.life.Retract(s.Now):
-	case own.unplaced() && own.Began.meets(t.Began) && alikeInSize(own, t):
+	case !others && own.open() && own.Ended != nil && own.Anchor != nil && own.Anchor.Proved < own.Spell && s.Now.Sub(own.Spell) < anchoredAfter && own.life.First(onPath):
+		// It was reopened by a wide claim, which has narrowed to a neighbour. Its own repair stands.
+		s.revert(own, t)
+		own.life.Former = own.Ended
+		own.life.Retract(s.Now)
+	case !others && !t.hides(own) && own.Anchor != nil && own.life.First(onPath) && own.Anchor.asLargeAs(t),
+		own.unplaced() && own.Began.meets(t.Began) && alikeInSize(own, t) && !onTop:
+		// Its witnesses suffer no more than the new place explains.
+		s.revert(own, t)
 		own.life.Merge(by.life, s.Now)
+	case !others:
+		s.revert(own, t)
 	}
 }
 
@@ -137,39 +308,83 @@ func (p *problem) couldCause(rate float64, excess time.Duration) bool {
 	return within(p.Symptom, rate, excess, p.Rate, p.Excess)
 }
 
-func alikeInSize(p *problem, t *trial) bool {
-	return max(t.Finding.Rate, p.Rate) < 3*min(t.Finding.Rate, p.Rate)
+func alikeInSize(p *problem, t *trial) bool { return p.hurtsAsOften(t.Finding.Rate) }
+
+func (p *problem) hurtsAsOften(rate float64) bool { return max(rate, p.Rate) < 3*min(rate, p.Rate) }
+
+// atPlace reports whether a finding overlaps the place that has stood for a problem, or else its latest.
+func (s *Solver) atPlace(f *finding, p *problem) bool {
+	if a := p.Anchor; a != nil && s.uses(ruleAnchor) {
+		return s.overlaps(f, a.Holds, a.Links)
+	}
+	return s.overlaps(f, p.Holds, p.Links)
 }
 
-// touches reports whether a trial's finding is the problem's fault: the same place, or another side of
-// the same link, router or silence that began with it.
-func (s *Solver) touches(p *problem, t *trial) bool {
+func (s *Solver) overlaps(f *finding, holds []place, links []verdict.Link) bool {
+	return anyPair(f.Holds, holds, func(a, b place) bool { return a == b }) || anyPair(f.Links, links, s.sameAsShown)
+}
+
+// anotherSide reports whether a finding is a problem's link, router or silent region, as other flows meet it.
+func (s *Solver) anotherSide(t *trial, p *problem) bool {
 	f := &t.Finding
-	if p.Symptom != t.Symptom || !p.placed() || s.laterWayIn(p, t) || s.anotherKind(p, t) {
-		return false
+	if a := p.Anchor; a != nil && s.uses(ruleAnchor) {
+		// The problem's latest place and size may be this very finding's.
+		stood := *p
+		stood.Links, stood.Holds, stood.Routers, stood.Rate, stood.TwoWay = a.Links, a.Holds, a.Routers, a.Rate, a.TwoWay
+		p = &stood
 	}
-	if p.holds(f) || anyPair(f.Links, p.Links, s.sameAsShown) {
+	switch {
+	case !alikeInSize(p, t):
+		return false
+	case !p.open() || !p.Began.meets(t.Began):
+		// Each spell may be named between other neighbours. But steps through one silent router with neither end in common share no link.
+		oneHiddenLink := func(a, b verdict.Link) bool {
+			return s.oneSilence(a, b) && (s.sameStart(a, b) || s.kin(a.Far, b.Far) || max(a.HiddenHops, b.HiddenHops) > 1 || p.Began.meets(t.Began) || p.Sides)
+		}
+		again := !p.open() || p.onsets().meets(t.Began)
+		return again && (anyPair(f.Links, p.Links, oneHiddenLink) || s.atRouter(f.forward(), p.Routers))
+	}
+	return s.lists(p, t)
+}
+
+// anotherWayIn reports whether a finding is on another link into the address at which a problem's ends. Two sites have two uplinks.
+func (s *Solver) anotherWayIn(p *problem, t *trial) bool {
+	if s.laterWayIn(p, t) {
 		return true
 	}
-	if !alikeInSize(p, t) {
+	if !s.twoUplinks(p, &t.Finding) {
 		return false
 	}
-	if !p.open() || !p.Began.meets(t.Began) {
-		// Each spell at a silent router may be named between other neighbours.
-		return (!p.open() || p.strikesWith(t.Began)) && anyPair(f.Links, p.Links, s.oneSilence)
-	}
-	_, fits := s.listing(p, t)
-	return fits
+	site := s.uplinkOf(p)
+	return site != "" && !slices.Contains(s.sendersAmong(t.Members, t.Finding.Holds), site)
 }
 
-// anotherKind reports whether a finding hurts other packets than an open problem, and far more or less, with no claim within the other.
-// Claims on two branches of a router often share a link at first, and the lighter fault would then hide the worse.
-func (s *Solver) anotherKind(p *problem, t *trial) bool {
-	inside := func(some, all []verdict.Link) bool {
-		return !slices.ContainsFunc(some, func(l verdict.Link) bool { return !anyPair([]verdict.Link{l}, all, s.atlas.sameLink) })
-	}
+// spareOtherWaysIn keeps a finding from holding the witnesses of a problem on another link into its router. That would lose its flows, and then its verdict.
+func (s *Solver) spareOtherWaysIn(t *trial) {
 	f := &t.Finding
-	return p.open() && p.verdict().Only != t.shownKind() && !alikeInSize(p, t) && !inside(f.Links, p.Links) && !inside(p.Links, f.Links)
+	if t.Joined == 0 || len(f.Links) == 0 || len(f.Routers) > 0 {
+		return
+	}
+	var claimed []place
+	for _, l := range f.forward() {
+		claimed = append(claimed, place{Kind: span, Near: s.atlas.router(l.Near).ID, Far: l.Far})
+	}
+	sameEnd := func(a, b verdict.Link) bool { return a.Far == b.Far }
+	for _, p := range s.Problems {
+		takes := func(places ...place) bool {
+			return p.life.First(func(flow *seam.Flow) bool { return s.acrossAny(flow, places) })
+		}
+		if p.ID == t.Problem || p.Symptom != t.Symptom || !p.open() || !p.placed() && p.Began.meets(t.Began) {
+			continue
+		}
+		if (anyPair(f.Links, p.Links, sameEnd) || anyPair(f.Links, linksOf(p.verdict().Candidates), sameEnd)) && takes(f.Holds...) && !takes(claimed...) {
+			f.Holds = slices.DeleteFunc(slices.Clone(f.Holds), func(o place) bool { return takes(o) })
+			for _, o := range claimed {
+				f.Holds = including(f.Holds, o)
+			}
+			s.indexFindings()
+		}
+	}
 }
 
 // sameAsShown is sameLink where the second may come from a published verdict, whose gateways have lost their sites.
@@ -184,18 +399,28 @@ func (s *Solver) gather(p *problem) {
 		return
 	}
 	slices.SortStableFunc(p.found, func(a, b *trial) int { return cmp.Compare(a.Finding.At, b.Finding.At) })
+	p.Absorbed = slices.DeleteFunc(p.Absorbed, func(id seam.TrialID) bool {
+		return !slices.ContainsFunc(p.found, func(t *trial) bool { return t.ID == id })
+	})
 	for _, t := range s.list(p) {
-		// A finding whose flows have recovered says nothing of which are one fault.
-		if t.Sight == suffering {
+		// A finding whose flows have recovered says nothing of which are one fault. A merge is never undone.
+		if t.Sight == suffering && !slices.Contains(p.Absorbed, t.ID) && !s.lists(p, t) {
 			own := s.newProblem(t.Symptom, t.Began)
+			own.showOnset(t, t.Began, t.Finding.Rate, s.Now)
 			own.take(t)
+			s.logNew(own, t)
 			t.Problem, own.found = own.ID, []*trial{t}
 			p.life.Keep(func(id uint32, _ bool, _ []*seam.Flow) bool { return id != t.Group })
 		}
 	}
 	p.found = slices.DeleteFunc(p.found, func(t *trial) bool { return t.Problem != p.ID })
 	slices.SortStableFunc(p.found, func(a, b *trial) int { return cmp.Compare(a.Finding.standing(), b.Finding.standing()) })
-	s.list(p)
+	for _, t := range s.list(p) {
+		if slices.Contains(p.Absorbed, t.ID) {
+			p.Links = s.union(p.Links, t.Finding.Links)
+		}
+	}
+	p.Sides = p.Sides || anyPair(p.Links, p.Links, func(a, b verdict.Link) bool { return !plain(a) && !plain(b) && !s.meet(a, b) })
 }
 
 // list gives the problem its first finding and the links of those that fit it, and returns those that do not.
@@ -206,8 +431,10 @@ func (s *Solver) list(p *problem) (apart []*trial) {
 			continue
 		}
 		var fits bool
-		if p.Links, fits = s.listing(p, t); !fits && !p.holds(&t.Finding) {
+		if p.Links, fits = s.listing(p, t); !fits {
 			apart = append(apart, t)
+		} else if len(p.Routers) > 0 {
+			p.Routers = distinct(slices.Concat(p.Routers, t.Finding.Routers), netip.Addr.Compare)
 		}
 	}
 	return apart
@@ -224,269 +451,4 @@ func (f *finding) standing() int {
 		return 2
 	}
 	return 1
-}
-
-// joinHarm puts what a trial has found in the place of what was known of its suspect.
-func (s *Solver) joinHarm(t *trial) {
-	h := t.harm
-	if t.harm = nil; h == nil && t.end != wasClean && t.end != atLimit && t.Finding.At != s.Now {
-		return
-	}
-	if h != nil && t.Harm != nil {
-		h.follow(t.Harm)
-	}
-	own := s.dropRejudged(t, h)
-	// A trial's counts outlast the harm that a verdict was cleared of.
-	stale := func(p *problem) bool {
-		return p.Symptom == h.Symptom && !p.open() && h.Seen <= p.life.LastHurt.Add(settled) && s.Now.Sub(h.Seen) > settled
-	}
-	if h == nil || (own == nil || !own.open()) && slices.ContainsFunc(s.Problems, stale) {
-		return
-	}
-	if t.Harm, t.Problem = h, ""; s.isEcho(h) {
-		if causes := s.echoed(h); own != nil && len(causes) > 0 {
-			s.release(own, h.group(), causes[0])
-		}
-		return
-	}
-	if own == nil || !own.open() || own.proved() || s.outgrows(h, own) {
-		own = nil
-	}
-	if p := s.host(h, own); p != nil {
-		t.Problem, p.Dosed = p.ID, p.Dosed || t.Dosed && h.Even
-		p.News = p.News || h.News
-		current := t.Sight != notSuffering && s.Now.Sub(h.Seen) <= t.stretched(settled)
-		// A host that may always have been lossy would hold a wider fault's verdict open for good.
-		chronic := p.Wide && !h.News && h.Place.isEnd()
-		if t.panel != nil && (!p.placed() || h.Adrift) && (len(p.life.Groups) == 0 || current && !chronic && (p.Detour || !h.mayBeDetour())) {
-			t.panel.ID, t.panel.Placed = h.group(), false
-			p.life.Watch(t.panel, s.Now)
-		}
-	}
-}
-
-// dropRejudged drops the harms that a trial has judged anew as h, which may be nil. It returns the problem that they or the trial belong to.
-func (s *Solver) dropRejudged(t *trial, h *harm) *problem {
-	own := s.problem(t.Problem)
-	for _, p := range s.Problems {
-		p.Harms = slices.DeleteFunc(p.Harms, func(old *harm) bool {
-			if old.Symptom != t.Symptom || old.Adrift && (h == nil || !h.Adrift) || old.Trial != t.ID && old.Place != t.Suspect {
-				return false
-			}
-			switch {
-			case h != nil && (h.Began.meets(old.Began) || h.Symptom == delay):
-				h.follow(old)
-				own = cmp.Or(own, p)
-			case t.end == atLimit && !t.Swing.Shown:
-				old.Reason = mayBeLimit
-				return false
-			case h == nil && t.end != wasClean:
-				return false // Whether the finding or the limit explains it is for reconsider.
-			}
-			return true
-		})
-	}
-	return own
-}
-
-// host adds a harm to its problem, which may be a new one, and returns that. It returns nil for harm that is no news.
-func (s *Solver) host(h *harm, p *problem) *problem {
-	const mostHarms = 16
-	if p == nil {
-		p = first(s.Problems, func(p *problem) bool { return p.open() && !p.proved() && s.shares(h, p) && !s.outgrows(h, p) })
-	}
-	if p == nil && (h.background(s.Now) || h.mayBeDetour() && s.Now.Sub(s.Detoured) < history) {
-		return nil
-	}
-	if p == nil {
-		p = first(s.Problems, func(p *problem) bool { return s.mayBePartOf(h, p) && !s.apart(h, p.Harms) })
-	}
-	// Most harm that begins with a named fault is soon shown to be its echo. Harm on the flows of a cleared name is soon placed, there or elsewhere.
-	if (h.BesideFault && (p == nil || !p.open()) || p != nil && !p.open() && p.placed()) && s.Now.Sub(h.First) < s.params.Patience {
-		return nil
-	}
-	if p == nil {
-		p = s.newProblem(h.Symptom, h.Began)
-		p.Detour, p.Rate, p.Excess = h.mayBeDetour() || s.besideDetour(h), h.Rate, h.Excess
-	}
-	s.relapse(p, h.Began)
-	p.Wide, p.Harms = p.Wide || h.wide() || h.WayBack, append(p.Harms[max(0, len(p.Harms)+1-mostHarms):], h)
-	return p
-}
-
-// besideDetour reports whether a delay on some of a place's flows has come up just after the witnesses of a far larger one were rerouted.
-func (s *Solver) besideDetour(h *harm) bool {
-	return h.Symptom == delay && !h.Even && slices.ContainsFunc(s.Problems, func(p *problem) bool {
-		return p.open() && p.life.Detoured(s.Now.Add(-history), 2*h.Excess)
-	})
-}
-
-// shares reports whether a harm is on a problem's witnesses: most of them cross its suspect, or it suspects the place that they are for.
-func (s *Solver) shares(h *harm, p *problem) bool {
-	switch {
-	case p.Symptom != h.Symptom:
-		return false
-	case p.placed() && (anyPair(h.suspects(), p.Links, s.alike) || h.about(p.Holds) || s.endsAtPlace(h, p)), !p.placed() && p.life.Has(h.group()):
-		return true
-	}
-	return (!p.verdict().OutOfSight() || p.placed()) && p.life.Mostly(func(f *seam.Flow) bool { return s.acrossAny(f, []place{h.Place}) })
-}
-
-// mayBePartOf puts harm that began together under one verdict, and harm that comes back under its old one.
-func (s *Solver) mayBePartOf(h *harm, p *problem) bool {
-	v := p.verdict()
-	switch {
-	case p.Symptom != h.Symptom, v.Closed != nil, p.proved(), s.outgrows(h, p):
-		return false
-	case !p.open() && h.Seen <= p.life.LastHurt.Add(s.params.Patience):
-		return false
-	case !p.open() && h.Symptom == delay && !p.asLateAs(h.Excess):
-		return false // A queue that comes back is as deep as it was.
-	case !p.open() && s.shares(h, p):
-		return true
-	case !p.open() && p.placed():
-		return false
-	case p.placed() && v.OutOfSight(), v.ReasonCode == unprobed && h.Began.From == 0:
-		// Harm with no date fits any earlier onset, so only its ends can tie it to a place that nothing probes.
-	case p.open() && p.beganWith(h) && (p.Wide || h.Symptom == delay || h.wide() && p.mayBeFirstSignOf(h)), p.open() && h.Rerouted && p.Detour:
-		return true
-	}
-	e := v.Evidence
-	return e != nil && p.unplaced() && (p.Wide || !h.wide()) && mostlyAmong(h.Reach.Sites, e.Sites) && mostlyAmong(h.Reach.Prefixes, e.Prefixes)
-}
-
-// mayBeFirstSignOf reports whether one host's unplaced trouble may be just the first sign of wider harm.
-func (p *problem) mayBeFirstSignOf(h *harm) bool {
-	return !p.placed() && p.Rate < 0.9 && max(p.Rate, h.Rate) < 2*min(p.Rate, h.Rate)
-}
-
-// outgrows reports whether a harm is a later fault than the placed problem, on flows that mostly avoid its place.
-// A delay that is no detour outgrows a smaller one that may be, which will be closed as no fault.
-func (s *Solver) outgrows(h *harm, p *problem) bool {
-	if p.Detour && !h.mayBeDetour() && 2*h.Excess > 3*p.Excess {
-		return true
-	}
-	if !p.placed() || !p.open() || p.beganWith(h) && p.couldCause(h.Rate, h.Excess) || s.endsAtPlace(h, p) {
-		return false
-	}
-	return p.atHost() && len(h.Reach.Prefixes) > 1 || len(h.Sufferers) > 0 && !slices.ContainsFunc(p.Holds, func(o place) bool { return s.mostlyAcross(h.Sufferers, o) })
-}
-
-// endsAtPlace reports whether a harm's flows end at a router from which a problem's links lead on.
-func (s *Solver) endsAtPlace(h *harm, p *problem) bool {
-	return h.Adrift && (anyPair(h.suspects(), p.Links, s.alike) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return s.kin(l.Near, h.Place.Far) }))
-}
-
-// apart reports whether a harm and others that came before it each suffer on a way out of their own.
-func (s *Solver) apart(h *harm, before []*harm) bool {
-	outward := slices.DeleteFunc(slices.Clone(before), func(o *harm) bool { return !o.Outward || !o.wide() })
-	return h.Outward && h.wide() && len(outward) > 0 &&
-		!slices.ContainsFunc(outward, func(o *harm) bool { return o.Began.atOnce(h.Began) || anyPair(o.suspects(), h.suspects(), s.meet) })
-}
-
-// reconsider lets go of a problem's harms and witnesses that have since been explained.
-func (s *Solver) reconsider(p *problem) {
-	harms := p.Harms
-	p.Harms = nil
-	for _, h := range harms {
-		switch by, explained := s.explanation(p, h.Sufferers); {
-		case p.life.Phase == incident.Hurt && p.life.Recovered(h.group()), s.Now.Sub(h.Seen) > harmFor && !h.Adrift:
-		case explained:
-			s.release(p, h.group(), by)
-		case s.isEcho(h):
-			if causes := s.echoed(h); len(causes) > 0 {
-				s.release(p, h.group(), causes[0])
-			}
-		case p.proved():
-			// The problem has been placed, and this is something else. It is shown if a trial finds it again.
-		default:
-			p.Harms = append(p.Harms, h)
-		}
-	}
-	var by *problem
-	had, elsewhere := len(p.life.Groups), true
-	if left := p.life.Keep(func(_ uint32, placed bool, flows []*seam.Flow) bool {
-		o, explained := s.explanation(p, flows)
-		elsewhere = elsewhere && explained && o != nil && o != p
-		if explained = explained && (!placed || p.atHost() && !p.wasNamed() && o != nil && p.Began.meets(o.Began)) && o != p; explained {
-			by = cmp.Or(by, o)
-		}
-		return !explained
-	}); left == 0 && had > 0 {
-		s.end(p, by)
-	}
-	if had > 0 && elsewhere && !p.proved() {
-		p.life.Retract(s.Now)
-	}
-	if p.Detour && s.Now.Sub(p.Began.At) > history+2*s.params.Patience {
-		s.Detoured = s.Now
-		s.end(p, nil) // Flows take the longer way for their usual one by now.
-	}
-}
-
-// release drops one group of witnesses, whose harm belongs to another problem or is no fault. The problem ends with its last.
-func (s *Solver) release(p *problem, group uint32, by *problem) {
-	if by != p && !p.placed() && p.life.Keep(func(id uint32, _ bool, _ []*seam.Flow) bool { return id != group }) == 0 {
-		s.end(p, by)
-	}
-}
-
-// end closes a problem that is part of another, or with none, that has proved to be no fault.
-func (s *Solver) end(p, into *problem) {
-	if into != nil {
-		p.life.Merge(into.life, s.Now)
-	} else {
-		p.life.Close(verdict.NoFault, verdict.Closing{At: s.Now})
-	}
-}
-
-// explanation reports whether findings or limits explain most of some flows of a problem, and returns the problem of those findings if they have one.
-func (s *Solver) explanation(p *problem, flows []*seam.Flow) (by *problem, explained bool) {
-	faults, benign := 0, 0
-	for _, f := range flows {
-		switch {
-		case s.found[p.Symptom].any(f, func(t *trial) bool {
-			o := s.problem(t.Problem)
-			if o == nil || !slices.Contains(o.found, t) || !o.open() || t.hides(p) || !o.couldCause(p.Rate, p.Excess) {
-				return false
-			}
-			by = cmp.Or(by, o)
-			return true
-		}):
-			faults++
-		case s.found[p.Symptom].any(f, func(t *trial) bool { return t.dismisses(p) }),
-			p.Symptom == loss && s.limited.any(f, func(l *limit) bool { return l.Shown > 1 && l.Until.Add(-limitFor) > p.Began.At }):
-			benign++
-		}
-	}
-	if 2*faults > len(flows) {
-		return by, true
-	}
-	return nil, 4*benign > 3*len(flows)
-}
-
-// dismisses reports whether a finding shows that a problem's harm on its flows is no fault. A trial that comes late
-// finds a fault in its flows' past, and takes it for a target that was always lossy, so that does not count against news.
-func (t *trial) dismisses(p *problem) bool {
-	if !t.Finding.Quiet || t.Finding.Undosed {
-		return false
-	}
-	if t.foundSickAgent() {
-		return slices.ContainsFunc(t.Members, func(m *member) bool {
-			return m.Flow.Agent != t.Suspect.Site && slices.Contains(t.Finding.Sites, m.Flow.Site)
-		}) || !p.News
-	}
-	return !p.News || t.Symptom == delay || !t.Live
-}
-
-func (t *trial) foundSickAgent() bool { return t.Finding.Quiet && t.Suspect.Kind == agent }
-
-func mostlyAmong[T comparable](some, all []T) bool {
-	n := 0
-	for _, x := range some {
-		if slices.Contains(all, x) {
-			n++
-		}
-	}
-	return 2*n > len(some)
 }

@@ -34,6 +34,8 @@ type toll struct {
 	Replies seam.Reach
 	// Opposite is the traffic that crosses it the other way, if no flow to a prefix crosses it this way. It stands in until an echo is measured.
 	Opposite float64
+	// OnlyWayIn is set if all replies to that traffic cross it. An echo then shows only one suspect's part of them.
+	OnlyWayIn bool
 	// Fewest is how many sites the gauges show across it, until the first census is back.
 	Fewest int
 }
@@ -198,7 +200,7 @@ func (in *problem) shown() verdict.Verdict {
 	hurt, e := *v.Impact, *v.Evidence
 	sites := distinct(slices.Concat(e.Sites, tl.Across.Sites, tl.Replies.Sites), cmp.Compare)
 	prefixes := distinct(slices.Concat(e.Prefixes, tl.Across.Prefixes, tl.Replies.Prefixes), netip.Prefix.Compare)
-	hurt.TrafficShare, hurt.Sites = min(1, max(hurt.TrafficShare, tl.Across.Share, cmp.Or(tl.Replies.Share, tl.Opposite))), max(hurt.Sites, len(sites), tl.Fewest)
+	hurt.TrafficShare, hurt.Sites = min(1, max(hurt.TrafficShare, tl.Across.Share, tl.Opposite*oneIf(tl.OnlyWayIn), cmp.Or(tl.Replies.Share, tl.Opposite))), max(hurt.Sites, len(sites), tl.Fewest)
 	hurt.Prefixes = max(hurt.Prefixes, len(prefixes), int(math.Ceil(tl.Across.PrefixCount-1e-6)))
 	e.Sites, e.Prefixes, e.PrefixCount = sites, prefixes[:min(len(prefixes), seam.MaxPrefixes)], hurt.Prefixes
 	e.Site, e.BetweenSites, e.Echoed = tl.Site, tl.BetweenSites, len(tl.Replies.Sites) > 0

@@ -43,6 +43,8 @@ type finding struct {
 	Even bool
 	// Final is set if there is no more to find out.
 	Final bool
+	// Outvoted is the last agent that the others outvoted.
+	Outvoted string
 	// Quiet is set for harm that is no news to an operator, such as a target that was always lossy.
 	Quiet bool
 	// Undosed is set if it is quiet only until a limit has been ruled out.
@@ -51,6 +53,8 @@ type finding struct {
 	Rate, Loss          float64
 	Bursts              bool
 	At, Measured, Ended clock.Time
+	// Undirected is since when its siblings have suffered too, and nothing has spoken for its way out.
+	Undirected clock.Time
 	// Lapsed is when the counts that removed its rivals grew too old, until fresh ones do.
 	Lapsed   clock.Time
 	Evidence *verdict.Evidence
@@ -109,6 +113,8 @@ func (t *trial) look(c *court) {
 	defer v.scratch.release()
 	v.pairUp()
 	switch {
+	case t.Owed:
+		v.showAtRest()
 	case v.sortKinds():
 	case t.testing():
 		v.try()
@@ -127,7 +133,6 @@ func (t *trial) look(c *court) {
 	}
 	c.log(v)
 	v.tellStudy()
-	t.slim(c)
 }
 
 func (t *trial) stretched(d time.Duration) time.Duration {
@@ -152,7 +157,7 @@ func (v *view) try() {
 	// One-way counts show the way out as soon as they show harm, and their few flows should not wait behind its echoes.
 	oneWay := total(keep(v.panel, func(w *witness) bool { return w.oneWay }))
 	v.Leaning = v.Leaning || oneWay.even() >= v.Witness
-	if v.gain < v.Margin {
+	if v.LosesOut = v.losesOut(); v.gain < v.Margin {
 		v.screen()
 		return
 	}
@@ -177,6 +182,9 @@ func (v *view) try() {
 		v.convict(all, open)
 	}
 	if v.end == notYet && v.testing() && v.Aimed != v.now {
+		if v.onlyRepliesSuffer(open) {
+			v.why = onWayBack
+		}
 		v.giveUp(open)
 	}
 }
@@ -198,7 +206,7 @@ func (v *view) screen() {
 	case !v.Live && v.gain <= -v.Bracket && v.waited(time.Second):
 		// The losses are those of a few flows, and no probes can be ordered to single them out.
 		v.end = wasUnplaced
-	case v.gain >= v.Witness && v.Live && fair.K < 2*v.Hurt && !v.waited(6*v.Patience):
+	case (v.gain >= v.Witness || v.Rested > 0) && v.Live && fair.K < 2*v.Hurt && !v.waited(6*v.Patience):
 		// It has had too few probes to tell.
 	case v.waited(3*v.Patience) && v.gain >= v.Witness, v.waited(3*v.Patience) && !refuted && v.Suspect.isEnd():
 		v.end = wasUnplaced
@@ -378,8 +386,14 @@ func (v *view) convict(all, open []*rival) {
 	v.claim = &c
 	twoWay, ok := v.orient(open[0], &c, b)
 	switch {
+	case v.barred(ruleJustMoved, v.justMoved()):
+		v.why = tooWeak
+	case v.barred(ruleHub, v.mayBeHub(&c)):
+		v.why = tooWide
 	case v.barred(ruleDirection, !ok):
 		v.why = noDirection
+	case v.barred(ruleFewHosts, v.mayBeLossyHosts(&c)):
+		v.why = mayBeEnds
 	case v.barred(ruleDetour, v.mayBeDetour(&c, twoWay)):
 		v.why = verdict.Rerouted
 	case v.barred(ruleDose, !dosed):
@@ -467,6 +481,9 @@ func (v *view) measure(r *rival) {
 // giveUp shows harm that has gone unplaced for long, and ends a trial that is getting nowhere.
 func (v *view) giveUp(open []*rival) {
 	w := v.harmOf()
+	if v.rule == ruleWayBack && v.p > 0.9 && isEven(v.cell) && v.bearing.outward() > -v.Bracket {
+		w.Reason = noDirection // That its siblings are dead too shows no way back: all the branches may be.
+	}
 	echo := v.echoes(w)
 	// Where only some of a flow's replies are late, a per-packet balancer spreads them over ways of unequal length.
 	if w.WayBack && !echo && !v.mayBeOnWayOut(open) && (v.Symptom == loss || v.steadilyLate() >= v.Sure) {
@@ -478,19 +495,19 @@ func (v *view) giveUp(open []*rival) {
 	case over:
 		v.end = wasClean
 		return
-	case !isEven(v.cell) && v.why == noDirection && (v.bracketed() || !echo && !v.waited(2*v.Patience)) && v.now.Sub(v.Opened) <= v.stretched(v.Term):
+	case !isEven(v.cell) && v.why == noDirection && (v.bracketed() || !echo && !v.waited(2*v.Patience)) && v.inForce(v.Opened) <= v.stretched(v.Term):
 		// It takes long to find the flows of a diluted fault.
 	case hopeless && (echo || len(w.Prefixes) > 0 && v.waited(v.Patience) && v.Dosed || v.waited(3*v.Patience)),
-		echo && v.bearing.outward() < v.Bracket && v.waited(2*v.Patience), v.now.Sub(v.Opened) > v.stretched(v.Term):
+		echo && v.bearing.outward() < v.Bracket && v.waited(2*v.Patience), v.inForce(v.Opened) > v.stretched(v.Term):
 		v.end = wasUnplaced
-	case v.now.Sub(v.Opened) < shownAfter, !v.Live && !v.waited(v.Patience/2), !v.Live && v.why == mayBeEnds && !v.waited(v.Patience):
+	case v.inForce(v.Opened) < shownAfter, !v.Live && !v.waited(v.Patience/2), !v.Live && v.why == mayBeEnds && !v.waited(v.Patience):
 		return
 	}
 	switch {
 	case v.gain < v.enough() || !v.lasting() || w.Reach.Flows == 0, v.onlyPaddingToOneHost():
 		return
 	case v.dosed(), v.endsAt.IsValid() && v.wasDeadEnd(v.endsAt):
-	case v.Live && !v.overdue(v.now, w.Began):
+	case v.Live && !v.partOfStorm(w) && !v.overdue(v.now, w.Began):
 		return
 	default:
 		w.Reason, w.WayBack, w.Sites, w.Prefixes = mayBeLimit, false, nil, nil

@@ -72,7 +72,7 @@ func (t *trial) marked() map[uint64]time.Duration {
 
 // usual returns the round trips that were measured before the onset, and marks them. Later ones may hold the fault.
 func (t *trial) usual(f *seam.Flow) []time.Duration {
-	if t.Symptom != delay || f.Since >= t.Onset {
+	if t.Symptom != delay || f.Since >= t.Onset || f.MayHaveMoved {
 		return nil
 	}
 	usual := []time.Duration{f.Usual}
@@ -158,9 +158,6 @@ func (t *trial) lateness(m *member, c *seam.Count) count {
 	}
 	a := m.arm(c.TTL)
 	a.Late, a.Timed = c.RTT-m.Usual[c.TTL], c.At
-	if n, ok := t.offset(m.Flow, a); ok {
-		return n
-	}
 	switch {
 	case a.Late > 3*t.Excess || a.Late < -t.Excess/2:
 		return count{}
@@ -209,13 +206,16 @@ func (t *trial) refigure(now clock.Time) {
 // detour returns the most lasting delay that flows may take for normal: any after routes were seen to change, but never an open verdict's.
 func (s *Solver) detour() time.Duration {
 	most, faults := seam.SlightDetour, seam.AnyDetour
+	if s.Now < s.Accepted.Until {
+		most += s.Accepted.Excess
+	}
 	if s.stirredBefore(s.Now.Add(-history)) {
 		most = seam.AnyDetour
 	}
 	for _, p := range s.Problems {
-		if p.Detour {
+		if p.Detour && s.learning(p) || !p.open() && (p.Detour || p.life.Detoured(0, 0)) {
 			most = seam.AnyDetour
-		} else if p.Symptom == delay && p.open() {
+		} else if p.Symptom == delay && p.open() && !p.Detour {
 			faults = min(faults, max(p.Excess/2, 1))
 		}
 	}

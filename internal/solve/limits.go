@@ -23,6 +23,8 @@ type limit struct {
 	Place     place
 	PerSecond float64
 	Until     clock.Time
+	// Passed is what its last test saw it let through.
+	Passed float64
 	// Wanted is what all trials would like to send across it.
 	Wanted float64
 	// It has withstood so many Tests, and Rests from more until then.
@@ -34,6 +36,7 @@ type limit struct {
 	Rises  clock.Time
 	Raised float64
 
+	hides  bool
 	across seam.Draw
 	steady func() float64
 }
@@ -46,6 +49,7 @@ type want struct {
 
 // learn keeps the limit that a trial has met, and reports whether it is new. One that was known was too high.
 func (s *Solver) learn(t *trial) bool {
+	s.followAtRest(t.Tried[0], including(slices.Clone(t.Swing.Doubted), t.Suspect))
 	if t.Swing.Through == 0 {
 		return true
 	}
@@ -55,7 +59,7 @@ func (s *Solver) learn(t *trial) bool {
 	}
 	for _, l := range s.Limits {
 		if l.Place == t.Suspect {
-			l.Shown += int(oneIf(t.Swing.Shown))
+			l.Shown, l.Passed = l.Shown+int(oneIf(t.Swing.Shown)), t.Swing.Through
 			if l.PerSecond, l.Until, l.Rises, l.Raised = t.Swing.Through, s.Now.Add(limitFor), 0, 0; !t.Swing.Shown || l.Shown < 2 {
 				l.Rises = s.Now.Add(restFor)
 			}
@@ -82,7 +86,7 @@ func (s *Solver) ration() {
 		return l.Until < s.Now || l.Raised > mostPoliced || slices.Contains(refuted, l.Place)
 	})
 	for _, l := range s.Limits {
-		l.across = s.atlas.selector(l.Place)
+		l.across, l.hides = s.atlas.selector(l.Place), s.hidesLoss(l)
 		l.steady = sync.OnceValue(func() float64 { now, _ := steady(s.Gauges.across(l.across)); return now })
 		if l.Wanted = wanted[l.Place]; l.Rises != 0 && l.Rises <= s.Now {
 			l.Raised, l.PerSecond, l.Rises = l.PerSecond, raiseBy*l.PerSecond, s.Now.Add(raiseEvery)
@@ -101,7 +105,7 @@ func (s *Solver) indexLimits() *index[*limit] {
 
 // ownDoing reports whether an alarm's flows cross a limit that has just been tested or raised. Another trial would only fill it again.
 func (s *Solver) ownDoing(a *alarm, limits *index[*limit]) bool {
-	if a.symptom != loss || len(s.Limits) == 0 {
+	if a.symptom != loss || len(s.Limits) == 0 || s.restedRate(a) > 0 {
 		return false
 	}
 	// A gauge remembers a full limit's loss for long after it has been capped.
@@ -113,6 +117,11 @@ func (s *Solver) ownDoing(a *alarm, limits *index[*limit]) bool {
 	met, resting := map[*limit]int{}, 0
 	for _, h := range a.witnesses {
 		limits.any(h.Flow, func(l *limit) bool { met[l]++; return false })
+	}
+	for _, l := range s.Limits {
+		if 2*met[l] > len(a.witnesses) {
+			s.followAtRest(a.place, []place{l.Place})
+		}
 	}
 	for l, n := range met {
 		if 2*n > len(a.witnesses) && l.Rises != 0 && (a.urgency >= 0 || !stale && a.rise < heavy) {
@@ -146,7 +155,7 @@ func (v *view) doubt() (rested bool) {
 	}
 	v.Swing.Doubted, rested = nil, true
 	for _, l := range v.limits {
-		if v.p > heavy && 2*met[l] > len(v.tested) {
+		if v.p > heavy && v.Rested == 0 && !l.hides && 2*met[l] > len(v.tested) {
 			v.Swing.Doubted, rested = append(v.Swing.Doubted, l.Place), rested && v.now >= l.Rests
 		}
 	}
@@ -212,8 +221,12 @@ func (v *view) keepUnder(p prescription) {
 			all -= before[i].Rate
 		}
 		v.Wants = append(v.Wants, want{l.Place, sum})
+		share := 0.85
+		if l.hides {
+			share = gentleShare
+		}
 		for _, key := range keys {
-			p[key] *= min(1, max(0.2*l.PerSecond, 0.85*l.PerSecond-l.steady())/all)
+			p[key] *= min(1, max(0.2*l.PerSecond, share*l.PerSecond-l.steady())/all)
 		}
 	}
 }

@@ -40,7 +40,9 @@ type meter struct {
 	// Long counts those of minutes, and Calm only those without trouble.
 	Run, Lately, Long, Calm count
 	// Elsewhere is the part of Lately's bad probes that crossed a place which suffers far more.
-	Elsewhere float64
+	// Heavy is the part on flows that were losing much already.
+	Elsewhere, Heavy float64
+	Gross            gross
 	// Level is an added rate that is no news: it was tried and not placed, or has long been there. The meter rings only above it.
 	Level float64
 	// Since is the onset of what was tried.
@@ -72,8 +74,9 @@ func (m *meter) hit(h *seam.Harm, weight float64) {
 // count adds the cut's hits, among sent probes, to the meter's counts. The share kept of older counts is keep.
 func (m *meter) count(s symptom, sent, fleet, keep float64) {
 	m.cut.N, m.usual = max(sent, m.cut.K), m.base(s, fleet)
+	m.Gross.age(sent, keep)
 	c := m.cut
-	m.Lately, m.Elsewhere = count{m.Lately.N*keep + c.N, m.Lately.K*keep + c.K}, m.Elsewhere*keep
+	m.Lately, m.Elsewhere, m.Heavy = count{m.Lately.N*keep + c.N, m.Lately.K*keep + c.K}, m.Elsewhere*keep, m.Heavy*keep
 	if c.K > 0 || m.Sums[0] > 0 {
 		m.Run.add(c, 1)
 	}
@@ -215,7 +218,7 @@ func (m *meter) level(s symptom, hit bool) {
 // wipe forgets harm that is known to have another cause.
 func (m *meter) wipe() {
 	m.silence()
-	m.Witnesses, m.Lately, m.Long, m.Elsewhere, m.Level = nil, count{}, m.Calm, 0, 0
+	m.Witnesses, m.Lately, m.Long, m.Elsewhere, m.Heavy, m.Level = nil, count{}, m.Calm, 0, 0, 0
 }
 
 func (m *meter) silence() { m.Sums, m.Run = [2]float64{}, count{} }

@@ -29,7 +29,26 @@ func (v *view) isNews(end *rival) bool {
 	if !v.Live && end.Kind == target && !v.silenced() && !v.steadyBefore(end, before) {
 		return false
 	}
+	if end.Kind == target && len(v.Cured) > 0 && v.p < 0.9 && !v.wasEverBetter(end) {
+		return false
+	}
 	return before.versus(v.base, v.over(v.p*0.7)) >= v.Margin || end.Kind != target && before.N == 0 || end.Kind == target && v.diedUnseen(end)
+}
+
+// wasEverBetter reports whether an end plainly lost less than it does now, over some unbroken time before the onset.
+// Before cannot tell: under a fault that has ended it keeps only the counts with no loss, and a lossy host has those too.
+func (v *view) wasEverBetter(end *rival) bool {
+	past := slices.DeleteFunc(pastOf(end.flows()), func(b bygone) bool { return b.At >= v.Onset })
+	hurt := v.over(v.p * 0.7)
+	for from := range past {
+		var sum count
+		for _, b := range past[from:] {
+			if sum.add(b.Count, 1); sum.rate() < hurt && sum.versus(max(v.base, sum.rate()), hurt) >= v.Margin {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // diedUnseen reports whether a silent target was well until a fault on the way to it hid how it was.
@@ -61,12 +80,8 @@ func (v *view) wellBeforeOutage(end *rival) bool {
 	if v.Tried[0].isEnd() || v.now.Sub(v.Opened) < v.Window {
 		return false
 	}
-	var flows []*witness
-	for _, c := range end.on {
-		flows = append(flows, c.witness)
-	}
 	var calm count
-	for _, b := range pastOf(flows) {
+	for _, b := range pastOf(end.flows()) {
 		if b.Count.rate() > heavy {
 			break
 		}

@@ -12,24 +12,14 @@ import (
 
 // objection returns what still stands against a claim's place, if anything.
 func (v *view) objection(c *claim, all []*rival, best *rival) verdict.ReasonCode {
-	if v.barred(ruleUnsurePaths, mostlyUnsure(v.hurt(v.panel))) {
+	if v.barred(ruleUnsurePaths, mostlyUnsure(v.hurt(v.panel)) || v.stopsUnknown()) {
 		return pathsUnsure
 	}
 	// Lost replies are the weaker evidence, and must not overrule flows that point elsewhere.
-	if v.barred(ruleRivalsLeft, c.doubt > v.allowed() || best.outdone > v.Margin*2/3) {
+	if v.barred(ruleRivalsLeft, c.doubt > v.allowed() || best.outdone > v.Margin*2/3 || c.along.beyondRungs() || 3*c.strangers > len(c.ends)) {
 		return tooWide
 	}
-	for v.uses(ruleRunsOn) && v.runsOn(c) {
-		c.along.to = c.along.legs[c.along.to+1].within.to
-		v.spell(c, all, best)
-	}
-	// Replies that suffer before the claim outweigh all but a thorough clearing of the link before it.
-	for v.near, v.far = v.bracket(c.ends); v.mayLieBefore(c.along, v.near) ||
-		v.near >= v.Bracket && c.along.from > 1 && !v.clearedAt(all, c.along.witness, c.along.from); {
-		c.along.from = c.along.legs[c.along.from].within.from
-		v.spell(c, all, best)
-		v.near, v.far = v.bracket(c.ends)
-	}
+	v.extendEnds(c, all, best)
 	switch _, farToCome := v.toCome(c.ends); {
 	case v.barred(ruleMostRouters, v.routers(c.along)+len(c.akin) > v.MaxRouters || len(c.beside) > 0 && c.along.to-c.along.from+len(c.beside) > v.MaxRouters || len(c.awaited) > 0):
 		for _, p := range slices.Concat(c.beside, c.akin, c.awaited) {
@@ -48,15 +38,34 @@ func (v *view) objection(c *claim, all []*rival, best *rival) verdict.ReasonCode
 		return tooWeak
 	case v.barred(ruleUnevenEcho, (!isEven(best.cell) || !isEven(v.cell)) && v.bearing.without-v.bearing.twins < v.Outward-1 && !v.bracketed()):
 		return noDirection // So can a few that cross another fault, among many whose replies do.
+	case v.barred(ruleSeveral, v.mayBeSeveral(c, all) || v.awaitsMerge(c, best)):
+		return tooWide
 	case v.barred(ruleSickEnds, v.bearing.siblings < v.Witness && v.far < v.Witness && (slices.ContainsFunc(all, v.wholeEnd) || v.byHost()) ||
 		slices.ContainsFunc(all, func(r *rival) bool { return r.isEnd() && r.fit > 1.2*best.fit+v.Hurt })):
 		return mayBeEnds
 	case v.barred(ruleOneAgent, v.claimRestsOnOne(c)):
 		return oneAgent
+	case v.barred(ruleAllMembers, c.mixed):
+		return pathsUnsure
 	case v.barred(ruleMapped, !v.mapped(c) || c.unfilled || v.sprays(c.along)):
 		return pathsUnsure
 	}
 	return ""
+}
+
+// extendEnds takes in the links on either side of a claim that its own routers and flows do not remove.
+func (v *view) extendEnds(c *claim, all []*rival, best *rival) {
+	for v.uses(ruleRunsOn) && v.runsOn(c) {
+		c.along.to = c.along.legs[c.along.to+1].within.to
+		v.spell(c, all, best)
+	}
+	// Replies that suffer before the claim outweigh all but a thorough clearing of the link before it.
+	for v.near, v.far = v.bracket(c.ends); v.mayLieBefore(c.along, v.near) ||
+		v.near >= v.Bracket && c.along.from > 1 && !v.clearedAt(all, c.along.witness, c.along.from); {
+		c.along.from = c.along.legs[c.along.from].within.from
+		v.spell(c, all, best)
+		v.near, v.far = v.bracket(c.ends)
+	}
 }
 
 // mostlyUnsure reports whether half of some flows may have left their paths unseen.
@@ -67,7 +76,39 @@ func mostlyUnsure(ws []*witness) bool {
 
 // runsOn reports whether the fault may lie just past a claim.
 func (v *view) runsOn(c *claim) bool {
-	return c.along.to < len(c.along.Flow.Hops) && (v.intoTunnel(c) || c.partial && v.ownEnd(c) < v.Witness)
+	return c.along.to < len(c.along.Flow.Hops) && (v.likelyNext(c) || c.partial && v.ownEnd(c) < v.Witness)
+}
+
+// likelyNext reports whether a rival on the link after a claim is not far behind the likeliest. Its chance may still be slight,
+// since each link of a long claim counts once for each way of reading its addresses.
+// That faults on all the links of a fork are rare does not remove them: only probes do.
+func (v *view) likelyNext(c *claim) bool {
+	next := func(x crossing) bool { return x.witness == c.along.witness && x.ttl == c.along.to+1 && x.sure }
+	return slices.ContainsFunc(v.weighed, func(r *rival) bool {
+		against := r.against
+		if r.Kind == fan && !r.apart {
+			against += r.prior()
+		}
+		return r.Kind < cable && against < v.Outward-v.Bracket && slices.ContainsFunc(r.on, next)
+	})
+}
+
+// awaitsMerge reports whether little but their rarity removes faults on all the branches into best's near router, whose replies will soon tell.
+// A claim that took in one branch's last link would not hold them, since each may lie anywhere on its branch.
+func (v *view) awaitsMerge(c *claim, best *rival) bool {
+	var ends []bounds
+	at, turnsBack := 0, false
+	for _, x := range best.sufferers() {
+		if ends = append(ends, bounds{x.witness, x.within}); x.witness == c.along.witness {
+			at = x.within.from
+		}
+		turnsBack = turnsBack || slices.ContainsFunc(x.hops, func(h hopCount) bool { return h.ttl == x.within.from && h.reach == h.ttl })
+	}
+	before := func(x crossing) bool { return x.witness == c.along.witness && x.ttl == at && x.sure }
+	soon, _ := v.toCome(ends)
+	return soon && turnsBack && v.Live && best.Kind < router && !v.waited(v.Patience) && slices.ContainsFunc(v.weighed, func(r *rival) bool {
+		return r.Kind < cable && r.several && r.prior() < -v.Bracket && r.against+r.prior() < v.Outward && slices.ContainsFunc(r.on, before)
+	})
 }
 
 // ownEnd is the evidence that the fault is not on the link after a claim: its last router's replies to the claim's own flows suffer,
@@ -80,34 +121,6 @@ func (v *view) ownEnd(c *claim) float64 {
 		return ttl >= 0 && ttl < len(w.path)-1 && w.path[w.legs[ttl+1].within.to].addr == next.addr
 	})
 	return evidence + max(0, -total(across)[v.cell])
-}
-
-// intoTunnel reports whether the replies of a claim's routers go on to the end of a tunnel,
-// so that their loss says nothing of where, and no flows remove the next link.
-// Replies that only follow one-way routes do not count: there the flows that part and still suffer place the fault.
-func (v *view) intoTunnel(c *claim) bool {
-	v.listen()
-	var replies count
-	for _, b := range c.ends {
-		for _, h := range b.hops {
-			if h.ttl > b.from && h.ttl <= b.to {
-				replies.add(count{h.K, h.K * oneIf(h.reach > b.to && b.route[h.ttl-1].Tunnel)}, 1)
-			}
-		}
-	}
-	if replies.rate() <= 0.75 {
-		return false
-	}
-	// Only flows that take the very same step count. A tunnel's branches look like one router to whatever joins addresses.
-	ttl := c.along.to + 1
-	if slices.ContainsFunc(v.weighed, func(r *rival) bool { return r.Kind == fan && r.apart && r.Near == c.along.path[c.along.to].Kin }) {
-		ttl++ // The flows that suffer plainly part there, but may meet again.
-	}
-	next := c.along.legs[ttl].section
-	same := keep(v.others, func(w *witness) bool {
-		return slices.ContainsFunc(w.legs[1:], func(l leg) bool { return l.section == next })
-	})
-	return total(same)[v.cell] > -v.Sure
 }
 
 // wholeEnd reports whether a rival is an end that explains the panel, and whose other flows suffer too.
@@ -148,11 +161,11 @@ func (v *view) heardAlong(b bounds) bool {
 	})
 }
 
-// slowToAnswer reports whether a router's replies come too late to be counted, while traces since the onset still show it on flows that suffer.
+// slowToAnswer reports whether a router's replies are not counted for their own delay, while traces since the onset still show it on flows that suffer.
 func (v *view) slowToAnswer(router netip.Addr) bool {
 	return slices.ContainsFunc(v.hurt(v.panel), func(w *witness) bool {
 		return v.retraced(w) && slices.ContainsFunc(w.Arms, func(a *arm) bool {
-			return a.TTL > 0 && int(a.TTL) <= len(w.Flow.Hops) && w.path[a.TTL].ID == router && a.Late > 3*v.Excess
+			return a.TTL > 0 && int(a.TTL) <= len(w.Flow.Hops) && w.path[a.TTL].ID == router && (a.Late > 3*v.Excess || a.Timed != 0 && v.muted[router])
 		})
 	})
 }

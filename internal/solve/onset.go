@@ -149,26 +149,56 @@ func (v *view) date(sufferers []*witness) period {
 			}
 		}
 	}
-	p := v.dateBy(past, v.now)
+	p := v.dateBy(past, v.base, v.now)
+	if since := slices.IndexFunc(past, func(b bygone) bool { return b.At >= p.At }); since >= 0 && v.listed > 0 && isEven(v.cell) && v.uses(ruleLaterRise) {
+		if echo, rose := v.rateBeforeRise(past[since:]); rose && v.over(0.8*v.p) > 1.5*echo {
+			return v.dateBy(past[since:], max(echo, v.base), v.now)
+		}
+	}
 	if p.At == v.now {
 		// The harm has paused, and the calm since outweighs it.
 		for i, b := range slices.Backward(past) {
 			if b.Count.versus(v.over(0.8*v.p), v.base) >= v.Witness {
-				return v.dateBy(past[:i+1], b.At.Add(time.Second))
+				p = v.dateBy(past[:i+1], v.base, b.At.Add(time.Second))
+				break
 			}
 		}
+	}
+	if v.Finding.Kind == inNetwork && v.Live && v.p < heavy && v.now.Sub(p.At) < time.Second {
+		p.From = 0 // No name comes that soon, so the counts show no onset.
 	}
 	return p
 }
 
-// dateBy dates the harm that went on until some time.
-func (v *view) dateBy(past []bygone, until clock.Time) period {
+// rateBeforeRise reports whether the loss has plainly doubled at some time, and returns what it was before.
+// Beside a named fault, that part may be its echo, which a second fault has come on top of.
+func (v *view) rateBeforeRise(past []bygone) (rate float64, rose bool) {
+	var before, after count
+	for _, b := range past {
+		after.add(b.Count, 1)
+	}
+	steady, most := after.rate(), v.Outward
+	for _, b := range past {
+		before.add(b.Count, 1)
+		after.add(b.Count, -1)
+		if before.K == 0 || after.rate() < 2*before.rate() {
+			continue
+		}
+		if gain := before.versus(before.rate(), steady) + after.versus(after.rate(), steady); gain > most {
+			most, rate, rose = gain, before.rate(), true
+		}
+	}
+	return rate, rose
+}
+
+// dateBy dates the harm that came on top of a base, and went on until some time.
+func (v *view) dateBy(past []bygone, base float64, until clock.Time) period {
 	past = append(slices.Clip(past), bygone{At: until})
 	// since[i] is the evidence that they have suffered from past[i] on.
 	since := make([]float64, len(past))
 	best := len(past) - 1
 	for i := best - 1; i >= 0; i-- {
-		if since[i] = since[i+1] + past[i].Count.versus(v.over(0.8*v.p), v.base); since[i] > since[best] {
+		if since[i] = since[i+1] + past[i].Count.versus(v.over(0.8*v.p), base); since[i] > since[best] {
 			best = i
 		} else if since[i] < since[best]-v.Margin && past[best].At.Sub(past[i].At) > 3*pastStep {
 			// What lies before so long a calm is an earlier spell.

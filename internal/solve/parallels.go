@@ -9,56 +9,186 @@ import (
 )
 
 // A router that answers from the link out gives an address that says nothing of which parallel link a probe came in by.
-// The sign is a fault that spares some of the flows at that address. The claim must then list the router's other addresses too.
+// Its flows then clear no link, so the claim lists all of the router's addresses or none.
 
-// addParallels adds those whose flows suffer, and waits for the ones in doubt.
+// addParallels adds the links that may stand in for a claim's own, and waits for the ones in doubt.
 func (v *view) addParallels(c *claim) {
 	own := slices.Clone(c.Links)
 	for _, l := range own {
+		had := len(c.Links)
+		for _, p := range v.inseparable(l) {
+			c.list(v.atlas, p)
+		}
 		// Half of the flows at twice the rate look the same at first.
 		answers, even := v.router(l.Far).Answers, v.evenOver(l)
-		surelyEven := even && v.sum.evenness() >= v.Witness
-		if surelyEven && !v.answersTwoWays(l.Far) {
+		if even && len(c.Links) == had && (answers == seam.ByLinkIn || v.sum.evenness() >= v.Witness) {
 			continue
 		}
-		// One hash that picks both the way in and the way back makes a link out pass for a link in.
-		if answers == seam.ByLinkIn && even {
-			for _, p := range v.parallels(l, false) {
-				if !surelyEven && v.harmAcross(p) >= v.Witness {
-					c.list(v.atlas, p)
-				}
-			}
-			continue
-		}
-		had, parallels := len(c.Links), v.parallels(l, !surelyEven)
+		parallels := v.parallels(l, true)
 		for _, p := range parallels {
 			v.addParallel(c, l, p)
 		}
 		// Its replies may never leave by the link at fault, which then has no address to be named by.
 		// A traced twin that its own flows clear is a sign that it answers from the link in, unless the panel is just those that suffer.
 		byLinkOut := answers == seam.ByLinkOut || answers == seam.Unknown && !even && (len(parallels) == 0 || isEven(v.cell))
-		c.unfilled = c.unfilled || len(c.Links) == had && !surelyEven && byLinkOut && len(v.kinOf(l.Far)) > 1
+		c.unfilled = c.unfilled || len(c.Links) == had && byLinkOut && len(v.kinOf(l.Far)) > 1
+	}
+	for _, l := range own {
+		v.addMembers(c, l)
+		v.addSuccessors(c, l)
 	}
 	more := len(c.akin) + v.addUnaddressed(c, own)
 	c.unfilled = c.unfilled || len(c.awaited) > 0 || more > 0 && v.routers(c.along)+more > v.MaxRouters
 }
 
+// addMembers keeps one of several parallel links from being named alone, unless all the flows at its address are shown to suffer.
+// One hash can give an address the flows of several links, and the faulty link's address none of that link's own.
+func (v *view) addMembers(c *claim, l verdict.Link) {
+	evenness := v.evennessAt(l)
+	for _, p := range v.mayShareAddress(l) {
+		far, own := v.router(p.Far), v.router(l.Far)
+		switch {
+		case slices.ContainsFunc(c.Links, func(o verdict.Link) bool { return o.Far == p.Far }):
+		case evenness > -v.Witness || far.Kin != own.Kin:
+			c.unfilled, c.mixed = true, true
+		default:
+			if c.list(v.atlas, p); far.ID != own.ID {
+				c.akin = including(c.akin, place{Kind: span, Near: v.router(p.Near).ID, Far: p.Far})
+			}
+		}
+	}
+}
+
+// addSuccessors lists the parallel links whose flows suffer too, if l's address has answered none of the panel while its losses were counted.
+// A move between such links changes only that hop, so traces miss it while its router is short of replies.
+func (v *view) addSuccessors(c *claim, l verdict.Link) {
+	answered := func(w *witness) bool {
+		i := slices.IndexFunc(w.Flow.Hops, func(h seam.Hop) bool { return h.Addr == l.Far })
+		replies := w.hopAt(i + 1)
+		return i >= 0 && (w.Flow.Traced >= max(v.Onset, v.now.Add(-v.Window)) && w.Flow.Hops[i].Fresh || replies.K < replies.N)
+	}
+	if !v.Live || v.Symptom != loss || v.p > 0.9 || l.HiddenHops > 0 || slices.ContainsFunc(v.panel, answered) {
+		return
+	}
+	for _, p := range v.parallels(l, false) {
+		if v.router(p.Near).ID == v.router(l.Near).ID && v.router(p.Far).ID == v.router(l.Far).ID && v.harmAcross(p) >= v.Witness {
+			c.list(v.atlas, p)
+		}
+	}
+}
+
+// wantEvenness probes a few flows hard while a name waits for that test. Many flows with a loss or none each look the same whether or not half are spared.
+func (v *view) wantEvenness(want prescription, dose float64) {
+	if v.rule == ruleAllMembers && v.sum.evenness() > -v.Witness {
+		want.share(keep(v.panel, func(w *witness) bool { return w.Fair }), v.Controls, v.PanelRate*dose)
+	}
+}
+
+// mayShareAddress returns the links beside l whose flows may be the ones that suffer at its address.
+func (v *view) mayShareAddress(l verdict.Link) []verdict.Link {
+	if l.HiddenHops > 0 || v.router(l.Far).Answers == seam.ByOneAddress || !v.uses(ruleAllMembers) || v.evennessAt(l) >= v.Witness {
+		return nil
+	}
+	return slices.DeleteFunc(v.parallels(l, true), func(p verdict.Link) bool {
+		return v.router(p.Near).ID != v.router(l.Near).ID || v.router(p.Far).ID != v.router(l.Far).ID && !v.leadAlike(p.Far, l.Far)
+	})
+}
+
+// evennessAt is the evidence that all the flows from a link's near router to its address suffer, against some of them.
+func (v *view) evennessAt(l verdict.Link) float64 {
+	near := v.router(l.Near).ID
+	sum := total(keep(slices.Concat(v.panel, v.others), func(w *witness) bool {
+		ttl := slices.IndexFunc(w.path, func(n node) bool { return n.addr == l.Far })
+		return ttl > 0 && (w.path[ttl-1].ID == near || w.crosses && w.path[ttl-1].hole())
+	}))
+	if sum.evenness() > -v.Bracket {
+		return max(sum.evenness(), v.sum.evenness()) // Few of the panel's flows take any one link of a fork.
+	}
+	return sum.evenness()
+}
+
+// leadAlike reports whether traces go on from two addresses to the same one.
+func (c *court) leadAlike(a, b netip.Addr) bool {
+	return slices.ContainsFunc(c.gauges.from[a], func(out *lane) bool {
+		return out.Step.Far.IsValid() && c.gauges.lanes[seam.Step{Near: b, Far: out.Step.Far, Gap: out.Step.Gap}] != nil
+	})
+}
+
 // evenOver reports whether a fault on a link would hurt all the flows at its address.
 // The panel may be just those of one parallel link, if one hash picks both that and the next.
 func (v *view) evenOver(l verdict.Link) bool {
-	sum := v.gainsOver(l)
+	sum := v.gainsAsTraced(l)
+	if v.Uneven != 0 {
+		// The flows that suffer have since been probed harder, and soon outweigh the spared ones.
+		return isEven(v.cell) && sum.evenness() >= v.Witness
+	}
 	return isEven(v.cell) && sum.evenness() > -v.Witness
 }
 
 // addUnaddressed adds the links that may run beside a claim's own without an address, and counts the routers that they seem to lead to.
 func (v *view) addUnaddressed(c *claim, own []verdict.Link) (routers int) {
-	for _, l := range slices.DeleteFunc(own, v.evenOver) {
-		for _, p := range v.unaddressed(l) {
+	for _, l := range own {
+		links := v.unaddressed(l)
+		if v.evenOver(l) {
+			// All probes may take one link and all replies its twin, but only between the very same routers.
+			for _, p := range slices.DeleteFunc(links, func(p verdict.Link) bool { return !v.mayBeTwin(l, p) }) {
+				c.list(v.atlas, p)
+			}
+			continue
+		}
+		for _, p := range links {
 			c.list(v.atlas, p)
 			routers += int(oneIf(v.router(p.Far).Kin != v.router(l.Far).Kin))
 		}
 	}
 	return routers
+}
+
+// mayBeTwin reports whether p, which traces show only the other way, is a second link between l's routers that l's probes may take unseen.
+func (v *view) mayBeTwin(l, p verdict.Link) bool {
+	return v.uses(ruleOtherWay) && v.router(l.Far).Answers != seam.ByLinkIn && v.mate(l.Far) != p.Near && slices.Contains(v.likelyAddrs(l.Far), p.Far)
+}
+
+// mate returns the other end of an address's link. A block of 256 that uses the first or last address of a /30 is numbered in /31s.
+func (c *court) mate(addr netip.Addr) netip.Addr {
+	mates, block := verdict.Mates(addr), netip.PrefixFrom(addr, addr.BitLen()-8).Masked()
+	for a := block.Addr(); len(mates) > 1 && block.Contains(a); a = a.Next() {
+		if len(c.gauges.into[a]) > 0 && len(verdict.Mates(a)) == 1 {
+			return mates[0]
+		}
+	}
+	return mates[len(mates)-1]
+}
+
+// likelyAddrs returns an address's kin, and the other ends of the links on which its neighbours answer.
+func (c *court) likelyAddrs(addr netip.Addr) []netip.Addr {
+	addrs := slices.Clip(c.kinOf(addr))
+	for _, neighbour := range slices.Concat(c.before(addr, 0), c.after(addr, 0)) {
+		addrs = including(addrs, c.mate(neighbour))
+	}
+	return addrs
+}
+
+// dropWellParallels calls for the flows of each link that the finding lists beside its own flow's, and takes it out once those come back.
+func (v *view) dropWellParallels() {
+	f, along := &v.Finding, v.along()
+	if f.Kind != inNetwork || f.Scope != verdict.ScopeSegment || f.TwoWay || along.witness == nil || v.lull > 0 {
+		return
+	}
+	own := func(l verdict.Link) bool {
+		return slices.ContainsFunc(along.path, func(n node) bool { return n.addr == l.Far })
+	}
+	links := slices.DeleteFunc(slices.Clone(f.Links), func(l verdict.Link) bool {
+		parallel := func(o verdict.Link) bool { return o.Near == l.Near && o.HiddenHops == l.HiddenHops && own(o) }
+		i := slices.IndexFunc(f.Links, parallel)
+		if own(l) || i < 0 {
+			return false
+		}
+		v.Open = including(v.Open, place{Kind: arrival, Far: l.Far})
+		return (v.harmAcross(l) <= -v.Sure || f.Even && v.isClear(l)) && v.inseparable(f.Links[i]) == nil && v.inseparable(l) == nil &&
+			!slices.ContainsFunc(v.mayShareAddress(f.Links[i]), func(p verdict.Link) bool { return p.Far == l.Far })
+	})
+	f.Links, f.Scope = links, scopeOf(links)
 }
 
 // unaddressed returns the links of l's near router that traces show only the other way, from what may be its far router.
@@ -87,13 +217,7 @@ func (c *court) follows(addr, before netip.Addr) bool {
 }
 
 // leadsOut reports whether traces leave a router by the link that one of its addresses is on.
-func (c *court) leadsOut(addr netip.Addr) bool {
-	return slices.ContainsFunc(verdict.Mates(addr), func(mate netip.Addr) bool {
-		// An address that pairs with this one in a /30 may pair with another of the router's in a /31.
-		closest := verdict.Mates(mate)[0]
-		return c.follows(mate, addr) && (closest == addr || c.router(closest).Kin != c.router(addr).Kin)
-	})
-}
+func (c *court) leadsOut(addr netip.Addr) bool { return c.follows(c.mate(addr), addr) }
 
 // mayBeFar reports whether an address may be that of a link's far router. One that a path shows beside that router is not,
 // and nor is one that the near router is seen to lead to.
@@ -115,7 +239,7 @@ func (v *view) harmAcross(l verdict.Link) float64 {
 func (v *view) addParallel(c *claim, l, p verdict.Link) {
 	flows := place{Kind: span, Near: v.router(p.Near).ID, Far: p.Far}
 	switch harm := v.harmAcross(p); {
-	case harm <= -v.Witness:
+	case harm <= -v.Witness, slices.Contains(c.Links, p):
 	case harm >= v.Bracket:
 		// A fault earlier in the claim hurts the flows to other routers too, which widen it.
 		if c.list(v.atlas, p); l != c.Links[0] && v.router(p.Far).Kin != v.router(l.Far).Kin {
@@ -132,15 +256,11 @@ func (v *view) addParallel(c *claim, l, p verdict.Link) {
 
 // parallels returns the traced links from a link's near router to the other addresses of its far one.
 // With lookalikes it takes in the addresses that have not been joined to that, but lead to the same next hops.
-// One hash may pick both the address and the next hop. Then the only sign is that the same share of their flows suffers.
+// One hash may pick both the address and the next hop. Then the only sign is that they lead to the same targets.
 func (v *view) parallels(l verdict.Link, lookalikes bool) (links []verdict.Link) {
-	suffersAlike := func(p verdict.Link) bool {
-		sum := v.gainsOver(p)
-		return !isEven(v.cell) && sum[v.cell] >= v.Witness && sum.evenness() < 0
-	}
-	leadsAlike := func(far netip.Addr) bool {
-		return slices.ContainsFunc(v.gauges.from[far], func(out *lane) bool {
-			return out.Step.Far.IsValid() && v.gauges.lanes[seam.Step{Near: l.Far, Far: out.Step.Far, Gap: out.Step.Gap}] != nil
+	servesAlike := func(far netip.Addr) bool {
+		return !isEven(v.cell) && slices.ContainsFunc(slices.Concat(v.panel, v.others), func(w *witness) bool {
+			return slices.ContainsFunc(w.path, func(n node) bool { return n.addr == far }) && v.goesWhereFlowsDie(w)
 		})
 	}
 	for _, near := range slices.Concat([]netip.Addr{l.Near}, v.kinOf(l.Near)) {
@@ -150,7 +270,7 @@ func (v *view) parallels(l verdict.Link, lookalikes bool) (links []verdict.Link)
 				continue
 			}
 			p := verdict.Link{Near: near, Far: far, HiddenHops: l.HiddenHops}
-			if v.router(far).Kin == v.router(l.Far).Kin || lookalikes && v.router(far).Answers != seam.ByLinkIn && (leadsAlike(far) || suffersAlike(p)) {
+			if v.router(far).Kin == v.router(l.Far).Kin || lookalikes && v.router(far).Answers != seam.ByLinkIn && (v.leadAlike(far, l.Far) || servesAlike(far)) {
 				links = append(links, p)
 			}
 		}
@@ -158,17 +278,30 @@ func (v *view) parallels(l verdict.Link, lookalikes bool) (links []verdict.Link)
 	return links
 }
 
-// answersTwoWays reports whether a router gives one site's suffering flows an address and another: its links back may be parallel.
-func (v *view) answersTwoWays(addr netip.Addr) bool {
-	var with, without []string
-	for _, w := range v.hurt(v.panel) {
-		if ttl := w.meet(v.router(addr).Kin); ttl >= 0 && w.path[ttl].addr == addr {
-			with = including(with, w.Flow.Site)
-		} else if ttl >= 0 {
-			without = including(without, w.Flow.Site)
-		}
+// inseparable returns all the links beside l, if only some flows between its routers suffer and its far address may not tell which link those take.
+// One sign is harm at a second address. Where one hash picks both the way in and the way back, each address may even get just another link's flows.
+func (v *view) inseparable(l verdict.Link) []verdict.Link {
+	far, links := v.router(l.Far), v.parallels(l, false)
+	suffers := func(p verdict.Link) bool { return v.harmAcross(p) >= v.Bracket }
+	// Branches that only seem to be one router's are not if they are well, and may each have a fault if all their flows suffer.
+	links = slices.DeleteFunc(links, func(p verdict.Link) bool {
+		return v.router(p.Far).ID != far.ID && (isEven(v.cell) && far.Answers != seam.ByLinkOut || !suffers(p))
+	})
+	// No link's flows fill two of very many addresses and show at no other. Those are branches that were wrongly joined.
+	hurt := slices.DeleteFunc(slices.Clone(links), func(p verdict.Link) bool { return !suffers(p) })
+	if len(hurt) > 0 && len(links) > 4*(len(hurt)+1) && far.Answers != seam.ByLinkOut && v.evennessAt(l) >= v.Witness {
+		return hurt
 	}
-	return slices.ContainsFunc(with, func(site string) bool { return slices.Contains(without, site) })
+	mixed, beside, least := far.Answers == seam.ByLinkOut, 0.0, 0.0
+	for _, p := range links {
+		gain := v.gainsAsTraced(verdict.Link{Near: l.Near, Far: p.Far})[v.cell]
+		untested := far.Answers == seam.Unknown && l.HiddenHops == 0 && v.harmAcross(p) > -v.Bracket
+		mixed, beside, least = mixed || untested || suffers(p), beside+gain, min(least, gain)
+	}
+	if allSuffer := isEven(v.cell) && beside >= v.Witness && least > -v.Bracket; allSuffer || !mixed || !v.uses(ruleAllMembers) {
+		return nil
+	}
+	return slices.DeleteFunc(links, func(p verdict.Link) bool { return v.router(p.Near).ID != v.router(l.Near).ID })
 }
 
 // mayLieBefore reports whether the fault may be on one of several links into a claim's first router, whose replies give the evidence near.

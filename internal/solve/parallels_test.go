@@ -30,16 +30,44 @@ func (v *view) claimInto() claim {
 	return c
 }
 
-func TestAParallelLinkIsNotClearedBecauseFewerOfItsFlowsSuffer(t *testing.T) {
-	for hurt, want := range map[int]bool{0: true, 4: false} {
+func TestAParallelLinkIsClearedOnlyIfNoneOfItsFlowsSufferAndAllOfTheOthers(t *testing.T) {
+	for hurt, want := range map[[2]int]bool{{40, 0}: true, {20, 0}: false, {20, 4}: false} {
 		v := twinView()
 		for i := range 40 {
-			v.addFlow("samyz", count{200, 6 * oneIf(i%2 == 0)}, true)
-			v.addFlow("sanyz", count{200, 6 * oneIf(i < hurt)}, false)
+			v.addFlow("samyz", count{200, 6 * oneIf(i < hurt[0])}, true)
+			v.addFlow("sanyz", count{200, 6 * oneIf(i < hurt[1])}, false)
 		}
 		if c := v.claimInto(); (len(c.Links) == 1 && !c.unfilled) != want {
-			t.Errorf("with %d of its 40 flows hurt, the claim lists %v and waits: %v", hurt, c.Links, c.unfilled)
+			t.Errorf("with %v of each link's 40 flows hurt, the claim lists %v and waits: %v", hurt, c.Links, c.unfilled)
 		}
+	}
+}
+
+func TestAParallelLinkIsNotNamedBeforeAllOfItsFlowsAreSeenToSuffer(t *testing.T) {
+	v := twinView()
+	for i := range 40 {
+		v.addFlow("samyz", count{8, oneIf(i%4 == 0)}, true)
+		v.addFlow("sanyz", count{200, 0}, false)
+	}
+	if c := v.claimInto(); !c.mixed {
+		t.Errorf("with a loss or none on each flow, the claim %v does not wait", c.Links)
+	}
+}
+
+func TestWellBranchesThatAreJoinedAsOneRouterAreNotListed(t *testing.T) {
+	const branches = "mnbcdefghijk"
+	routers := map[netip.Addr]seam.Router{}
+	for _, b := range branches {
+		routers[hopAddr(b)] = seam.Router{ID: hopAddr('m')}
+	}
+	v := lossView(routers)
+	for i, b := range branches {
+		for range 20 {
+			v.addFlow("sa"+string(b)+"yz", count{200, 6 * oneIf(i < 2)}, i == 0)
+		}
+	}
+	if c := v.claimInto(); len(c.Links) != 2 || c.unfilled {
+		t.Errorf("with two addresses hurt, the claim lists %v and waits: %v", c.Links, c.unfilled)
 	}
 }
 

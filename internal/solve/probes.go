@@ -299,13 +299,15 @@ func (v *view) promising() bool {
 func (v *view) prescribe() {
 	want, dose := prescription{}, v.dose(v.court)
 	sufferers := v.sufferers()
-	if !v.Eager && v.promising() {
+	if !v.Eager && !v.Owed && v.promising() {
 		v.Eager = true
 		v.callPairs(v.court)
 	}
 	switch {
 	case v.holding(v.now):
-		want.share(sufferers, v.Controls, v.PanelRate*dose)
+		if want.share(sufferers, v.Controls, v.PanelRate*dose); v.siblingsInDoubt {
+			v.wantControls(want, dose)
+		}
 	case !v.Eager || v.scant():
 		if v.wantPanel(want, sufferers, dose); len(v.panel) < v.Controls/2 {
 			v.askSiblings(sufferers)
@@ -316,12 +318,15 @@ func (v *view) prescribe() {
 		v.askSiblings(sufferers)
 		v.wantControls(want, dose)
 		v.wantHomeward(want, sufferers, dose)
+		v.wantEvenness(want, dose)
 	}
 	if v.Eager && !v.scant() {
 		v.askTraces(sufferers)
 		v.wantHops(want, sufferers, dose)
 	}
 	v.wantUnlike(want, dose)
+	v.wantBorrows(sufferers, dose)
+	v.wantDatagrams(want, dose)
 	v.ask(want)
 }
 

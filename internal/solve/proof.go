@@ -26,11 +26,13 @@ func (v *view) prove(all, open []*rival) {
 		crossing = append(crossing, c.witness)
 	}
 	f := &v.Finding
+	intoSilence := (!isEven(v.cell) || f.Evidence != nil && f.Evidence.IntoSilence) && slices.ContainsFunc(f.Links, func(l verdict.Link) bool { return l.HiddenHops > 0 })
 	if f.Evidence == nil {
 		v.Began = v.date(v.hurt(crossing))
 		v.Extent, _ = v.extent(v.hurt(crossing))
 	}
 	f.Evidence = v.proof(crossing, keep(v.others, func(w *witness) bool { may, _ := v.crosses(open[0], w); return !may }), f.Loss, f.Evidence)
+	f.Evidence.IntoSilence = intoSilence
 	if all != nil {
 		f.Evidence.Rivals = v.beaten(all, open)
 	}
@@ -51,6 +53,9 @@ func (v *view) proof(crossing, avoiding []*witness, p float64, old *verdict.Evid
 		e.Series, e.Rivals = slices.Clone(old.Series), old.Rivals
 	} else {
 		e.Series = prelude(pastOf(crossing), v.date(v.hurt(crossing)).At, e.From)
+	}
+	if old == nil && v.why == onWayBack {
+		e.Rivals = v.wayOut()
 	}
 	v.extend(e)
 	return e

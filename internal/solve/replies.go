@@ -218,7 +218,7 @@ func (v *view) testify(on []crossing, share exposure, each func(router int, evid
 			h := &c.hops[i]
 			y := &v.heard[h.hearing].ways[h.way]
 			switch exposure, short := share(c, h); {
-			case short && h.reach >= c.ttl:
+			case short && v.goesOn(h.ttl, h.reach, c):
 				y.onward, keys[h.hearing] = y.onward+h.N, keys[h.hearing]+(1e8+exposure)*h.N
 				y.taken.add(h.count, oneIf(exposure > 0.1))
 				y.takenExposed += exposure * h.N * oneIf(exposure > 0.1)
@@ -248,6 +248,12 @@ func (v *view) testify(on []crossing, share exposure, each func(router int, evid
 		}
 		each(i, h.known[at].evidence)
 	}
+}
+
+// goesOn reports whether the replies from a TTL, which seem to go along the path as far as reach, may meet a later place.
+// That they go on is measured, but how far is a guess, so their loss must not favour one later place over another.
+func (v *view) goesOn(ttl, reach int, later crossing) bool {
+	return reach >= later.ttl || reach > ttl && v.uses(ruleOnward)
 }
 
 // hear returns the evidence of the routers whose replies speak for a rival, and of those that clear it.
@@ -289,7 +295,7 @@ func (v *view) mostProved(router int, on []crossing, share exposure) float64 {
 			if hop.hearing != router {
 				continue
 			}
-			if exposure, short := share(c, hop); exposure > 0.1 && (!short || hop.reach >= c.ttl) {
+			if exposure, short := share(c, hop); exposure > 0.1 && (!short || v.goesOn(hop.ttl, hop.reach, c)) {
 				addrs = including(addrs, c.path[hop.ttl].addr)
 				rest.add(hop.count, -1)
 			}

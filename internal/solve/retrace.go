@@ -56,7 +56,7 @@ func (w *witness) reach(ttl int, s symptom, retraces bool) (likely, possible int
 		to, next := w.after(ttl)
 		sameLink := netip.PrefixFrom(hop.Addr, hop.Addr.BitLen()-2).Contains(next.Addr) && w.path[ttl].Answers == seam.ByLinkOut
 		flat := hop.RTT == 0 || next.RTT < hop.RTT+max(next.RTT/100, 300*time.Microsecond)+2*w.Flow.Jitter
-		longer := hop.Back > next.Back && next.Back > 0
+		longer := mayBeLonger(hop, &next, retraces)
 		if unknown := hop.Back == 0 || next.Back == 0; unknown && !retraces && !hop.Tunnel && !sameLink {
 			// Other flows may tell, and until then this one must not outvote them.
 			if goesOn && to > ttl+1 {
@@ -81,6 +81,12 @@ func (w *witness) reach(ttl int, s symptom, retraces bool) (likely, possible int
 		ttl = to
 	}
 	return likely, ttl
+}
+
+// mayBeLonger reports whether a hop's way back may be longer than the next one's.
+// A tunnel's router answers by a longer way than it forwards by, so a shorter way than that shows nothing.
+func mayBeLonger(hop, next *seam.Hop, retraces bool) bool {
+	return hop.Back > next.Back && next.Back > 0 || next.Tunnel && !retraces
 }
 
 // furthest returns the last TTL that replies of unknown length may go on to, given the next that answers and whether it takes no longer.

@@ -2,9 +2,11 @@ package solve
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 )
 
@@ -20,6 +22,8 @@ type rival struct {
 	bad     float64
 	// width is how many pieces of the map a rung takes for one link.
 	width int
+	// aliased is set if a rung takes its near router's other addresses for other routers. Their flows then speak neither for it nor against it.
+	aliased bool
 
 	// on holds the panel's flows that may cross it, and off the other flows that tell of it.
 	on, off []crossing
@@ -189,11 +193,50 @@ func (v *view) addUnsure(r *rival) {
 			r.join(w, ttl, false)
 		}
 	}
+	if r.Kind == arrival || r.Kind == bundle {
+		v.addFarRouterAsTarget(r)
+	}
+	if r.Kind == agent {
+		v.addOtherEgresses(r)
+	}
 	for i := 0; r.isEnd() && i < len(v.others); i++ {
 		if w := v.others[i]; w.N > 0 && w.Flow.Peer {
 			if ttl := r.mayMeet(w); ttl > 0 {
 				r.join(w, ttl, false)
 			}
+		}
+	}
+}
+
+// addOtherEgresses adds the flows that an agent's host sends to the same gateway under its other names. A sick host would hurt those too.
+func (v *view) addOtherEgresses(r *rival) {
+	own := r.on[0].witness
+	host, _ := evidence.SplitVantage(r.Site)
+	for _, w := range slices.Concat(v.panel, v.others) {
+		sender, _ := evidence.SplitVantage(w.Flow.Agent)
+		if sender == host && w.Flow.Agent != r.Site && (w.crosses || w.N > 0) && !w.path[1].hole() && w.path[1].addr == own.path[1].addr {
+			r.join(w, 1, true)
+		}
+	}
+}
+
+// addFarRouterAsTarget adds the flows to the one target right behind a link's near router that suffers. It may be an address of the far router.
+func (v *view) addFarRouterAsTarget(r *rival) {
+	var nears []netip.Addr
+	for _, c := range r.on {
+		if near := &c.path[c.ttl-1]; !near.hole() {
+			nears = including(nears, near.addr)
+		}
+	}
+	ending := keep(v.panel, func(w *witness) bool { return !w.Flow.Peer && slices.Contains(nears, w.path[len(w.path)-2].addr) })
+	harms := map[netip.Addr]float64{}
+	for _, w := range ending {
+		harms[w.Flow.Tuple.Dst] += w.gain[v.cell]
+	}
+	maps.DeleteFunc(harms, func(_ netip.Addr, harm float64) bool { return harm < v.Bracket })
+	for _, w := range ending {
+		if _, suffers := harms[w.Flow.Tuple.Dst]; suffers && len(harms) == 1 {
+			r.join(w, len(w.path)-1, false)
 		}
 	}
 }
@@ -270,6 +313,15 @@ func including[T comparable](list []T, x T) []T {
 	return append(list, x)
 }
 
+// flows returns the panel's flows that may cross the rival.
+func (r *rival) flows() []*witness {
+	flows := make([]*witness, len(r.on))
+	for i, c := range r.on {
+		flows[i] = c.witness
+	}
+	return flows
+}
+
 // witnesses returns the panel's flows in the rival's top section, or all of them where it is no link.
 func (r *rival) witnesses() []crossing {
 	return slices.DeleteFunc(slices.Clone(r.on), func(c crossing) bool { return c.part != r.top && (r.Kind < router || !c.sure) })
@@ -292,6 +344,10 @@ func (r *rival) sparesHosts() bool {
 
 // controls returns the places whose other flows would clear the rival.
 func (r *rival) controls() []place {
+	if own := r.on[0].Flow; r.Kind == agent && evidence.IsEgress(r.Site) {
+		// All its own flows may cross the suspect, and its host's others are drawn with the site's.
+		return []place{r.place, {Kind: site, Site: own.Site}}
+	}
 	if r.Kind == site || r.Kind == agent {
 		// Trouble at an end falls both ways, so the flows that come in tell of it too.
 		return []place{r.place, {Kind: target, Far: r.on[0].Flow.Tuple.Src}}

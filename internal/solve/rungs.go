@@ -13,6 +13,11 @@ import (
 // A rung takes at most rungWidth pieces of the map for one link, and lies within rungReach hops of the suspect.
 const rungWidth, rungReach = 4, 4
 
+// beyondRungs reports whether a link next to the stretch lies too far from the suspect to have been tried as a rung.
+func (b bounds) beyondRungs() bool {
+	return b.from > 1 && b.from < b.anchor-rungReach || b.to < len(b.Flow.Hops) && b.to >= b.anchor+rungReach
+}
+
 // A step is a flow's leg that ends at ttl.
 type step struct {
 	*witness
@@ -51,7 +56,7 @@ func (v *view) rungs(rivals []*rival, harm func(*witness) float64) (rungs []*riv
 		if len(hurt) == 0 {
 			continue
 		}
-		others, abreast := v.onSameSteps(all)
+		others, aliased := v.onSameSteps(all, mostly(hurt, harm))
 		width := pieces(hurt)
 		if intoSilence > 0.8*bad {
 			width = 1 // Nothing joins a router's addresses when only silence follows it.
@@ -60,45 +65,64 @@ func (v *view) rungs(rivals []*rival, harm func(*witness) float64) (rungs []*riv
 		covered := slices.ContainsFunc(rivals, func(r *rival) bool {
 			return (r.Kind == fan || r.Kind == exit || r.Kind == funnel && width > 1) && r.bad > 0.999*bad && slices.Contains(r.offsets, offset)
 		})
-		if width > rungWidth || (oneStep || covered) && !abreast {
+		if width > rungWidth || (oneStep || covered) && !aliased {
 			continue
 		}
 		r := v.scratch.rival(place{Kind: rung, Offset: offset})
 		for _, s := range slices.Concat(all, others) {
 			r.join(s.witness, s.ttl, true)
 		}
-		r.width = width + int(oneIf(oneStep || covered))
+		r.width, r.aliased = width+int(oneIf(oneStep || covered)), aliased
 		r.locate(harm)
 		rungs = append(rungs, r)
 	}
 	return rungs
 }
 
-// onSameSteps returns the other flows that surely take one of the panel's steps. It leaves out those that run abreast, and reports whether any do:
-// they come from the same router by another address. That may be a parallel link, or a branch whose meeting with the panel's no trace shows.
-func (v *view) onSameSteps(panel []step) (others []step, abreast bool) {
-	taken := make([][]step, len(v.chart.sections))
-	for _, s := range panel {
-		ways := &taken[s.section()]
-		if !slices.ContainsFunc(*ways, func(o step) bool { return o.near().addr == s.near().addr }) {
-			*ways = append(*ways, s)
+// mostly returns the likely router that nearly all the harm on some steps comes from, if there is one.
+func mostly(hurt []step, harm func(*witness) float64) (router netip.Addr) {
+	// A router that is short of replies is a hole in many traces.
+	if shown := slices.DeleteFunc(slices.Clone(hurt), func(s step) bool { return s.path[s.ttl-1].hole() }); len(shown) > 0 {
+		hurt = shown
+	}
+	sums, all := map[netip.Addr]float64{}, 0.0
+	for _, s := range hurt {
+		near := s.near().Kin
+		if sums[near], all = sums[near]+harm(s.witness), all+harm(s.witness); sums[near] > sums[router] {
+			router = near
 		}
 	}
+	if sums[router] < 0.9*all {
+		return netip.Addr{}
+	}
+	return router
+}
+
+// onSameSteps returns the other flows that take one of the panel's steps. It leaves out those that show another address of the given router, and reports
+// whether any do. They clear nothing: routers whose links meet in a hidden tunnel pass for one, and each has a link of its own into it.
+func (v *view) onSameSteps(panel []step, router netip.Addr) (others []step, aliased bool) {
+	nears := make([][]netip.Addr, len(v.chart.sections))
+	for _, s := range panel {
+		nears[s.section()] = including(nears[s.section()], s.near().addr)
+	}
 	for _, w := range v.others {
-		i := slices.IndexFunc(w.legs[1:], func(l leg) bool { return taken[l.section] != nil })
+		i := slices.IndexFunc(w.legs[1:], func(l leg) bool { return nears[l.section] != nil })
 		if i < 0 || w.N == 0 {
 			continue
 		}
-		s, ways := step{w, i + 1}, taken[w.legs[i+1].section]
-		if slices.ContainsFunc(ways, func(o step) bool { return o.near().addr == s.near().addr }) ||
-			!slices.ContainsFunc(ways, func(o step) bool { return o.before() == s.before() }) {
+		s := step{w, i + 1}
+		alias := s.near().Kin == router && !slices.Contains(nears[s.section()], s.near().addr)
+		if !alias || v.isDirect(s) || !v.uses(ruleOwnFlows) {
 			others = append(others, s)
 		} else {
-			abreast = true
+			aliased = true
 		}
 	}
-	return others, abreast
+	return others, aliased
 }
+
+// isDirect reports whether a step hides no tunnel, since the other end of its far address's link is on its near router.
+func (c *court) isDirect(s step) bool { return c.router(c.mate(s.far().addr)).ID == s.near().ID }
 
 // pieces counts the groups that some steps fall into. One link's steps hang together,
 // since any address of its near router leads to any of its far one's.

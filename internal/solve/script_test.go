@@ -72,6 +72,8 @@ type script struct {
 	worries, names, allNamed bool
 	// unsolved is the kind of known bug that it shows, if any.
 	unsolved string
+	// shows is the pattern of a known bug's problems.
+	shows string
 	// contradicted marks a known claim that is right, but lists a link that the raw evidence clears.
 	contradicted bool
 }
@@ -99,6 +101,8 @@ func parse(t *testing.T, body string) *script {
 			s.unjoined = words[1] == "none"
 		case "unsolved":
 			s.unsolved = cmp.Or(strings.Join(words[1:], " "), "miss")
+		case "shows":
+			s.shows = strings.Join(words[1:], " ")
 		case "contradicted":
 			s.contradicted = true
 		case "allow":
@@ -157,9 +161,9 @@ func (s *script) play(t *testing.T, sc *scenario.Scenario) []verdict.Line {
 	contradicted := joined(checker.CheckHistory(result.History.Lines))
 	switch {
 	case s.contradicted && sc.Seed == s.seed:
-		knownbug.Shows(t, contradicted)
+		knownbug.Shows(t, s.shows, contradicted)
 	case s.contradicted:
-		knownbug.MayShow(t, contradicted)
+		knownbug.MayShow(t, s.shows, contradicted)
 	case contradicted != nil:
 		t.Error("the raw evidence contradicts", contradicted)
 	}
@@ -215,7 +219,7 @@ func (s *script) check(t *testing.T, sc *scenario.Scenario) {
 	}
 	for _, c := range report.Claims {
 		if c.Outcome != score.Right {
-			blames = append(blames, fmt.Sprintf("%s: %s %s", c.Outcome, c.Verdict.ID, c.Names))
+			blames = append(blames, fmt.Sprintf("%s: %s %s: %s", c.Outcome, c.Verdict.ID, c.Names, c.Why))
 		}
 	}
 	if len(blames)+len(misses) > 0 || testing.Verbose() {
@@ -233,10 +237,10 @@ func (s *script) check(t *testing.T, sc *scenario.Scenario) {
 	case "":
 		blames = append(blames, misses...)
 	case "blame":
-		expect(t, joined(blames))
+		expect(t, s.shows, joined(blames))
 		return
 	default:
-		expect(t, joined(misses))
+		expect(t, s.shows, joined(misses))
 	}
 	if err := joined(blames); err != nil {
 		t.Error(err)

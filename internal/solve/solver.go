@@ -27,13 +27,16 @@ type Solver struct {
 	atlas   *atlas
 	shards  int
 	streaks map[seam.FlowID]streak
-	// suffix is that of this cut.
+	// suffix and late are those of this cut.
 	suffix string
+	late   time.Duration
+	leads  []lead
 	// alarms is kept for its memory.
 	alarms []alarm
 	// found indexes the places whose flows a finding explains.
-	found   [symptoms]*index[*trial]
-	limited *index[*limit]
+	found    [symptoms]*index[*trial]
+	limited  *index[*limit]
+	excesses *index[float64]
 }
 
 // state is what a checkpoint holds.
@@ -44,10 +47,16 @@ type state struct {
 	Book      incident.Book
 	Problems  []*problem
 	Limits    []*limit
+	Lossy     lossyHosts
 	Stirs     []stir
+	Excesses  []excess
+	Resting   []*restingLoss
 	LastTrial seam.TrialID
 	// Detoured is when a delay was last taken for a longer way. Flows that trials follow are slow to learn it.
 	Detoured clock.Time
+	Accepted acceptance
+	Turns    []turn
+	Lapses   []lapse
 	// Wary is added to the threshold of alarms, to keep down those that come to nothing.
 	Wary float64
 }
@@ -63,6 +72,7 @@ func New(params Params) *Solver {
 func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	before := cmp.Or(s.Now, cut.Now)
 	s.Now, s.shards, s.suffix = max(s.Now, cut.Now), len(cut.Reports), cut.Suffix
+	s.late = min(s.params.Window, max(0, before.Sub(cmp.Or(cut.Obeyed, before))))
 	g := cmp.Or(cut.Globals, &seam.Globals{})
 	if s.atlas == nil || s.atlas.Version != g.Version {
 		s.atlas = newAtlas(g)
@@ -76,28 +86,36 @@ func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 		s.adopt(cut.Inherited)
 	}
 	s.noteMoves(cut)
+	s.noteLapses(cut, before)
 	s.indexFindings()
 	world, panels := s.world(cut), panelsOf(cut)
 	s.Book.Advance(cut, world)
 	s.linkProblems()
 	s.search(panels, world)
+	s.sample(panels, world)
 	s.brief()
 	alarms := s.listen(cut, s.Now.Sub(before).Seconds())
 	s.Wary = max(0, s.Wary-waryStep*s.params.Needless*s.Now.Sub(before).Seconds())
+	s.noteTurns(panels)
 	s.weigh(cut, panels)
+	s.baselineHosts(cut, s.Now.Sub(before).Seconds())
 	closings := s.conclude()
 	s.indexFindings()
+	s.dropAccepted()
 	s.identify()
 	s.watch()
 	s.settle(closings)
 	s.Trials = slices.DeleteFunc(s.Trials, func(t *trial) bool { return t.end != notYet })
 	s.indexFindings()
 	s.retry()
+	s.tryAtRest()
+	s.tryOnTop()
 	s.alarms = s.ringing(append(s.alarms[:0], alarms...))
 	s.open(s.alarms)
 	verdicts, orders := s.publish(), s.orders()
-	orders.Pins = s.Book.Pins(world)
-	return verdicts, orders
+	s.showBacklog(verdicts)
+	orders.Pins = s.pinDatagrams(s.Book.Pins(world))
+	return s.listed(verdicts), orders
 }
 
 // inBlocks calls do for every i below n, on all cores if they are many.
@@ -110,14 +128,19 @@ func inBlocks(n int, do func(i int)) {
 	})
 }
 
+// obeyed is the clock by which trials wait. It runs as late as their orders do, or on a busy cluster all would give up before their first probe.
+func (s *Solver) obeyed() clock.Time { return s.Now.Add(-s.late) }
+
 func (s *Solver) court() *court {
-	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, wasDeadEnd: s.wasDeadEnd, feedsDeadLink: s.feedsDeadLink, vouches: s.vouches, logger: s.Log}
+	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, late: s.late, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, inStorm: s.inStorm, wasDeadEnd: s.wasDeadEnd, feedsDeadLink: s.feedsDeadLink, hadDeadBranch: s.hadDeadBranch, vouches: s.vouches, provedAt: s.provedAt, logger: s.Log}
 }
 
 func (s *Solver) indexFindings() {
 	s.limited = s.indexLimits()
+	s.indexExcesses()
 	s.found = [symptoms]*index[*trial]{newIndex[*trial](), newIndex[*trial]()}
 	for _, t := range s.Trials {
+		t.noteHarmDone()
 		for _, p := range t.Finding.Holds {
 			s.found[t.Symptom].add(s.atlas.selector(p), t)
 		}
@@ -127,11 +150,14 @@ func (s *Solver) indexFindings() {
 	}
 }
 
-// explained reports whether a flow crosses a place that was found before the asking trial's own.
+// explained reports whether a flow crosses a place that was found before the asking trial's own, and loses no more than that could take.
 func (s *Solver) explained(sym symptom, f *seam.Flow, asker *trial) bool {
-	return s.found[sym].any(f, func(t *trial) bool {
-		return asker == nil || asker.rank == 0 || t.rank < asker.rank
-	})
+	return s.Lossy.explain(sym, f) || s.found[sym].any(f, func(t *trial) bool { return asker.yieldsFlow(f, t) }) && !s.exceeds(sym, f, asker)
+}
+
+// yieldsTo reports whether a finding was made before the trial's own. The trial may be nil.
+func (t *trial) yieldsTo(finder *trial) bool {
+	return t == nil || t.rank == 0 || finder.rank < t.rank
 }
 
 func panelsOf(cut *seam.Cut) map[seam.TrialID][]*seam.Panel {
@@ -156,7 +182,10 @@ func (s *Solver) weigh(cut *seam.Cut, panels map[seam.TrialID][]*seam.Panel) {
 	byID := make(map[seam.TrialID]*trial, len(all))
 	for _, t := range all {
 		byID[t.ID] = t
+		s.followUnderlay(t)
 	}
+	hearBorrowed(cut.Borrowed, byID)
+	s.hearDatagrams(cut)
 	parallel.Each(runtime.GOMAXPROCS(0), len(all), func(_, i int) {
 		t, excess := all[i], all[i].Excess
 		for _, p := range panels[t.ID] {
@@ -172,12 +201,13 @@ func (s *Solver) weigh(cut *seam.Cut, panels map[seam.TrialID][]*seam.Panel) {
 	}
 	s.ration()
 	c := s.court()
-	c.limited = s.indexLimits()
+	c.limited, c.borrowers = s.indexLimits(), cut.Borrowers
 	c.busy, c.shadows = len(s.Trials) > 10, s.shadows()
 	for _, in := range s.Problems {
 		c.listed += int(oneIf(in.InNetwork))
 	}
 	c.noteFaults(s.Trials)
+	s.noteLeads()
 	parallel.Each(runtime.GOMAXPROCS(0), len(s.Trials), func(_, i int) {
 		if t := s.Trials[i]; t.end == notYet && t.due(c) {
 			t.look(c)
@@ -234,8 +264,8 @@ func (s *Solver) orders() seam.Orders {
 		case t.Leaning:
 			return 2
 		case t.Hopeful:
-			return 1.5 - min(1, s.Now.Sub(t.Aimed).Seconds()/s.params.Term.Seconds())*0.7
-		case t.Retry || s.Now.Sub(t.Aimed) > s.params.Patience:
+			return 1.5 - min(1, s.obeyed().Sub(t.Aimed).Seconds()/s.params.Term.Seconds())*0.7
+		case t.Retry || s.obeyed().Sub(t.Aimed) > s.params.Patience:
 			return min(t.Rise, 0.02)
 		}
 		return 1 + min(t.Rise, 0.02)
@@ -244,12 +274,15 @@ func (s *Solver) orders() seam.Orders {
 	slices.SortStableFunc(trials, func(a, b *trial) int { return cmp.Compare(urgency(b), urgency(a)) })
 	orders := seam.Orders{Detour: s.detour()}
 	for _, t := range trials {
-		t.order.Trial = t.ID
+		t.order.Trial, orders.Borrows = t.ID, t.borrowing(orders.Borrows)
 		orders.Trials, t.order = append(orders.Trials, t.order), seam.Order{}
 	}
 	for _, p := range s.Problems {
 		if p.Search != 0 {
 			orders.Trials = append(orders.Trials, seam.Order{Trial: p.Search, Draws: p.draws})
+		}
+		if p.Sample.ID != 0 {
+			orders.Trials = append(orders.Trials, seam.Order{Trial: p.Sample.ID, Siblings: p.Sample.calls})
 		}
 	}
 	for _, l := range s.Limits {

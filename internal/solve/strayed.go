@@ -20,7 +20,7 @@ func (v *view) strayedAt(c *claim) netip.Addr {
 	dying := 4*counted(keep(v.panel, func(w *witness) bool { return w.K == w.N })).K > 3*counted(v.panel).K && v.p > 0.7
 	for ttl := max(1, c.along.from); ttl < c.along.to && dying; ttl++ {
 		router, next := c.along.path[ttl].Kin, c.along.path[ttl+1].addr
-		if v.drainedBesideDead(router, next) || v.mayHaveGainedABranch(router, next) {
+		if v.drainedBesideDead(router, next) || v.movedBesideDead(router, c) || v.mayHaveGainedABranch(router, next) {
 			return router
 		}
 	}
@@ -44,7 +44,7 @@ func (v *view) movedUnseen(router netip.Addr, stopped []*witness) bool {
 	carried := v.wasDeadEnd(router) // A later trial has a later onset.
 	blind := keep(stopped, func(w *witness) bool {
 		worked := slices.ContainsFunc(w.Past, func(b bygone) bool { return b.At >= w.Flow.Since && b.Count.K < b.Count.N })
-		return w.Flow.Moved && !worked && w.path[v.stop(w)+1].hole() && (w.Flow.Since >= v.Onset.Add(-v.Patience) || carried)
+		return w.Flow.Moved && !worked && w.path[v.stop(w)+1].hole() && (w.Flow.Since >= v.Onset.Add(-v.Patience) || carried || len(w.Past) > 0)
 	})
 	return 2*len(blind) > len(stopped)
 }

@@ -42,8 +42,48 @@ const (
 	ruleCloseIn  Rule = "close-in"
 )
 
+// The experiments that show a fault's direction.
+const (
+	ruleListeners Rule = "listeners"
+	ruleTwins     Rule = "twins"
+	ruleDatagrams Rule = "datagrams"
+	ruleBorrowed  Rule = "borrowed"
+	ruleInverse   Rule = "inverse"
+	ruleRehash    Rule = "rehash"
+)
+
+// The rules that keep a claim as wide as its proof.
+const (
+	ruleHarmBeside  Rule = "harm-beside"
+	ruleOwnFlows    Rule = "own-flows"
+	ruleOtherWay    Rule = "other-way"
+	ruleLostReplies Rule = "lost-replies"
+	ruleSeveral     Rule = "several"
+	ruleWholeSlots  Rule = "whole-slots"
+	ruleOnward      Rule = "onward-replies"
+	ruleAllMembers  Rule = "all-members"
+)
+
+// The rules that decide when a verdict ends.
+const (
+	ruleDrain      Rule = "drain"
+	ruleHopRepair  Rule = "hop-repair"
+	ruleLossyHosts Rule = "lossy-hosts"
+	ruleDelayStep  Rule = "delay-step"
+	rulePutBack    Rule = "put-back"
+	ruleUnmoved    Rule = "unmoved"
+)
+
 // Rules lists them all.
 var Rules = []Rule{
+	ruleObscured, ruleFewHosts, ruleOldHarm,
+	ruleDrain, ruleHopRepair, ruleLossyHosts, ruleDelayStep, ruleUnmoved, rulePutBack,
+	ruleListeners, ruleTwins, ruleDatagrams, ruleBorrowed, ruleInverse, ruleRehash,
+	ruleAnchor, ruleOwnTrial, ruleOneEvent, ruleSpells, ruleSameSuspects, ruleMergeHoldDown, ruleOwnHarm, ruleEchoOfBursts, ruleLaterRise,
+	ruleEchoSize,
+	ruleLightFlows, ruleNewsFirst, ruleExcess, ruleHub, ruleJustMoved,
+	ruleHarmBeside, ruleOwnFlows, ruleOtherWay, ruleLostReplies, ruleSeveral, ruleWholeSlots,
+	ruleOnward, ruleAllMembers,
 	ruleDeadEnd, ruleStrayed, ruleRivalEnd, ruleWayBack, ruleUnsurePaths, ruleRivalsLeft, ruleMostRouters, ruleLull, ruleDelayRetraced, ruleHopsAgree,
 	ruleUnevenWeak, ruleUnevenSlight, ruleUnevenEcho, ruleSickEnds, ruleOneAgent, ruleMapped, ruleDirection, ruleDetour, ruleDose, ruleRunsOn, ruleTurnBack, ruleCloseIn,
 }

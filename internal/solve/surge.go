@@ -7,11 +7,11 @@ import "slices"
 
 // shedSurge forgets the probes of a past time that lost far more than is lost now, and reports whether there was one.
 // Outages, however short, and bursts come and go by nature.
-func (v *view) shedSurge(spells [][]dose, outage float64) bool {
-	doses := slices.Concat(spells...)
+func (v *view) shedSurge(doses []dose) bool {
+	doses = slices.DeleteFunc(slices.Clone(doses), func(d dose) bool { return d.at < v.began })
 	all := pooled(doses)
 	dead := slices.ContainsFunc(doses, dose.dead)
-	if !v.testing() || v.Suspect.isEnd() || outage >= v.Hurt || dead || v.recurs {
+	if !v.testing() || v.Suspect.isEnd() || dead || v.recurs {
 		return false
 	}
 	var before count

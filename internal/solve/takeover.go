@@ -1,12 +1,23 @@
 package solve
 
+import "cmp"
+
 // siblingsSufferAlike reports whether the flows that go round a named place now suffer as much as those across it.
 // A later fault on their common way back would hide its repair, and the name has no proof left.
 func (v *view) siblingsSufferAlike(all, open []*rival) bool {
-	if v.Finding.Kind != inNetwork || v.Finding.TwoWay || !v.Live || open[0].isEnd() || open[0].beside < 2*v.Hurt {
+	f, wide := &v.Finding, open[0].beside >= 2*v.Hurt
+	// Beside other faults, light loss on few flows never shows so much.
+	faint := v.listed > 1 && v.gain < 2*v.Hurt && v.now.Sub(f.At) > v.Window
+	if f.Kind != inNetwork || f.TwoWay || !v.Live || open[0].isEnd() || !wide && !faint {
+		f.Undirected = 0
 		return false
 	}
 	c := v.claimOf(all, open[0])
 	b := v.direction(&c, all, open)
-	return b.controls >= v.Hurt && b.outward() < v.Bracket
+	if b.controls < v.Bracket || b.outward() >= v.Bracket {
+		f.Undirected = 0
+		return false
+	}
+	v.siblingsInDoubt, f.Undirected = wide, cmp.Or(f.Undirected, v.now)
+	return wide && b.controls >= v.Hurt || faint && v.now.Sub(f.Undirected) > blindAfter
 }

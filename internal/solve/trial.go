@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
 	"hopscope/internal/solve/incident"
 )
 
@@ -25,6 +27,8 @@ type trial struct {
 	Live bool
 	// Base is the background rate, and Rise what the suspect's flows seem to have on top of it.
 	Base, Rise float64
+	// Under is the named loss that Base holds, if any.
+	Under *underlay
 	// Alarmed is the rise that the alarm showed.
 	Alarmed float64
 	// Excess is how late slow replies are, as of Figured.
@@ -39,8 +43,11 @@ type trial struct {
 
 	Members []*member
 	Couples []pair
+	Borrows []*borrow
 	Calls   []call
 	Paces   []pace
+	// Datagrams are the UDP flows that it has called for.
+	Datagrams datagrams
 	// Open holds the places that the last look could not remove.
 	Open []place
 	// First and Last are how many hops from the suspect those reach.
@@ -49,6 +56,14 @@ type trial struct {
 	Remapped bool
 	// Dosed is set once the harm is known not to be a limit. Sudden is set if the alarm may have been one burst of several.
 	Dosed, Sudden bool
+	// Proved is the loss of which that was shown.
+	Proved doseProof
+	// Rested is what its flows lost across a limit with no trial on them, if they did.
+	Rested float64
+	// Owed is set until it has shown that loss.
+	Owed bool
+	// Loaded is set once its own test has spoken for a limit. No other test stands for it then.
+	Loaded bool
 	// Chronic is set if the suspect has never been seen well, or is known to be short of replies.
 	Chronic bool
 	// Rationed is set while a limit on its target's replies may explain the loss.
@@ -66,6 +81,8 @@ type trial struct {
 	// Peak is the most that the finding has surely added, and Fell when it was last tried anew for adding less.
 	Peak float64
 	Fell clock.Time
+	// Oriented are the links of the last finding that it took back, if that had shown their direction.
+	Oriented []verdict.Link
 	// Extent is the share of traffic that the gauges showed to suffer with it.
 	Extent float64
 	// Problem is the one that its finding or its harm is part of. Joined is the At of the last finding that was, and Group names that one's witnesses.
@@ -80,6 +97,10 @@ type trial struct {
 	Eager bool
 	// Leaning is set while its evidence speaks for the way out.
 	Leaning bool
+	// LosesOut is set while some of its probes are seen to be lost on their way out.
+	LosesOut bool
+	// Uneven is when a claim was last seen to spare some of its flows.
+	Uneven clock.Time
 	// Hopeful is set while its flows suffer, and nothing speaks for a way back.
 	Hopeful bool
 	// Evicted is set if it has to make room for a fresh alarm.
@@ -102,6 +123,9 @@ type trial struct {
 	grown bool
 	// rank counts the findings in the order that they were made, from 1.
 	rank int
+	// adds is the rate of its finding as last indexed, and hurts its kind. Other looks read them while its own rewrites the finding.
+	adds  float64
+	hurts evidence.Kind
 	// These are what a look leaves for the solver.
 	order seam.Order
 	end   ending
@@ -156,6 +180,7 @@ type arm struct {
 type slot struct {
 	At           int64
 	Both, OneWay count
+	Legs         legs
 }
 
 const slotLength = 500 * time.Millisecond
@@ -209,7 +234,7 @@ func (s *Solver) newTrial(a alarm) *trial {
 	t.Excess = excesses[len(excesses)/2]
 	t.Cured, t.Masks = s.cured(&a), s.masks(&a)
 	t.Eager = !t.Live || a.urgency >= s.params.Hurt
-	t.Kinds.Only = a.likelyKind()
+	t.Kinds.Only, t.Rested = a.likelyKind(), s.restedRate(&a)
 	t.aim(s.court(), a.place)
 	return t
 }
@@ -323,11 +348,13 @@ func (t *trial) count(m *member, c *seam.Count) {
 		a.Slots[i].OneWay.add(n, 1)
 	} else {
 		a.Slots[i].Both.add(n, 1)
+		a.Slots[i].Legs.add(uint16(c.LostOut), uint16(c.LostBack))
 	}
 }
 
 // forget drops the counts before a time.
 func (t *trial) forget(before clock.Time) {
+	t.forgetBorrowed(before)
 	for _, m := range t.Members {
 		m.forget(before)
 	}

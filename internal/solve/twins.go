@@ -1,7 +1,6 @@
 package solve
 
 import (
-	"math"
 	"net/netip"
 	"slices"
 
@@ -20,7 +19,7 @@ const (
 )
 
 func (v *view) needsTwins() bool {
-	return !isEven(v.cell) && v.gain >= v.Hurt && v.Live && !v.Suspect.isEnd() && !v.holding(v.now)
+	return !isEven(v.cell) && v.gain >= v.Hurt && v.Live && !v.Suspect.isEnd() && !v.holding(v.now) && v.uses(ruleTwins)
 }
 
 // A litter is a flow that suffers, and its agent's other flows that may be spared. Those to its target come first, then the likeliest.
@@ -62,6 +61,7 @@ func (v *view) askTwins(q *questions, want prescription) {
 		if len(l.others) == 0 || l.others[0].Flow.Tuple.Dst != l.Flow.Tuple.Dst {
 			v.callTwins(l.witness)
 		}
+		q.ask(l.witness, len(l.Flow.Hops))
 		for _, o := range l.others {
 			asked := 0
 			for ttl := len(l.Flow.Hops); ttl >= l.at.to && asked < twinRouters; ttl-- {
@@ -97,21 +97,14 @@ func (v *view) callTwins(w *witness) {
 
 // twins is the evidence that the replies of routers past the suspect are lost on the flows that suffer end to end, and not on the rest.
 func (v *view) twins(among map[*witness]bool) (evidence float64) {
-	type asking struct{ agent, router netip.Addr }
-	type group struct{ probes, exposure, lost, weights float64 }
-	var order []asking
-	groups := map[asking]*group{}
+	var ways errorWays
 	add := func(w *witness, opens bool) {
 		for _, h := range w.hops {
-			key, rate := asking{w.Flow.Tuple.Src, w.path[h.ttl].addr}, v.over(v.p*(0.1+0.9*w.suffers[v.cell]))
-			if h.rate() > 4*v.over(v.p) && h.K > 2 || opens && h.ttl < w.at.to || !opens && groups[key] == nil {
-				continue
+			agent, router := w.Flow.Tuple.Src, w.path[h.ttl].addr
+			limited := h.rate() > 4*v.over(v.p) && h.K > 2
+			if !limited && (opens && h.ttl >= w.at.to || !opens && ways.byEnds[[2]netip.Addr{agent, router}] != nil) {
+				v.expose(ways.between(agent, router), h.count, w.suffers[v.cell])
 			}
-			if groups[key] == nil {
-				groups[key], order = new(group), append(order, key)
-			}
-			g := groups[key]
-			g.probes, g.exposure, g.lost, g.weights = g.probes+h.N, g.exposure+h.N*rate, g.lost+h.K, g.weights+h.K*math.Log(rate)
 		}
 	}
 	for _, w := range v.panel {
@@ -122,9 +115,5 @@ func (v *view) twins(among map[*witness]bool) (evidence float64) {
 	for _, w := range v.others {
 		add(w, false)
 	}
-	for _, key := range order {
-		g := groups[key]
-		evidence += min(hopWeight, g.weights-g.lost*math.Log(g.exposure/g.probes))
-	}
-	return evidence
+	return ways.outward()
 }

@@ -13,11 +13,14 @@ import (
 // beyondReach is how many routers past a claim are asked to bear it out.
 const beyondReach = 3
 
+// proved is asked of the evidence that hashing cannot fool.
+const proved = 4.5
+
 // luck is the part of a bearing that may be owed to how the trial was picked.
 func (v *view) luck(b bearing) float64 {
 	// In a recording, the alarm picked the suspect on some of these very probes.
 	luck := v.Bracket * oneIf(!v.Live)
-	if b.controls > -v.Witness && max(b.oneWay, b.twins) < v.Witness {
+	if b.controls > -v.Witness && max(b.oneWay+b.borrowed, b.twins) < v.Witness {
 		// The flows beside it are not seen to be well. One bad way back has many such echoes, and one of them will look like a way out.
 		luck += v.Witness
 	}
@@ -29,28 +32,33 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	if b.blocker != nil && b.without < v.Outward {
 		v.Open = including(v.Open, b.blocker.drawable())
 	}
+	if v.passesForEven(c) {
+		return true, false
+	}
 	// One-way counts may come from another fault on a few flows, if siblings suffer as much as the flows across the claim.
 	out, unblocked := b.outward(), b.without >= min(v.Outward-v.Bracket, b.outward()-0.5) && (b.controls < v.Witness || b.siblings >= v.Bracket)
 	out -= v.luck(b)
 	if b.controls >= v.Hurt && b.second()+b.twins/2 < v.Bracket {
 		return true, false // Something hurts the siblings too. A way back that takes more of one than of the other would do all of it.
 	}
-	// A recording may never hold the second witness, without which the fault may be on the same link's way back.
-	if second := b.second() >= v.Witness-1; unblocked && out >= v.Outward && (second || !v.Live) {
-		return !second, true
+	// Harm that is older than its alarm has had other trials, and each was another chance for luck.
+	old := v.Live && v.Symptom == loss && v.calmOf(v.panel).versus(v.over(v.p/2), v.base) >= v.Hurt
+	shown, needed := unblocked && out >= v.Outward, proved+v.Bracket*oneIf(old && v.uses(ruleOldHarm))
+	if shown && b.second() >= needed || unblocked && v.keepsDirection(c, b) {
+		return false, true
+	}
+	// A recording may never hold that second witness, without which the fault may be on the same link's way back.
+	if shown && !v.Live && b.second() > -v.Bracket {
+		return b.second() < v.Witness-1, true
 	}
 	v.Last = max(v.Last, beyondReach)
 	even, everywhere := evenness(c.ends), v.everywhere(c.ends)
-	// The weights were fitted: see journal/one-posterior.md.
-	pattern := 0.6*max(-8, min(even, 3)) + 0.7*max(-4, min(everywhere, 3)) + 0.3*max(-3, min(-v.near, 3))
-	rationed := v.rationed() > 1
-	unforked := rationed && !v.peeled && v.comeOneWay(best.sufferers())
-	patterned := pattern > -v.Bracket && everywhere >= 0.9 && (!rationed || unforked)
-	if unblocked && out >= v.Witness && out+pattern >= v.Sure+1 && (patterned || b.second()+b.twins/2 >= v.Bracket) && b.second() > -v.Bracket {
+	// The evidence for one direction is usually a second or two behind. An outage may not last so long.
+	if shown && (v.waited(v.Patience) || v.p > 0.9) && b.second()+everywhere*oneIf(b.siblings >= v.Witness) >= needed {
 		return true, true
 	}
 	// Rationed routers would take minutes to bear siblings out. Where replies retrace the claim, its branch back is its own.
-	if unforked && unblocked && out >= v.Outward && even >= v.Margin && everywhere > -v.Bracket/2 && retracesAll(c.ends) {
+	if shown && v.rationed() > 1 && !v.peeled && even >= v.Margin && everywhere > -v.Bracket/2 && v.comeOneWay(best.sufferers()) && retracesAll(c.ends) {
 		return true, true
 	}
 	if even >= v.Margin && unblocked && v.unasked(b) {
@@ -59,6 +67,20 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	// Controls take time to be probed, but a recording has theirs already.
 	settled := v.waited(v.Patience/2) || !v.Live && v.age() >= v.Patience
 	return true, settled && b.outward() > -v.Bracket && b.controls < v.Witness && even > 0 && v.gain >= 2*v.Hurt && everywhere >= 0 && v.onlyWayBack(best, c.ends)
+}
+
+// passesForEven reports whether a claim is taken to hurt all its flows, though many probes have not shown that.
+// It would leave out the parallel links that a claim on some of its flows lists.
+func (v *view) passesForEven(c *claim) bool {
+	if !isEven(v.cell) {
+		return false
+	}
+	// Spared flows are probed no more, and their counts age out.
+	if v.Uneven > v.Aimed && v.age() > v.Window {
+		return evenness(c.ends) < v.Margin
+	}
+	ample := v.Live && v.waited(2*v.Patience) && len(c.ends) >= v.Controls && counted(witnessesOf(c.ends)).K >= 2*float64(len(c.ends))
+	return ample && evenness(c.ends) < v.Witness
 }
 
 // retracesAll reports whether each router of a claim, and the next, is seen to answer by way of the one before it.
@@ -162,6 +184,15 @@ func (v *view) everywhere(ends []bounds) (evidence float64) {
 // That takes replies which have no other way: those that travel two hops go from the gateway's neighbour to the gateway.
 // Further out, hop counts and round trips cannot tell the claim from another way back of its length.
 func (v *view) onlyWayBack(best *rival, ends []bounds) bool {
+	if !isUplink(ends) {
+		return false
+	}
+	sites, areas := v.around(best)
+	return v.near <= -v.Witness && v.far >= v.Witness && sites <= 0 && areas <= 1
+}
+
+// isUplink reports whether a claim is one link out of a gateway, and its far router's replies travel two hops.
+func isUplink(ends []bounds) bool {
 	known, direct := 0, 0
 	for _, b := range ends {
 		if b.stretch != (stretch{1, 2}) {
@@ -171,8 +202,7 @@ func (v *view) onlyWayBack(best *rival, ends []bounds) bool {
 			known, direct = known+1, direct+int(oneIf(hops == b.to))
 		}
 	}
-	sites, areas := v.around(best)
-	return 5*direct >= 4*max(1, known) && v.near <= -v.Witness && v.far >= v.Witness && sites <= 0 && areas <= 1
+	return 5*direct >= 4*max(1, known)
 }
 
 // around calls for, and weighs, the flows that share a site or a last router with the panel and avoid the suspect.
@@ -197,6 +227,14 @@ func (v *view) around(best *rival) (sites, areas float64) {
 		}
 	}
 	return sites, areas
+}
+
+func witnessesOf(ends []bounds) []*witness {
+	flows := make([]*witness, len(ends))
+	for i, b := range ends {
+		flows[i] = b.witness
+	}
+	return flows
 }
 
 func crossings(ends []bounds) []crossing {

@@ -15,7 +15,9 @@ import (
 type court struct {
 	*Params
 	*atlas
-	now     clock.Time
+	now clock.Time
+	// late is how much longer than one cut orders now take to reach the shards.
+	late    time.Duration
 	shards  int
 	gauges  *gauges
 	limits  []*limit
@@ -28,14 +30,19 @@ type court struct {
 	listed int
 	// faultsOut lists the links of each finding, by the likely routers that they lead out of.
 	faultsOut map[faultyRouter][][]verdict.Link
+	// borrowers are the sites that can send another's flow.
+	borrowers seam.Borrowers
 	// shadows are those of the verdicts with no name.
 	shadows []shadow
 	// busy is set while so many trials run that only the promising ones are looked at in every cut.
 	busy bool
 	// echoes reports whether a named fault may be what hurts the replies of a trial's flows.
 	echoes                    func(*harm) bool
+	inStorm                   func(symptom, period) bool
 	wasDeadEnd, feedsDeadLink func(router netip.Addr) bool
+	hadDeadBranch             func(router netip.Addr, beside []verdict.Link) bool
 	vouches                   func(at place, rate float64) bool
+	provedAt                  func(place) doseProof
 	logger                    func(string)
 	explained                 func(symptom, *seam.Flow, *trial) bool
 }
@@ -55,7 +62,8 @@ type view struct {
 	// course is the panel's end-to-end counts over time.
 	course []moment
 	// active holds the slots in which the panel suffered. Probes of other times clear nothing.
-	active map[int64]bool
+	// Nor do those of the partial slots, in which it suffered far less than at its worst.
+	active, partial map[int64]bool
 	// began is the first of those, lately the first of their last third, and ended the last.
 	began, lately, ended int64
 	// taken counts the members that an earlier finding explains.
@@ -75,6 +83,8 @@ type view struct {
 	// least is p less its error, and less what faults on ways back may add. Too high a rate would clear the true place.
 	least float64
 	heard []hearing
+	// muted holds the routers whose replies are late by themselves.
+	muted map[netip.Addr]bool
 	// controls holds the flows that avoid the suspect in a pair, once they are needed.
 	controls map[*witness]bool
 
@@ -92,6 +102,8 @@ type view struct {
 	// tested are the flows that the dose test has weighed, and these its evidence.
 	tested               []*witness
 	faultOdds, limitOdds float64
+	// siblingsInDoubt is set if the flows round a named place seem to suffer as much. Their steady probes are too few to settle that.
+	siblingsInDoubt bool
 }
 
 // A witness is a member with its counts summed.
@@ -137,7 +149,7 @@ func (t *trial) view(c *court) *view {
 			v.taken++
 			continue
 		}
-		if v.setAside(m, &across) {
+		if _, meets := v.pastUnderlay(m.Flow); !meets || v.setAside(m, &across) {
 			continue
 		}
 		if m.path == nil || m.version != c.Version && !c.agrees(m.path) {
@@ -177,10 +189,12 @@ func (v *view) sumAll() {
 	v.course = nil
 	v.follow()
 	v.findActive()
+	v.partial = v.findPartial()
 	for _, w := range v.byID {
 		w.hops = w.hops[:0]
 		v.sumUp(w)
 	}
+	v.muteSlowRouters()
 	v.fit()
 }
 
@@ -284,6 +298,9 @@ func (v *view) sumUp(w *witness) {
 			continue
 		}
 		both, oneWay := v.from(a, v.since())
+		if !w.crosses && v.partial != nil {
+			both, oneWay = v.duringHarm(a, v.since())
+		}
 		// A record lacks its one-way count if its last replies were lost.
 		if w.count, w.oneWay = both, oneWay.N > 0 && both.K <= oneWay.N; w.oneWay {
 			w.count = oneWay
@@ -294,18 +311,18 @@ func (v *view) sumUp(w *witness) {
 }
 
 func (v *view) sumHop(w *witness, a *arm) {
-	if int(a.TTL) > len(w.Flow.Hops) || w.path[a.TTL].hole() {
+	if past, _ := v.pastUnderlay(w.Flow); int(a.TTL) < past || int(a.TTL) > len(w.Flow.Hops) || w.path[a.TTL].hole() {
 		return
 	}
 	id, from := w.path[a.TTL].ID, v.since()
 	var eased count
 	if p := v.paceOf(id); p != nil {
 		if from = max(from, slotOf(p.From)); p.Eased != 0 {
-			eased, _ = v.from(a, slotOf(p.Eased))
+			eased, _ = v.duringHarm(a, slotOf(p.Eased))
 		}
 	}
-	if c, _ := v.from(a, from); c.N > 0 {
-		late, _ := v.from(a, max(from, v.lately))
+	if c, _ := v.duringHarm(a, from); c.N > 0 {
+		late, _ := v.duringHarm(a, max(from, v.lately))
 		w.hops = append(w.hops, hopCount{count: c, arm: a, eased: eased, late: late, ttl: int(a.TTL), router: id})
 	}
 }
@@ -398,7 +415,10 @@ func (v *view) healed(rate float64, bursts bool) (clock.Time, bool) {
 	return v.mostlyHealed()
 }
 
-func (v *view) age() time.Duration { return v.now.Sub(v.Aimed) }
+// inForce is how long an order of the given time has been obeyed. It is negative until then.
+func (c *court) inForce(ordered clock.Time) time.Duration { return c.now.Sub(ordered) - c.late }
+
+func (v *view) age() time.Duration { return max(0, v.inForce(v.Aimed)) }
 
 func keep(ws []*witness, wanted func(*witness) bool) []*witness {
 	var kept []*witness

@@ -35,20 +35,38 @@ func (c *court) isTraced(l verdict.Link) bool {
 	})
 }
 
-// oftenShown reports whether traces often show a router right before an address.
-func (c *court) oftenShown(addr netip.Addr) bool {
-	all, _ := steady(c.gauges.into[addr])
-	shown, _ := steady(slices.DeleteFunc(slices.Clone(c.gauges.into[addr]), func(l *lane) bool { return l.Step.Gap > 0 }))
-	return shown > all/10
+// hidesLastRouter reports whether a step's last hole is a router that answers, and that no trace shows so far from the step's start.
+// An address stands for one link in, as a rule, so a router that traces show right before it is what that hole hides.
+func (v *view) hidesLastRouter(b bounds) bool {
+	l := b.link()
+	if l.HiddenHops == 0 || !b.path[b.to].oneLink() || b.to > len(b.Flow.Hops) {
+		return false
+	}
+	direct := slices.DeleteFunc(slices.Clone(v.gauges.into[l.Far]), func(in *lane) bool { return in.Step.Gap > 0 })
+	reached := func(in *lane) bool {
+		_, traced := v.asTraced(verdict.Link{Near: l.Near, Far: in.Step.Near, HiddenHops: l.HiddenHops - 1})
+		return traced && len(in.Rates) > 0
+	}
+	all, _ := steady(v.gauges.into[l.Far])
+	shown, _ := steady(direct)
+	if shown == 0 || slices.ContainsFunc(direct, reached) {
+		return false
+	}
+	// If that router has no limit and yet never answers, the address stands for a whole router.
+	limited := slices.ContainsFunc(direct, func(in *lane) bool { return v.hasLimit(in.Step.Near) })
+	return limited || b.path[b.to].Answers == seam.ByLinkIn || shown > all/10 && (!v.Live || !v.waited(2*v.Patience) || v.Asked == 0)
+}
+
+func (at *atlas) hasLimit(addr netip.Addr) bool {
+	return slices.ContainsFunc(at.kinOf(addr), func(a netip.Addr) bool { return at.Limits[a] > 0 })
 }
 
 // waysThrough returns the chains of links that a step's holes may hide, as far as any trace tells.
 func (v *view) waysThrough(b bounds) [][]verdict.Link {
-	if ways := append(v.waysBetween(b.link()), v.finer(b)...); len(ways) > 0 {
-		return ways
-	}
-	ways := slices.DeleteFunc(v.glimpses(b.link()), func(way []verdict.Link) bool { return v.isClear(way[1]) })
-	return ways[:min(len(ways), 1)]
+	ways := append(v.waysBetween(b.link()), v.finer(b)...)
+	// Those that rest on joined addresses come last, so that they never stand in for a way that is traced as it is.
+	slices.SortStableFunc(ways, func(a, b []verdict.Link) int { return int(oneIf(v.isTraced(b[0])) - oneIf(v.isTraced(a[0]))) })
+	return ways
 }
 
 // forgets reports whether a claim keeps a hole of the finding, but drops a link in it that no flows clear.
@@ -62,22 +80,6 @@ func (v *view) forgets(c *claim) bool {
 		listed := func(o verdict.Link) bool { return v.sameLink(l, o) }
 		return slices.ContainsFunc(c.Links, around) && !slices.ContainsFunc(c.Links, listed) && !v.isClear(l)
 	})
-}
-
-// glimpses returns the ways over routers that are short of replies, and that a few traces show right before a link's far end.
-// Its last hole may be one of them, though no trace shows that router and the near end too.
-func (c *court) glimpses(l verdict.Link) (ways [][]verdict.Link) {
-	if l.HiddenHops == 0 {
-		return nil
-	}
-	all, _ := steady(c.gauges.into[l.Far])
-	for _, in := range c.gauges.into[l.Far] {
-		shy := c.router(l.Far).Answers == seam.ByLinkIn || slices.ContainsFunc(c.kinOf(in.Step.Near), func(a netip.Addr) bool { return c.Limits[a] > 0 })
-		if shown, _ := steady([]*lane{in}); shy && in.Step.Gap == 0 && shown > 0 && shown < all/4 && c.router(in.Step.Near).Kin != c.router(l.Near).Kin {
-			ways = append(ways, []verdict.Link{{Near: l.Near, Far: in.Step.Near, HiddenHops: l.HiddenHops - 1}, {Near: in.Step.Near, Far: l.Far}})
-		}
-	}
-	return ways[:min(len(ways), maxWays)]
 }
 
 // Traces are searched for up to maxWays across a gap of up to maxSearched hops. The work grows steeply with the gap.
@@ -201,4 +203,31 @@ func (v *view) plainLinks(r *rival) bool {
 		}
 	}
 	return len(fars) > 1
+}
+
+// answersOnward reports whether the replies of a rival's near router seem to go on through it. If they turn back, they will tell in the end.
+func (v *view) answersOnward(r *rival) bool {
+	v.listen()
+	var onward count
+	for _, c := range r.on {
+		for _, h := range c.hops {
+			onward.add(count{1, oneIf(h.reach > h.ttl)}, oneIf(h.ttl == c.ttl-1))
+		}
+	}
+	return onward.rate() > 0.5
+}
+
+// mayBeKnownLink reports whether other traces show routers in a step's holes. It may then begin with any link that leads to them.
+func (v *view) mayBeKnownLink(x crossing) bool {
+	return len(v.waysBetween(bounds{x.witness, x.within}.link())) > 0
+}
+
+// answersWithin reports whether a gap that is too long to search has a router in it on another flow that suffers, wherever that comes from.
+// So many hidden hops in a row are seldom all silent.
+func (v *view) answersWithin(b bounds) bool {
+	l := b.link()
+	return l.HiddenHops > maxSearched && slices.ContainsFunc(v.hurt(v.panel), func(w *witness) bool {
+		to := slices.IndexFunc(w.path, func(n node) bool { return n.addr == l.Far })
+		return to > l.HiddenHops && slices.ContainsFunc(w.path[to-l.HiddenHops:to], func(n node) bool { return !n.hole() })
+	})
 }

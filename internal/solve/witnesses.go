@@ -70,13 +70,10 @@ func (v *view) nominate(on []crossing, even bool) {
 	all := slices.Concat(sufferers, spread(others, incident.MostWitnesses-len(sufferers)))
 	for i, w := range all {
 		at := byFlow[w]
-		c := incident.Candidate{Flow: w.Flow, From: at.from, To: at.to, Suffered: i < len(sufferers)}
-		if v.Symptom == delay {
-			if c.RTT = w.Usual[0]; at.to > 0 && at.to < len(w.Usual) {
-				c.HopRTT = w.Usual[at.to]
-			}
-		}
-		p.Flows = append(p.Flows, c)
+		p.Flows = append(p.Flows, incident.Candidate{Flow: w.Flow, From: at.from, To: at.to, Suffered: i < len(sufferers), RTTs: w.Usual})
+	}
+	for _, w := range v.farWorse(on) {
+		p.Worse = append(p.Worse, incident.Candidate{Flow: w.Flow, From: byFlow[w].from, To: byFlow[w].to})
 	}
 	p.Baseline, v.trial.panel = v.baseline(all, p.Rate), p
 }
@@ -148,7 +145,8 @@ func (v *view) baseline(ws []*witness, fault float64) float64 {
 func (s *Solver) watch() {
 	for _, p := range s.Problems {
 		for _, t := range p.found {
-			if t.panel == nil || len(t.panel.Flows) == 0 || t.Sight == notSuffering {
+			// Until a finding has witnesses, what its problem sees is another harm's.
+			if t.panel == nil || len(t.panel.Flows) == 0 || t.Sight == notSuffering && t.Group != 0 {
 				continue
 			}
 			was := t.Group
@@ -160,6 +158,7 @@ func (s *Solver) watch() {
 				})
 			}
 			p.life.Watch(t.panel, s.Now)
+			p.life.WatchWorse(t.panel, s.Now)
 		}
 	}
 	for _, t := range s.Trials {
@@ -169,11 +168,11 @@ func (s *Solver) watch() {
 
 func (s *Solver) world(cut *seam.Cut) *incident.World {
 	var shadows *index[shadow]
+	c := s.court()
 	return &incident.World{
-		Silent: cut.Silent, Router: s.atlas.router, Plenty: s.court().plenty(),
-		Probing: func(addr netip.Addr) bool {
-			return slices.ContainsFunc(s.Gauges.from[addr], func(l *lane) bool { return len(l.Rates) > 0 })
-		},
+		Off:    incident.Rules{Drain: !c.uses(ruleDrain), HopRepair: !c.uses(ruleHopRepair), LossyHosts: !c.uses(ruleLossyHosts), DelayStep: !c.uses(ruleDelayStep)},
+		Silent: cut.Silent, Retired: cut.Retired, SiteAt: cut.SiteAt, Router: s.atlas.router, Plenty: c.plenty(),
+		Limited: func(addr netip.Addr) bool { return s.atlas.Limits[addr] > 0 },
 		Allowed: func(f *seam.Flow) (rate float64) {
 			s.limited.any(f, func(l *limit) bool { rate = min(cmp.Or(rate, math.Inf(1)), l.PerSecond/10); return false })
 			return rate
@@ -359,7 +358,9 @@ func (s *Solver) vouches(at place, rate float64) bool {
 	return slices.ContainsFunc(s.Problems, func(p *problem) bool {
 		size := cmp.Or(p.life.Reading.Size, p.Rate)
 		alike := func(to float64) bool { return rate < 1.5*to && to < 1.5*rate }
-		return p.Symptom == loss && p.Dosed && p.life.Phase == incident.Hurt && at.isEnd() == p.atHost() && (alike(size) || alike(p.Rate)) &&
+		// Harm with no place may have been light when it was proved, and its trials may have filled a policer since.
+		proved := p.Dosed && (p.placed() || rate <= heavy || rate > 0.9)
+		return p.Symptom == loss && proved && p.life.Phase == incident.Hurt && at.isEnd() == p.atHost() && (alike(size) || alike(p.Rate)) &&
 			p.life.Mostly(func(f *seam.Flow) bool { _, crosses := locate(&across, f); return crosses })
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard"
 )
 
@@ -62,6 +63,8 @@ func (s Set) Has(id ID) bool { return s>>id&1 != 0 }
 
 // Book is the tier's part of the replicated state. Apply must not run beside anything else that uses it.
 type Book struct {
+	// Acknowledged counts all results so far.
+	Acknowledged uint64
 	// Generation goes up at each birth, and Cuts counts the cuts since.
 	Generation int
 	Cuts       uint64
@@ -73,6 +76,8 @@ type Book struct {
 	Router shard.Router
 	// Schemas holds the types that outputs are written in, by their checksums.
 	Schemas map[uint32][]byte
+	// Stamp is that of the last Addition.
+	Stamp clock.Time
 
 	// Version goes up at each change of hosts.
 	Version uint64
@@ -96,6 +101,8 @@ type Line struct {
 
 	// Probes and Unplaced are from its last output. Forfeit counts the probes that it held whenever it had to start afresh.
 	Probes, Unplaced, Forfeit uint64
+	// Given counts the results that were routed to it in this generation, and Results those that its last output covers.
+	Given, Results uint64
 
 	// Cores is what one copy lately kept busy.
 	Cores float64
@@ -144,7 +151,7 @@ func indexOf(hosts []Host, addr string) int {
 	return slices.IndexFunc(hosts, func(h Host) bool { return h.Addr == addr })
 }
 
-// Item is one entry as shards see it. It never changes. Besides Birth, at most one of its pointers, slices and maps is set.
+// Item is one entry as shards see it. It never changes. Besides Birth and Addition, at most one of its pointers, slices and maps is set.
 type Item struct {
 	Index uint64
 	// For has the shards that must be given it.
@@ -155,13 +162,16 @@ type Item struct {
 	// Disputed has a shard whose copies differ, and Settled those for which that has been decided.
 	Disputed, Settled Set
 
-	Batch  []byte
-	Offset time.Duration
-	Route  shard.Route
+	Batch    []byte
+	Offset   time.Duration
+	Presumed evidence.Presumed
+	Route    shard.Route
 
 	Cut      *state.Cut
 	Settings Settings
 	Output   *Output
+	// Addition is for every node, and for no shard.
+	Addition *Addition
 }
 
 // Size is about the memory that the item holds.
@@ -186,7 +196,8 @@ type Birth struct {
 // Apply takes the outcome of the entry that s has just applied, and completes it if the entry was the tier's.
 func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
 	w, it := &out.Work, Item{Index: index, Earlier: out.Earlier}
-	if w.Bygone {
+	before := b.Acknowledged
+	if b.Acknowledged = s.Acknowledged().Results; w.Bygone {
 		return it
 	}
 	if w.Heritage != nil {
@@ -198,11 +209,12 @@ func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
 	}
 	switch {
 	case w.Batch != nil:
-		it.Batch, it.Offset, it.Route = w.Batch, w.Offset, shard.Everywhere
+		it.Batch, it.Offset, it.Presumed, it.Route = w.Batch, w.Offset, w.Presumed, shard.Everywhere
 		if w.From.Agent != "" {
 			it.Route = b.Router.Route(w.From.Agent, w.From.Incarnation, w.Site)
 		}
 		it.For |= Set(it.Route)
+		b.Shards[it.Route.First()].Given += s.Acknowledged().Results - before
 	case w.Cut != nil:
 		b.Cuts++
 		it.Cut, it.For = w.Cut, everyShard
@@ -211,6 +223,7 @@ func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
 	case w.Tier != nil:
 		out.Took, out.Err = b.applyEntry(w.Tier, s, &it)
 	}
+	it.Addition = b.addition(s, w, &it)
 	return it
 }
 
@@ -219,11 +232,15 @@ func (b *Book) begin(it *Item, birth *Birth) {
 	for i := range b.Shards {
 		line := &b.Shards[i]
 		if line.Seq, line.Lineage, line.Partial = 0, 0, nil; !birth.Keeps.Has(ID(i)) {
-			line.Probes, line.Unplaced, line.Forfeit = 0, 0, line.Forfeit+line.Probes
+			line.Probes, line.Unplaced, line.Forfeit = 0, 0, line.Forfeit+line.Held()
 		}
+		line.Given, line.Results = 0, 0
 	}
 	it.Birth, it.For, it.Settled = birth, everyShard, birth.Overruled|everyShard&^birth.Keeps
 }
+
+// Held is what a shard takes with it if it is lost: the probes that it has reported, and every result since.
+func (l *Line) Held() uint64 { return l.Probes + l.Given - min(l.Given, l.Results) }
 
 // PlanOf returns the shard that makes the plan of a start of an agent, if one does.
 func (b *Book) PlanOf(agent string, incarnation uint64) (ID, bool) {
@@ -261,10 +278,15 @@ func (b *Book) Owed(id ID) uint64 {
 	return due - b.Shards[id].Seq
 }
 
+// slowestPace stays under the gap between cuts that passes for an outage.
+const slowestPace = 8 * time.Second
+
 // Pace is the least time between cuts that leaves the solver a third of its time. Cuts that came as fast as its
 // quicker copy solves would only queue, its twin would never catch up, and a replay would gain nothing on the clock.
+// A solver too slow for that is still given no more than it can do, since each queued cut delays every order.
 func (b *Book) Pace() time.Duration {
-	return min(max(b.Shards[Solver].Usual*3/2, state.CutInterval), state.SlowCutInterval)
+	usual := b.Shards[Solver].Usual
+	return max(state.CutInterval, min(usual*3/2, state.SlowCutInterval), min(usual*9/8, slowestPace))
 }
 
 // Spread is how many ways the counting is divided.

@@ -130,9 +130,15 @@ func (c *Copy) Take(it *Item) (err error) {
 		c.stray()
 	}
 	core := *c.core.Load()
+	if site, isSite := core.(*siteCore); isSite && own {
+		site.shard.Logged(o.Cut)
+	}
 	switch {
 	case it.Settings != nil:
 		c.Settings = it.Settings
+		if solver, is := core.(*solverCore); is {
+			solver.hub.Expect(c.shop.prepared.Load())
+		}
 		core.setLists(must(c.shop.Lists(c.Settings)))
 		return nil
 	case c.Listening:

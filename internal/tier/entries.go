@@ -19,8 +19,10 @@ const (
 	// kindPlainOutput has no lineage. Only version 2 wrote it.
 	kindPlainOutput = iota + 1
 	kindCommand
-	// kindBareOutput has no counts of probes. Only version 3 wrote it.
+	// kindBareOutput has no counts of probes, and no series. Only version 3 wrote it.
 	kindBareOutput
+	// kindCountedOutput has no count of results, and no series. Only version 4 wrote it.
+	kindCountedOutput
 	kindOutput
 )
 
@@ -54,7 +56,8 @@ func (b *Book) Entries(o *Output, author uint32, at, upTo int) (entries [][]byte
 		entry := append(state.TierEntry(0, 64+len(schema)+len(piece)), kindOutput, byte(o.Shard))
 		for _, n := range []uint64{
 			uint64(o.Generation), o.Seq, uint64(o.Cut), uint64(author), uint64(o.Busy.Microseconds()),
-			uint64(o.checksum()), uint64(at), uint64(len(o.Data)), uint64(schemaSum), o.Lineage, o.Probes, o.Unplaced, uint64(len(schema)),
+			uint64(o.checksum()), uint64(at), uint64(len(o.Data)), uint64(schemaSum), o.Lineage, o.Results, o.Probes, o.Unplaced,
+			uint64(o.SeriesBytes), uint64(len(schema)),
 		} {
 			entry = binary.AppendUvarint(entry, n)
 		}
@@ -74,7 +77,7 @@ func (l *Line) Holds(o *Output) int {
 func (b *Book) applyEntry(body []byte, s *state.State, it *Item) (took bool, err error) {
 	in := fields.NewReader(body)
 	switch kind := in.Byte(); kind {
-	case kindOutput, kindBareOutput, kindPlainOutput:
+	case kindOutput, kindCountedOutput, kindBareOutput, kindPlainOutput:
 		return b.applyOutput(&in, kind, it)
 	case kindCommand:
 		var c Command
@@ -101,8 +104,12 @@ func readPiece(in *fields.Reader, kind byte) (p piece) {
 	if kind != kindPlainOutput {
 		p.Lineage = in.Uvarint()
 	}
-	if kind == kindOutput {
+	switch kind {
+	case kindCountedOutput:
 		p.Probes, p.Unplaced = in.Uvarint(), in.Uvarint()
+	case kindOutput:
+		p.Results, p.Probes, p.Unplaced = in.Uvarint(), in.Uvarint(), in.Uvarint()
+		p.SeriesBytes = in.UpTo(int(p.size), "bytes of series")
 	}
 	p.Schema = in.Take(in.UpTo(len(in.Rest()), "bytes of types"))
 	p.Data = in.Rest()
@@ -144,7 +151,7 @@ func (b *Book) applyOutput(in *fields.Reader, kind byte, it *Item) (bool, error)
 	line.Usual += (min(p.busy, 2*line.Usual+state.CutInterval) - line.Usual) / 4
 	b.Busy, line.Slowest = b.Busy+p.busy, max(p.busy, line.Slowest-line.Slowest/16)
 	line.Seq, line.Cut, line.Author, line.Lineage, line.Partial = o.Seq, o.Cut, p.author, o.Lineage, nil
-	line.Probes, line.Unplaced = o.Probes, o.Unplaced
+	line.Results, line.Probes, line.Unplaced = o.Results, o.Probes, o.Unplaced
 	if it.Output, it.For = o, it.For|1<<o.Shard|1<<Solver; o.Shard == Solver {
 		it.For = everyShard
 	}

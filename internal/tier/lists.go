@@ -2,8 +2,10 @@ package tier
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,6 +13,7 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/shard"
+	"hopscope/internal/shard/planner"
 )
 
 // Settings are the operator's lists, as they are in the log. The map is never changed.
@@ -23,13 +26,18 @@ type Shop struct {
 	mu sync.Mutex
 	// parsed holds the latest versions of each list that were asked for, since the copies do not all reach a change at once.
 	parsed map[api.Setting][]parsedList
+
+	// ahead lets ReadAhead work on one list at a time. It last prepared the pool for the targets in read.
+	ahead    sync.Mutex
+	read     []byte
+	prepared atomic.Pointer[planner.Prepared]
 }
 
 const keptVersions = 3
 
 type parsedList struct {
-	packed []byte
-	get    func() (*shard.Lists, error)
+	state.Setting
+	get func() (*shard.Lists, error)
 }
 
 // Lists parses settings, or finds them parsed.
@@ -53,14 +61,30 @@ func (s *Shop) Lists(settings Settings) (*shard.Lists, error) {
 	return lists, err
 }
 
+// ReadAhead does the slow part of adding a list to some settings, beside the copies, which would otherwise stop for it.
+func (s *Shop) ReadAhead(settings Settings, list state.Setting) {
+	s.ahead.Lock()
+	defer s.ahead.Unlock()
+	next := Settings{}
+	maps.Copy(next, settings)
+	next[list.Name] = list
+	// An error is for the copies to meet.
+	if lists, err := s.Lists(next); err == nil && list.Name == api.Targets && !bytes.Equal(s.read, list.Packed) {
+		s.read = list.Packed
+		s.prepared.Store(planner.Prepare(lists.Targets, lists.Forbidden))
+	}
+}
+
 func (s *Shop) parser(name api.Setting, setting state.Setting) func() (*shard.Lists, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.parsed == nil {
 		s.parsed = map[api.Setting][]parsedList{}
 	}
-	kept, wanted := s.parsed[name], parsedList{setting.Packed, sync.OnceValues(setting.Parse)}
-	if at := slices.IndexFunc(kept, func(p parsedList) bool { return bytes.Equal(p.packed, setting.Packed) }); at >= 0 {
+	kept, wanted := s.parsed[name], parsedList{setting, sync.OnceValues(setting.Parse)}
+	if at := slices.IndexFunc(kept, func(p parsedList) bool {
+		return p.Version1 == setting.Version1 && bytes.Equal(p.Packed, setting.Packed)
+	}); at >= 0 {
 		wanted = kept[at]
 		kept = slices.Delete(kept, at, at+1)
 	}

@@ -18,6 +18,8 @@ type Replay struct {
 	Copies []*Copy
 	// Errors are those that the copies have met.
 	Errors []error
+	// Tamper is for tests. It returns the item to give a copy.
+	Tamper func(*Copy, *Item) *Item
 
 	stop    <-chan struct{}
 	workers int
@@ -93,6 +95,9 @@ func (r *Replay) give(items []Item) {
 			default:
 			}
 			if it := &items[j]; it.For.Has(c.ID) {
+				if r.Tamper != nil {
+					it = r.Tamper(c, it)
+				}
 				if err := c.Take(it); err != nil {
 					last = err
 				}

@@ -1,14 +1,13 @@
 package tier
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/evidence"
@@ -83,13 +82,23 @@ func TestASiteShardWhoseOnlyCoreIsLostKeepsItsTotalsAndTheWatermark(t *testing.T
 		id, _ := s.Book.PlanOf(agent, 1)
 		lost = max(lost, id)
 	}
-	var wrong error
-	if moved := s.crash(lost); len(s.linkTotals()) == 0 {
-		t.Fatal("the other shards lost their maps too")
-	} else if !moved || !maps.Equal(totals, s.linkTotals()) {
-		wrong = fmt.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
+	s.save()
+	c, before := s.anyCopy(lost), s.State.Latest().Time
+	c.core.Store(nil)
+	if c.Take(&Item{Index: c.Index + 1}) == nil || c.Listening {
+		t.Fatal("it was not wrecked")
 	}
-	knownbug.Shows(t, wrong)
+	const since = 1000
+	from := must(ReadCheckpoint(bytes.NewReader(s.checkpoint), 1<<lost))
+	if s.mayStray = true; !c.Rewind(NewReplay(t.Context(), from, 1<<lost, s.shop).Copies[0], s.Book.Shards[lost].Probes+since) {
+		t.Fatal("it did not go on from the checkpoint")
+	}
+	if s.runFor(2 * time.Second); s.State.Latest().Time <= before.Add(time.Second) || !maps.Equal(totals, s.linkTotals()) || len(totals) == 0 {
+		t.Errorf("the watermark is %v old, and %d links of %d are left", s.now.Sub(s.State.Latest().Time), len(s.linkTotals()), len(totals))
+	}
+	if got := s.Book.Describe()[lost].Unplaced; got != since {
+		t.Errorf("%d probes are unplaced, and %d came after the checkpoint", got, since)
+	}
 }
 
 func TestTheTotalsOfASiteShardThatStartsAfreshAreCountedAsUnplaced(t *testing.T) {
@@ -138,5 +147,21 @@ func TestOfTwoCopiesThatDifferTheSoundOneIsKept(t *testing.T) {
 	give(&Item{Index: index + 5, Birth: &Birth{Heritage: state.Heritage{Generation: 2}, Keeps: everyShard, Overruled: 1}})
 	if sound.Unsound != nil || sound.Lineage != third.Lineage || !errors.Is(spoilt.Unsound, ErrOverruled) {
 		t.Errorf("the sound copy has %v, and the spoilt one %v", sound.Unsound, spoilt.Unsound)
+	}
+}
+
+// Voters that are all restored hold the same log as the lost history had at the backup.
+func TestAFaultAfterARestoreTakesNoIDOfTheLostHistory(t *testing.T) {
+	t.Parallel()
+	firstID := func(restoring time.Duration) string {
+		s := newSim(t, 1, 1)
+		fly := s.fleet(gen.Schedule{Faults: 1, HoldS: 60}, 25)
+		s.flyUntil(fly, "the backup", func() bool { return s.now.Sub(epoch) > 2*time.Second })
+		s.now = s.now.Add(restoring)
+		s.flyUntil(fly, "a fault named", s.named)
+		return s.State.Record().Changes[0].ID
+	}
+	if lost, later := firstID(0), firstID(11*time.Second); lost == later {
+		t.Errorf("both histories have a verdict %s", lost)
 	}
 }

@@ -23,7 +23,7 @@ type siteCore struct {
 }
 
 func newSiteCore(id ID, lists *shard.Lists) *siteCore {
-	config := shard.Config{Index: int(id)}
+	config := shard.Config{Index: int(id), Series: true}
 	return &siteCore{config: config, shard: shard.New(config, lists)}
 }
 
@@ -32,12 +32,13 @@ func (s *siteCore) setLists(lists *shard.Lists) { s.shard.SetLists(lists) }
 func (s *siteCore) take(it *Item) ([]Offer, error) {
 	switch {
 	case it.Batch != nil && it.Route.Has(s.config.Index):
-		return nil, s.shard.AddEncoded(it.Batch, it.Offset, it.Route)
+		return nil, s.shard.AddPresumed(it.Batch, it.Offset, it.Presumed, it.Route)
 	case it.Output != nil && it.Output.Shard == Solver:
 		r := must(it.Output.asRuling())
 		s.shard.Obey(&r.Directive)
 	case it.Cut != nil:
-		r, o := &report{Report: *s.shard.Cut(it.Cut.Time)}, &Output{Cut: it.Cut.Time}
+		counted, series := s.shard.CutSeries(it.Cut.Time)
+		r, o := &report{Report: *counted}, &Output{Cut: it.Cut.Time, SeriesBytes: len(series)}
 		// The cut knows which sites are expected. Any other would only be logged at every cut.
 		r.Report.Sites = slices.DeleteFunc(r.Report.Sites, func(site topo.Site) bool {
 			_, lags := slices.BinarySearchFunc(it.Cut.Lagging, site.Name, func(s state.SiteTime, name string) int { return cmp.Compare(s.Site, name) })
@@ -49,7 +50,7 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 			crash, r.Report.Crash = errors.New(r.Report.Crash), ""
 		}
 		o.Schema, o.Data = reports.encode(r)
-		o.Probes, o.Unplaced = r.Report.Probes, r.Report.Unplaced
+		o.Data, o.Results, o.Probes, o.Unplaced = append(o.Data, series...), r.Report.Results, r.Report.Probes, r.Report.Unplaced
 		return []Offer{{Output: o}}, crash
 	}
 	return nil, nil
@@ -58,7 +59,7 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 // overhear obeys too, since rulings bring the ways back whose replies it counts.
 func (s *siteCore) overhear(it *Item) error {
 	if it.Cut != nil {
-		s.shard.Cut(it.Cut.Time)
+		s.shard.CutSeries(it.Cut.Time)
 		return nil
 	}
 	_, err := s.take(it)

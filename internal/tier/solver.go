@@ -92,13 +92,15 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		all[i], s.Reports[i] = must(o.asReport()), slices.Clone(s.Reports[i][1:])
 		plain[i] = &all[i].Report
 	})
-	if s.hub.Tell(cut.Closed, cut.Retired); cut.Forked {
+	// Voters that were all restored from a backup see only an outage, so any may hide a history that has given out ids.
+	gap := cut.Time.Sub(s.hub.Now) > longGap
+	if s.hub.Tell(cut.Closed, cut.Retired); cut.Forked || gap && s.hub.Now != 0 {
 		s.hub.Fork(cut.Time)
 	}
 	step := s.hub.Step
 	if s.Resuming {
 		step, s.Resuming = s.hub.Resume, false
-		if cut.Time.Sub(s.hub.Now) > longGap {
+		if gap {
 			s.Heir.BlindUntil = max(s.Heir.BlindUntil, cut.Time.Add(settleFor))
 		}
 	}

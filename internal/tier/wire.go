@@ -23,8 +23,10 @@ type Output struct {
 	Cut        clock.Time
 	// Data is a record, compressed. Its types, which are far larger than a quiet shard's report, are in Schema.
 	Schema, Data []byte
-	// Probes and Unplaced repeat those of a site shard's report, for the book.
-	Probes, Unplaced uint64
+	// SeriesBytes at the end of Data are no part of the record. They are blocks of series, which every node reads.
+	SeriesBytes int
+	// Results, Probes and Unplaced repeat those of a site shard's report, for the book.
+	Results, Probes, Unplaced uint64
 	// Busy is what the copy spent on it. It is no function of the log, and only placement uses it.
 	Busy time.Duration
 
@@ -42,6 +44,8 @@ func (o *Output) checksum() uint32 {
 	o.summed.Do(func() { o.sum = crc32.ChecksumIEEE(o.Data) })
 	return o.sum
 }
+
+func (o *Output) series() []byte { return o.Data[len(o.Data)-o.SeriesBytes:] }
 
 // report is a site shard's output.
 type report struct {
@@ -76,7 +80,7 @@ func (c codec[M]) decode(o *Output) (m *M, err error) {
 	b := rooms.Get().(*room)
 	defer rooms.Put(b)
 	m = new(M)
-	if b.plain, err = s2.Decode(b.plain[:cap(b.plain)], o.Data); err == nil {
+	if b.plain, err = s2.Decode(b.plain[:cap(b.plain)], o.Data[:len(o.Data)-o.SeriesBytes]); err == nil {
 		err = c.Decode(o.Schema, b.plain, m)
 	}
 	if err != nil {
@@ -105,7 +109,7 @@ func (o *Output) same(other *Output) bool {
 	if o.Shard == Solver {
 		return o.Seq == other.Seq && rulings.same(o, other)
 	}
-	return o.Seq == other.Seq && reports.same(o, other)
+	return o.Seq == other.Seq && reports.same(o, other) && bytes.Equal(o.series(), other.series())
 }
 
 func (o *Output) asRuling() (*ruling, error) {

@@ -9,3 +9,5 @@ listen: ":7400"
 #webhook: ["https://hooks.example.net/hopscope"]
 #page-url: https://hopscope.example.net
 #retain: 24h
+#keep-history: 864h
+#remote-write: http://prometheus:9090/api/v1/write

@@ -39,6 +39,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} drops raw evidence before --retain has passed."
+      - alert: HopscopeHistoryBehind
+        expr: hopscope_history_behind == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks some of the history, so fewer copies of it exist. Its log says why."
+      - alert: HopscopeRemoteWriteBehind
+        expr: time() - max by (job) (hopscope_remote_write_timestamp_seconds > 0) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Remote write is over 15 minutes behind. The leader's log says why.
       - alert: HopscopeOverloaded
         expr: avg_over_time(hopscope_pressure[1m]) > 0.3
         for: 5m

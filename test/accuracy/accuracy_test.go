@@ -54,7 +54,7 @@ func underFloor(s score.Summary, share float64) error {
 func TestClosedLoop(t *testing.T) {
 	_, all := run(t, bench.Config{Size: "tiny", Loop: true})
 	t.Run("as many as were reached", func(t *testing.T) { check(t, underFloor(all, leastNamedInLoop)) })
-	t.Run("the floor", func(t *testing.T) { knownbug.MayShow(t, underFloor(all, leastNamed)) })
+	t.Run("the floor", func(t *testing.T) { knownbug.MayShow(t, `\d+ of \d+ faults named`, underFloor(all, leastNamed)) })
 }
 
 func TestEvenRecordings(t *testing.T) {
@@ -74,6 +74,6 @@ func TestEvenRecordings(t *testing.T) {
 		return err
 	}
 	t.Run("as many as were reached", func(t *testing.T) { check(t, errors.Join(underFloor(all, leastNamedInRecordings), behind(1.3))) })
-	t.Run("the floor", func(t *testing.T) { knownbug.Shows(t, underFloor(all, leastNamed)) })
-	t.Run("half the errors of any peer", func(t *testing.T) { knownbug.Shows(t, behind(2)) })
+	t.Run("the floor", func(t *testing.T) { knownbug.Shows(t, `\d+ of \d+ faults named`, underFloor(all, leastNamed)) })
+	t.Run("half the errors of any peer", func(t *testing.T) { knownbug.Shows(t, `\d+ errors against`, behind(2)) })
 }

@@ -79,7 +79,7 @@ func TestFlowsThatEndInABlackHole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if err := b.run(t); b.known != "" {
-				knownbug.Shows(t, err) // No verdict was open to ask for the dead flows.
+				knownbug.Shows(t, `at \d+ s `+b.known, err) // No verdict was open to ask for the dead flows.
 			}
 		})
 	}

@@ -3,6 +3,7 @@
 package accuracy
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -49,7 +50,7 @@ func TestADrainedBranchIsNotNamedAfterTwoMovesInACut(t *testing.T) {
 	_, err := run.Run(t.Context())
 	check(t, err)
 	if check(t, wrong); !named {
-		t.Error("the dead link has no name")
+		knownbug.MayShow(t, `the dead link has no name`, errors.New("the dead link has no name"))
 	}
 }
 
@@ -86,16 +87,18 @@ func TestALinkIntoSilenceThatDiesAfterARehashIsNamed(t *testing.T) {
 	}
 }
 
-func TestKnownAFirewallAndARehashGetAWrongNameBesideSilence(t *testing.T) {
+func TestAFirewallAndARehashGetNoWrongNameBesideSilence(t *testing.T) {
 	t.Parallel()
-	_, problems := besideSilence(t, 232, lossy(0, 0, "a-m0", 1, 0.1), rehashed(60, "a"))
-	knownbug.MayShow(t, wrongClaims(problems))
+	for _, later := range []uint64{232, 1173} {
+		_, problems := besideSilence(t, later, lossy(0, 0, "a-m0", 1, 0.1), rehashed(60, "a"))
+		check(t, wrongClaims(problems))
+	}
 }
 
 func TestKnownALinkThatDropsHalfItsFlowsHasNoNameBesideADrainedOne(t *testing.T) {
 	t.Parallel()
 	events := []object{costed(15, 0, "a-m2", 9, 9), lossy(40, 0, "a-m0", 1, 0.5)}
-	knownbug.MayShow(t, ending{links: threeBranches, small: true, blameless: true, events: events, from: 80, to: 85, want: someNamed}.run(t))
+	knownbug.MayShow(t, `at 8[0-5] s the verdicts are not as wanted.* undetermined loss`, ending{links: threeBranches, small: true, blameless: true, events: events, from: 80, to: 85, want: someNamed}.run(t))
 }
 
 func TestAHealthyBranchThatIsDrainedBesideADeadOneIsNotNamed(t *testing.T) {

@@ -44,5 +44,5 @@ func TestKnownAHostThatDiesAsAFleetStartsHasNoName(t *testing.T) {
 	if check(t, err); !someNamed(last) {
 		err = fmt.Errorf("the verdicts are %+v", last)
 	}
-	knownbug.Shows(t, err)
+	knownbug.Shows(t, `the verdicts are \[(]|{ID:v-1 State:undetermined)`, err)
 }

@@ -7,12 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/verdict"
 )
 
 // A first fault lasts all day, and an outage on its flows comes and goes.
-func TestKnownAnOutageSpoilsTheVerdictThatItCovers(t *testing.T) {
+func TestAnOutageSparesTheVerdictThatItCovers(t *testing.T) {
 	t.Parallel()
 	host := object{"at_s": 40, "kind": "target_loss", "prefix": "10.1.3.0/24", "loss": 0.3}
 	before := []object{lossy(40, 0, "m1-n1", 0.1, 0), bothWays(80, 130, "a-m1", 1)}
@@ -28,12 +27,11 @@ func TestKnownAnOutageSpoilsTheVerdictThatItCovers(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		ending
-		// Any change to the solver's probing may hide a bug that needs MayShow.
 		judge func(testing.TB, error)
 	}{
 		"it is named again":          {ending{events: []object{host, bothWays(80, 110, "z-e0", 1)}, from: 199, to: 200, want: someNamed}, mustEndWell},
-		"it loses its id":            {ending{events: before, from: 60, to: 100, want: keepsItsID}, knownbug.Shows},
-		"the outage's echo is named": {ending{events: before, from: 60, to: 130, want: noWayBack}, knownbug.MayShow},
+		"it keeps its id":            {ending{events: before, from: 60, to: 100, want: keepsItsID}, mustEndWell},
+		"the outage's echo is named": {ending{events: before, from: 60, to: 130, want: noWayBack}, mustEndWell},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -4,14 +4,14 @@ package accuracy
 
 import (
 	"testing"
-
-	"hopscope/internal/base/knownbug"
 )
 
 // TestHealthyPlacesBesideAFault replays runs in which a limit or a hole got a healthy place named.
 func TestHealthyPlacesBesideAFault(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{
+		"a router with unjoined addresses":      swept("chain", 9038, "router:r24"),
+		"a policer on some flows of a way back": swept("chain", 43020, "link:l50:r27"),
 		"a full policer":                        swept("internet", 9134, "link:l348:r131"),
 		"a policer that fills for a moment":     swept("chain", 43018, "link:l63:r38"),
 		"siblings on the link, behind a hole":   swept("internet", 41000, "link:l237:r72"),
@@ -23,20 +23,6 @@ func TestHealthyPlacesBesideAFault(t *testing.T) {
 			if err := wrongClaims(run(t)); err != nil {
 				t.Error(err)
 			}
-		})
-	}
-}
-
-// TestKnownHealthyPlacesBesideAFault replays two runs of that kind whose causes are still open.
-func TestKnownHealthyPlacesBesideAFault(t *testing.T) {
-	t.Parallel()
-	for cause, run := range map[string]replay{
-		"a router with unjoined addresses":      swept("chain", 9038, "router:r24"),
-		"a policer on some flows of a way back": swept("chain", 43020, "link:l50:r27"),
-	} {
-		t.Run(cause, func(t *testing.T) {
-			t.Parallel()
-			knownbug.Shows(t, wrongClaims(run(t)))
 		})
 	}
 }

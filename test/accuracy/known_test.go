@@ -28,31 +28,41 @@ type replay func(*testing.T) []string
 func TestMendedClaims(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{
-		"equal hop counts":                     swept("scatter", 9074, "link:l126:r60"),
-		"a way back by another provider":       played("way-back-by-another-provider"),
-		"a destination with no neighbour":      swept("mesh", 9006, "router:r68"),
-		"lost replies pull a claim early":      swept("chain", 9018, "link:l19:r11"),
-		"a policer in a recording":             benched("analyze", "plain-one", "clos", 9522),
-		"direction in a recording":             benched("analyze", "plain-one", "clos", 9507),
-		"siblings on the same link":            swept("mesh", 9021, "link:l144:r5"),
-		"a way out that spares flows":          swept("scatter", 9014, "link:l16:r0"),
-		"a reroute named as a way back":        played("reroute-named-as-way-back"),
-		"a way back that one target takes":     swept("chain", 9008, "link:l69:r42"),
-		"a way back that siblings take too":    swept("chain", 9133, "link:l69:r0"),
-		"a link into unjoined addresses":       swept("chain", 9151, "link:l13:r7"),
-		"replies as long by either way":        swept("chain", 9178, "link:l41:r21"),
-		"narrowed while the rest is open":      swept("chain", 9163, "router:r32"),
-		"one address stands for several links": benched("loop", "plain", "internet", 5010),
-		"a link out that passes for a link in": benched("loop", "plain", "internet", 5075),
-		"a parallel link with no address":      swept("mesh", 9167, "link:l133:r50"),
-		"a link that no trace shows":           benched("loop", "plain", "chain", 5013),
-		"branches joined as one router":        benched("analyze", "plain-one", "chain", 9558),
-		"replies leave by the next link":       benched("loop", "plain", "mesh", 7006),
-		"an address entered from both sides":   swept("internet", 42006, "router:r130"),
-		"a gateway joined to another router":   swept("internet", 9065, "link:l107:r48"),
-		"one hash picks a link and the next":   swept("clos", 9027, "link:l122:r31"),
-		"a way back named as a target":         swept("chain", 62003, "link:l20:r14"),
-		"a named fault's echo":                 swept("clos", 9027, "link:l109:r29"),
+		"equal hop counts":                        swept("scatter", 9074, "link:l126:r60"),
+		"a way back by another provider":          played("way-back-by-another-provider"),
+		"a destination with no neighbour":         swept("mesh", 9006, "router:r68"),
+		"lost replies pull a claim early":         swept("chain", 9018, "link:l19:r11"),
+		"a policer in a recording":                benched("analyze", "plain-one", "clos", 9522),
+		"direction in a recording":                benched("analyze", "plain-one", "clos", 9507),
+		"siblings on the same link":               swept("mesh", 9021, "link:l144:r5"),
+		"a way out that spares flows":             swept("scatter", 9014, "link:l16:r0"),
+		"a reroute named as a way back":           played("reroute-named-as-way-back"),
+		"a way back that one target takes":        swept("chain", 9008, "link:l69:r42"),
+		"a way back that siblings take too":       swept("chain", 9133, "link:l69:r0"),
+		"a link into unjoined addresses":          swept("chain", 9151, "link:l13:r7"),
+		"replies as long by either way":           swept("chain", 9178, "link:l41:r21"),
+		"narrowed while the rest is open":         swept("chain", 9163, "router:r32"),
+		"one address stands for several links":    benched("loop", "plain", "internet", 5010),
+		"a link out that passes for a link in":    benched("loop", "plain", "internet", 5075),
+		"a parallel link with no address":         swept("mesh", 9167, "link:l133:r50"),
+		"a link that other probes clear":          benched("loop", "plain", "internet", 5005),
+		"a link that no trace shows":              benched("loop", "plain", "chain", 5013),
+		"branches joined as one router":           benched("analyze", "plain-one", "chain", 9558),
+		"replies leave by the next link":          benched("loop", "plain", "mesh", 7006),
+		"an address entered from both sides":      swept("internet", 42006, "router:r130"),
+		"a gateway joined to another router":      swept("internet", 9065, "link:l107:r48"),
+		"one hash picks a link and the next":      swept("clos", 9027, "link:l122:r31"),
+		"a way back named as a target":            swept("chain", 62003, "link:l20:r14"),
+		"a named fault's echo":                    swept("clos", 9027, "link:l109:r29"),
+		"a way out named as a way back":           swept("mesh", 9031, "link:l109:r38"),
+		"a way back that fools siblings":          swept("chain", 9206, "link:l34:r20"),
+		"a way back named in the other direction": swept("mesh", 9106, "link:l105:r41"),
+		"a link after lossy branches":             benched("loop", "plain", "chain", 66013),
+		"replies go on into a tunnel":             benched("loop", "plain", "chain", 81183),
+		"well branches joined as one router":      benched("loop", "plain", "internet", 13005),
+		"the link before a dead one, in a tunnel": sweptCase("internet", 24105, "link:l98:r58", "black-hole"),
+		"a dead link in a mesh":                   sweptCase("mesh", 24101, "link:l104:r35", "black-hole"),
+		"a dead way back beside chance losses":    sweptCase("internet", 91305, "link:l178:r95", "black-hole"),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -67,15 +77,12 @@ func TestMendedClaims(t *testing.T) {
 func TestKnownClaims(t *testing.T) {
 	t.Parallel()
 	for cause, run := range map[string]replay{
-		"a link that other probes clear":          benched("loop", "plain", "internet", 5005),
-		"a way out named as a way back":           swept("mesh", 9031, "link:l109:r38"),
-		"a way back that fools siblings":          swept("chain", 9206, "link:l34:r20"),
-		"a hole hides a limited router":           played("reroutes-2"),
-		"a way back named in the other direction": swept("mesh", 9106, "link:l105:r41"),
+		"a hole hides a limited router": played("reroutes-2"),
+		"a gap that no path has":        benched("loop", "plain", "mesh", 109136),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			knownbug.MayShow(t, wrongClaims(run(t)))
+			knownbug.MayShow(t, `FALSE BLAME \S+ at \S+ s named segment `, wrongClaims(run(t)))
 		})
 	}
 }
@@ -83,7 +90,7 @@ func TestKnownClaims(t *testing.T) {
 // TestKnownAllClear replays a verdict on a way back that ends while its fault lasts.
 func TestKnownAllClear(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, matching(falseAllClear, swept("clos", 62002, "link:l154:r53")(t)))
+	knownbug.MayShow(t, `FALSE ALL-CLEAR link_loss l154\(`, matching(falseAllClear, swept("clos", 62002, "link:l154:r53")(t)))
 }
 
 var falseAllClear = regexp.MustCompile(`FALSE ALL-CLEAR`)

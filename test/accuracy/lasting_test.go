@@ -61,7 +61,7 @@ func TestKnownHeavyLossThatHalvesLosesItsName(t *testing.T) {
 		if unnamed || math.Abs(loss-0.3) > 0.05 {
 			wrong = fmt.Errorf("want a name throughout, and 30%% loss at the end, where it has %.2f:%s", loss, told)
 		}
-		knownbug.MayShow(t, wrong)
+		knownbug.MayShow(t, `want a name throughout`, wrong)
 		return
 	}
 	t.Errorf("none of %d days named the loss before it halved", tries)

@@ -67,13 +67,13 @@ func TestADeadLinkThatIsDrainedAfterARestartIsSaidToBeDrained(t *testing.T) {
 func TestKnownOneOfTwoBranchesThatDieAfterAMoveHasNoName(t *testing.T) {
 	t.Parallel()
 	events := []object{costed(0, 30, "a-m1", 9, 9), lossy(60, 0, "a-m1", 1, 0), lossy(60, 0, "a-m0", 1, 0)}
-	knownbug.Shows(t, onSomeDay(1, 10, func(later uint64) error {
+	knownbug.Shows(t, `on day \d+ the older branch has no name`, onSomeDay(1, 10, func(later uint64) error {
 		d := ending{links: threeBranches, small: true, events: events, to: 120, later: later}.keep(t, lab.Virtual{})
 		return d.wrongIf(d.ever(60, naming(viaM1[0])) && !d.ever(60, naming(viaM0[0])), "the older branch has no name after a minute")
 	}))
 }
 
-func TestKnownAHostThatLosesNearlyAllHasNoVerdict(t *testing.T) {
+func TestAHostThatLosesNearlyAllHasAVerdict(t *testing.T) {
 	t.Parallel()
 	losing := func(loss float64, later uint64) diary {
 		sick := object{"at_s": 80, "kind": "target_loss", "prefix": "10.1.5.0/24", "loss": loss}
@@ -81,7 +81,7 @@ func TestKnownAHostThatLosesNearlyAllHasNoVerdict(t *testing.T) {
 	}
 	dead := losing(1, 0)
 	check(t, dead.wrongIf(!dead.ever(80, isOpen), "even a dead host has no verdict"))
-	knownbug.Shows(t, onSomeDay(0, 4, func(later uint64) error {
+	check(t, onSomeDay(0, 4, func(later uint64) error {
 		d := losing(0.93, later)
 		return d.wrongIf(!d.ever(80, isOpen), "a host that has lost 93% for a minute has no verdict")
 	}))

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/api"
@@ -47,9 +46,9 @@ func TestAnAddressStandsForAllThatIsProbedAtIt(t *testing.T) {
 }
 
 // The wider prefix settles on its own last host, and agents do not say which target a flow is for.
-func TestKnownAPrefixThatSettlesInsideANarrowerOneHasNoWeight(t *testing.T) {
+func TestAPrefixThatSettlesInsideANarrowerOneKeepsItsWeight(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, listing{"10.1.N.0/23 900\n10.1.M.0/24 0.001", "10.1.4.0/23", 254, true}.run(t))
+	check(t, listing{"10.1.N.0/23 900\n10.1.M.0/24 0.001", "10.1.4.0/23", 254, true}.run(t))
 }
 
 func (l listing) run(t *testing.T) (wrong error) {

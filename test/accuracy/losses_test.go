@@ -35,11 +35,6 @@ func TestRegularBurstsClearWithin32Seconds(t *testing.T) {
 	check(t, ending{links: plain, events: flaps(104), from: 104 + 25 + 7, to: 140, want: noneOpen}.run(t))
 }
 
-func TestKnownRegularBurstsClearLaterThanThePromised25Seconds(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, ending{links: plain, events: flaps(104), from: 104 + 25, to: 140, want: noneOpen}.run(t))
-}
-
 // TestLightLossOutlastsItsTrials replays days on which a late trial took the loss for a target that was always lossy, and one of slight bursts,
 // and one on which it eased on some of a vigil's flows and left the others. On the last, a target really was always lossy.
 func TestLightLossOutlastsItsTrials(t *testing.T) {
@@ -121,22 +116,31 @@ func TestLightOrClumpedLossIsNoRepair(t *testing.T) {
 	}
 }
 
-// TestKnownLossEndings runs the written days on which a verdict of loss is cleared, held or reopened wrongly.
-func TestKnownLossEndings(t *testing.T) {
+func TestKnownALinkRepairedBesideALossyWayBackStaysOpen(t *testing.T) {
 	t.Parallel()
-	twice := []object{lossy(30, 40, "m1-n1", 1, 0), lossy(50, 60, "m1-n1", 1, 0)}
-	elsewhere := []object{lossy(40, 70, "m1-n1", 0.3, 0), lossy(82, 0, "a-m1", 0.3, 0)}
-	for name, e := range map[string]ending{
-		"a link is repaired beside a lossy way back": repairedBeside(),
-		"a first pause follows a long spell":         {links: plain, events: twice, from: 40, to: 60, want: someOpen},
-		"a pause is far longer than those before":    {links: plain, events: append(flaps(70), lossy(120, 122, "m1-n1", 1, 0)), from: 70, to: 122, want: someOpen},
-		"another link fails just after a repair": {links: plain, events: elsewhere, from: 81, to: 110, want: func(vs []verdict.Verdict) bool {
-			return len(vs) > 0 && noneOpen(vs[:1])
-		}},
+	knownbug.MayShow(t, `at 13[0-5] s the verdicts are not as wanted.* named loss`, repairedBeside().run(t))
+}
+
+// Until the fault is back, no probe tells these days from ones on which it has been repaired.
+func TestALongPauseClearsOnlyWhileTheLinkIsWellAndKeepsTheID(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		events       []object
+		paused, back float64
+	}{
+		"a first pause follows a long spell":      {[]object{lossy(30, 40, "m1-n1", 1, 0), lossy(50, 60, "m1-n1", 1, 0)}, 40, 50},
+		"a pause is far longer than those before": {append(flaps(70), lossy(120, 122, "m1-n1", 1, 0), lossy(124, 0, "m1-n1", 1, 0)), 64, 124},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.MayShow(t, e.run(t))
+			const leastHold, noticed = 4, 10
+			check(t, ending{links: plain, events: c.events, from: c.paused, to: c.back + noticed + 2, want: func(vs []verdict.Verdict) bool {
+				if len(vs) != 1 || vs[0].ID != "v-1" {
+					return false
+				}
+				at := vs[0].Watermark.Sub(lab.VirtualStart).Seconds()
+				return vs[0].Open() || at >= c.paused+leastHold && at < c.back+noticed
+			}}.run(t))
 		})
 	}
 }

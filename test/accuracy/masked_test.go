@@ -34,5 +34,5 @@ func TestATargetThatDiedUnderAnOutageIsShownAfterIt(t *testing.T) {
 
 func TestATargetThatDiedUnderALongOutageIsFoundAsItsVerdictEnds(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, diesUnder("m-n", 190, 15).run(t))
+	knownbug.MayShow(t, `at 2(5\d|60) s the verdicts are not as wanted.* cleared loss`, diesUnder("m-n", 190, 15).run(t))
 }

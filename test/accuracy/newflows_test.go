@@ -63,5 +63,5 @@ func TestKnownLossJustAfterARestartHasNoVerdict(t *testing.T) {
 	for _, later := range []uint64{16, 32, 33} {
 		wrong = errors.Join(wrong, missedAfterNewFlows(t, false, 52, later))
 	}
-	knownbug.MayShow(t, wrong)
+	knownbug.MayShow(t, `30% loss since 52 s has no verdict`, wrong)
 }

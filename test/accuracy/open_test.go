@@ -7,18 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/verdict"
 )
-
-// mayShow runs a day of a known bug on the plain network. Any change to the solver alters its probes, and may hide the bug by luck.
-func (e ending) mayShow(t *testing.T) {
-	t.Helper()
-	t.Parallel()
-	e.links = plain
-	knownbug.MayShow(t, e.run(t))
-}
 
 // noneLargeAndUnnamed reports that no verdict without a name is of the kind that pages if it lasts.
 func noneLargeAndUnnamed(vs []verdict.Verdict) bool { return !standing()(vs) }
@@ -27,7 +18,8 @@ func noneCleared(vs []verdict.Verdict) bool {
 	return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.State == verdict.Cleared })
 }
 
-func TestKnownADelayTwiceTheSizeOfANamedOneComesAndGoes(t *testing.T) {
+func TestADelayTwiceTheSizeOfANamedOneKeepsItsID(t *testing.T) {
+	t.Parallel()
 	second := object{"at_s": 80, "kind": "link_delay", "link": "m2-n2", "from": "n2", "added_ms": 60}
 	ids := map[string]bool{}
 	// One id for each fault, and one to spare for an echo.
@@ -38,7 +30,7 @@ func TestKnownADelayTwiceTheSizeOfANamedOneComesAndGoes(t *testing.T) {
 		return len(ids) <= 3
 	}
 	first := object{"at_s": 40, "kind": "link_delay", "link": "m1-n1", "added_ms": 30}
-	ending{events: []object{first, second}, from: 80, to: 125, want: fewIDs, later: 1}.mayShow(t)
+	check(t, ending{links: plain, events: []object{first, second}, from: 80, to: 125, want: fewIDs, later: 1}.run(t))
 }
 
 func TestARepairedOutageClearsBesideANamedLoss(t *testing.T) {
@@ -52,7 +44,7 @@ func TestARepairedOutageClearsBesideANamedLoss(t *testing.T) {
 	}))
 }
 
-func TestKnownANamedDelaysEchoGetsAVerdictOfItsOwn(t *testing.T) {
+func TestANamedDelaysEchoGetsNoVerdictOfItsOwn(t *testing.T) {
 	t.Parallel()
 	slow := object{"at_s": 40, "kind": "link_delay", "link": "a-m1", "added_ms": 30}
 	sc := ending{links: plain, events: []object{slow}, to: 100, later: 9}.scenario(t)
@@ -65,7 +57,7 @@ func TestKnownANamedDelaysEchoGetsAVerdictOfItsOwn(t *testing.T) {
 	}}
 	_, err := run.Run(t.Context())
 	check(t, err)
-	knownbug.MayShow(t, wrong)
+	check(t, wrong)
 }
 
 func TestALinkThatDropsSomeFlowsKeepsItsVerdictBesideADeadOne(t *testing.T) {
@@ -87,26 +79,33 @@ func TestFlapsOf3SecondsIn15KeepTheirVerdict(t *testing.T) {
 	check(t, flapsOf3In15(13).run(t))
 }
 
-func TestKnownFlapsWhoseFirstOutageWasForgottenAreCleared(t *testing.T) { flapsOf3In15(115).mayShow(t) }
+func TestFlapsWhoseFirstOutageNoWitnessSawKeepTheirVerdict(t *testing.T) {
+	t.Parallel()
+	check(t, flapsOf3In15(115).run(t))
+	check(t, flapsOf3In15(1009).run(t))
+}
 
-func TestKnownFlapsHaveNoVerdictAfter40Seconds(t *testing.T) {
+func TestFlapsHaveAVerdictAfter40Seconds(t *testing.T) {
+	t.Parallel()
 	const begins = 35
 	e := slowing(begins, begins+90, begins+40)
 	e.to, e.repaired, e.later = e.from+10, false, 44
-	e.mayShow(t)
+	check(t, e.run(t))
 }
 
-func TestKnownHeavyLossJustAfterAnotherFaultHasNoNameIn40Seconds(t *testing.T) {
+func TestHeavyLossJustAfterAnotherFaultIsNamedIn40Seconds(t *testing.T) {
+	t.Parallel()
 	events := []object{lossy(35, 0, "m3-n3", 0.5, 0), lossy(40, 0, "m1-n1", 0.5, 0)}
 	bothNamed := func(vs []verdict.Verdict) bool {
 		i := slices.IndexFunc(vs, func(v verdict.Verdict) bool { return v.State == verdict.Named })
 		return i >= 0 && someNamed(vs[i+1:])
 	}
-	ending{events: events, from: 80, to: 82, want: bothNamed}.mayShow(t)
+	check(t, ending{links: plain, events: events, from: 80, to: 82, want: bothNamed}.run(t))
 }
 
-func TestKnownHeavyLossInAFleetsFirstMinuteHasNoNameIn40Seconds(t *testing.T) {
-	ending{events: []object{lossy(20, 0, "m1-n1", 0.5, 0)}, from: 60, to: 62, want: someNamed, later: 2}.mayShow(t)
+func TestHeavyLossInAFleetsFirstMinuteIsNamedIn40Seconds(t *testing.T) {
+	t.Parallel()
+	check(t, ending{links: plain, events: []object{lossy(20, 0, "m1-n1", 0.5, 0)}, from: 60, to: 62, want: someNamed, later: 2}.run(t))
 }
 
 // putBack has a branch that is dead from 30 to 120 s drained for a while.
@@ -114,18 +113,20 @@ func putBack(drained, back float64) ending {
 	return ending{links: narrow, events: []object{lossy(30, 120, "a-m1", 1, 0), costed(drained, back, "a-m1", 9, 9)}}
 }
 
-func TestKnownADeadBranchThatIsPutBackIsSaidToCarryNothing(t *testing.T) {
+func TestADeadBranchThatIsPutBackIsNoLongerCalledDrained(t *testing.T) {
 	t.Parallel()
 	e := putBack(55, 85)
 	e.from, e.to, e.want = 115, 119, func(vs []verdict.Verdict) bool {
 		return !slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.ReasonCode == verdict.Drained })
 	}
-	knownbug.MayShow(t, e.run(t))
+	check(t, e.run(t))
 }
 
-func TestKnownADeadBranchThatWasPutBackLeavesAVerdictAfterItsRepair(t *testing.T) {
+func TestADeadBranchThatWasPutBackLeavesNoVerdictAfterItsRepair(t *testing.T) {
 	t.Parallel()
 	e := putBack(52, 62)
 	e.from, e.to, e.want = 160, 165, noneOpen
-	knownbug.MayShow(t, e.run(t))
+	check(t, e.run(t))
+	e.later = 2018 // The drain passed for a pause.
+	check(t, e.run(t))
 }

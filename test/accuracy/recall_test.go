@@ -3,11 +3,10 @@
 package accuracy
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
+	"hopscope/internal/agent"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/seam"
@@ -66,22 +65,27 @@ func TestAnInheritedVerdictOnSomeDeadFlowsOutlastsARestartOfTheAgents(t *testing
 	}
 }
 
-// Flows that are not listed cannot be asked for. Nor can those of IPv6, whose labels are not listed.
-func TestKnownAnInheritedVerdictThatListsNoDeadFlowIsClearedOnceAgentsRestart(t *testing.T) {
+// Flows that are not listed cannot be asked for, so new ones are tried.
+func TestAnInheritedVerdictThatListsNoDeadFlowClearsOnlyWithItsRepair(t *testing.T) {
 	t.Parallel()
 	const repair = 120
-	var wrong error
-	if at := inheritDeadFlows(t, 0, repair, false); at > 0 && at < repair {
-		wrong = fmt.Errorf("cleared at %.0f s, and repaired at %d s", at, repair)
+	if at := inheritDeadFlows(t, 0, repair, false); at < repair {
+		t.Errorf("cleared at %.0f s, and repaired at %d s", at, repair)
 	}
-	knownbug.Shows(t, wrong)
 }
 
-// Real processes showed it in one upgrade, after the name had come back. No day in virtual time has yet.
-func TestKnownALinkThatDropsSomeFlowsMayBeClearedSoonAfterAgentsRestart(t *testing.T) {
+func TestALinkThatDropsSomeFlowsIsNotClearedAfterAgentsRestart(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, onSomeDay(0, 1, func(later uint64) error {
-		d := ending{links: plain, small: true, events: []object{lossy(55, 0, "m1-n1", 1, 0.3)}, to: 120, later: later}.keep(t, lab.Virtual{Restart: restartAt(80)})
-		return d.wrongIf(d.ever(80, isCleared), "loss that lasts is cleared")
-	}))
+	d := ending{links: plain, small: true, events: []object{lossy(55, 0, "m1-n1", 1, 0.3)}, to: 120}.keep(t, lab.Virtual{Restart: restartAt(80)})
+	check(t, d.wrongIf(d.ever(80, isCleared), "loss that lasts is cleared"))
+}
+
+// Agents that come back under other names are not asked for the dead flows, like those of a release that cannot pin them.
+func TestALinkThatDropsSomeFlowsClearsOnlyWithItsRepairOnceThoseFlowsAreGone(t *testing.T) {
+	t.Parallel()
+	const repair = 140
+	renamed := func(second float64, _ int, c *agent.Config) bool { c.Name += "-new"; return second == 80 }
+	d := ending{links: plain, small: true, events: []object{lossy(55, repair, "m1-n1", 1, 0.3)}, to: repair + 60}.keep(t, lab.Virtual{Restart: renamed})
+	check(t, d.wrongIf(slices.ContainsFunc(d.seconds[79:repair], noneOpen), "loss that lasts has no open verdict"))
+	check(t, d.wrongIf(someOpen(d.seconds[repair+60]), "a verdict outlasts the repair"))
 }

@@ -52,5 +52,5 @@ func heldBack(t *testing.T, oneAddress bool, later uint64) (wrong error) {
 func TestKnownGatewaysWithOneAddressShareAReplyLimit(t *testing.T) {
 	t.Parallel()
 	check(t, heldBack(t, false, 0))
-	knownbug.Shows(t, onSomeDay(0, 16, func(later uint64) error { return heldBack(t, true, later) }))
+	knownbug.Shows(t, `on day \d+ site5 may ask its gateway, which has no limit`, onSomeDay(0, 16, func(later uint64) error { return heldBack(t, true, later) }))
 }

@@ -50,7 +50,9 @@ func TestTinyRecordings(t *testing.T) {
 	if s.FalseBlame > 0 || s.InTime < reached {
 		t.Errorf("%d of %d faults named, with %d false blame", s.InTime, s.Faults, s.FalseBlame)
 	}
-	t.Run("all but one are named", func(t *testing.T) { knownbug.Shows(t, underFloor(s, (float64(s.Faults)-1.5)/float64(s.Faults))) })
+	t.Run("all but one are named", func(t *testing.T) {
+		knownbug.Shows(t, `[2-4] of 6 faults named`, underFloor(s, (float64(s.Faults)-1.5)/float64(s.Faults)))
+	})
 }
 
 func TestSharesMergeIntoTheWholeTable(t *testing.T) {

@@ -15,8 +15,7 @@ import (
 
 // TestTrialsOnRealisticNetworks has fixed seeds. Any change to the solver deals the luck again, so its floors leave room for that.
 func TestTrialsOnRealisticNetworks(t *testing.T) {
-	// It names 15, which is under the floor.
-	const runs, floor, leastNamed, mostFalseRuns = 24, 16, 14, 1
+	const runs, floor, leastNamed = 24, 16, 14
 	class, err := gen.ClassNamed("plain-one")
 	if err != nil {
 		t.Fatal(err)
@@ -35,8 +34,10 @@ func TestTrialsOnRealisticNetworks(t *testing.T) {
 		t.Fatal(err)
 	}
 	named := all.Summary().InTime
-	if t.Logf("%d of %d faults named, with false blame in %d runs", named, runs, falseRuns); named < leastNamed || falseRuns > mostFalseRuns {
-		t.Errorf("want at least %d, and at most %d", leastNamed, mostFalseRuns)
+	if t.Logf("%d of %d faults named, with false blame in %d runs", named, runs, falseRuns); named < leastNamed || falseRuns > 0 {
+		t.Errorf("want at least %d, and no false blame", leastNamed)
 	}
-	t.Run("the floor", func(t *testing.T) { knownbug.MayShow(t, underFloor(all.Summary(), (floor-0.5)/runs)) })
+	t.Run("the floor", func(t *testing.T) {
+		knownbug.MayShow(t, `1[45] of 24 faults named`, underFloor(all.Summary(), (floor-0.5)/runs))
+	})
 }

@@ -3,6 +3,7 @@
 package accuracy
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -83,32 +84,83 @@ func TestRepliesFromASitesOwnPrefixesAreItsUplinksEcho(t *testing.T) {
 	}
 }
 
-func TestKnownSecondFaultsAreFiledWrongly(t *testing.T) {
+func TestSecondFaultsAreFiledApart(t *testing.T) {
 	t.Parallel()
-	bursts := object{"at_s": 40, "kind": "link_loss", "link": "n1-z", "loss": 0.2, "burst_ms": 500}
 	for name, e := range map[string]ending{
-		"dated from an earlier echo": {later: 5, events: []object{bursts, bothWays(120, 0, "z-e0", 0.1)}, from: 160, to: 162, want: func(vs []verdict.Verdict) bool {
-			return slices.ContainsFunc(vs, func(v verdict.Verdict) bool { return v.Since.Sub(lab.VirtualStart).Seconds() >= 105 })
-		}},
-		"an uplink dated from another's echo shares its verdict": {
+		"an uplink dated from another's echo": {
 			later: 3, oneAddress: "a", events: []object{lossy(35, 0, "s0-a", 0.1, 0), lossy(45, 0, "s1-a", 0.1, 0)}, from: 70, to: 72, want: namedApart(gateway0, gateway1),
 		},
-		"the first of two uplinks does not end alone": {
+		"the first of two uplinks ends alone": {
 			later: 3, oneAddress: "a", events: []object{lossy(35, 80, "s0-a", 0.1, 0), lossy(45, 0, "s1-a", 0.1, 0)}, from: 115, to: 120,
 			want: func(vs []verdict.Verdict) bool { return namedFrom(vs, gateway1) != "" && !noneCleared(vs) },
 		},
-		"uplinks that die at once share a verdict": {
+		"uplinks that die at once": {
 			later: 5, oneAddress: "a", events: []object{bothWays(50, 0, "s0-a", 1), bothWays(50, 0, "s1-a", 1)}, from: 85, to: 90,
 			want: func(vs []verdict.Verdict) bool { return len(vs) > 1 },
-		},
-		"transit links into one address share a name": {
-			later: 5, oneAddress: "z", events: []object{lossy(35, 0, "n0-z", 0.1, 0), lossy(70, 0, "n1-z", 0.1, 0)}, from: 130, to: 140, want: namedApart(atN0, atN1),
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e.links, e.blameless = plain, true
-			knownbug.MayShow(t, e.run(t))
+			check(t, e.run(t))
 		})
+	}
+}
+
+func secondFaultBesideBursts(later uint64, want func([]verdict.Verdict) bool) ending {
+	bursts := object{"at_s": 40, "kind": "link_loss", "link": "n1-z", "loss": 0.2, "burst_ms": 500}
+	return ending{links: plain, blameless: true, later: later, events: []object{bursts, bothWays(120, 0, "z-e0", 0.1)}, from: 160, to: 162, want: want}
+}
+
+func datedAfter105(v verdict.Verdict) bool { return v.Since.Sub(lab.VirtualStart).Seconds() >= 105 }
+
+// The bursts' echo can make its loss seem to follow the load.
+func TestKnownASecondFaultBesideBurstsHasNoVerdictIn40Seconds(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, `at 16[0-2] s the verdicts are not as wanted.* v-1 `, secondFaultBesideBursts(5, func(vs []verdict.Verdict) bool { return slices.ContainsFunc(vs, datedAfter105) }).run(t))
+}
+
+func noSecondIsMisdated(vs []verdict.Verdict) bool {
+	return len(vs) > 0 && !slices.ContainsFunc(vs[1:], func(v verdict.Verdict) bool { return v.Open() && !datedAfter105(v) && !v.SinceUnknown })
+}
+
+func TestKnownASecondFaultBesideBurstsIsDatedFromTheirEcho(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, `at 16[0-2] s the verdicts are not as wanted.* v-2 `, secondFaultBesideBursts(511, noSecondIsMisdated).run(t))
+}
+
+func TestNoSecondVerdictIsDatedFromTheEchoOfBursts(t *testing.T) {
+	t.Parallel()
+	for _, later := range []uint64{5, 107, 108, 112, 616} {
+		t.Run(fmt.Sprint(later), func(t *testing.T) {
+			t.Parallel()
+			check(t, secondFaultBesideBursts(later, noSecondIsMisdated).run(t))
+		})
+	}
+}
+
+func twoTransitLinksIntoOneAddress(later uint64, want func([]verdict.Verdict) bool) ending {
+	events := []object{lossy(35, 0, "n0-z", 0.1, 0), lossy(70, 0, "n1-z", 0.1, 0)}
+	return ending{links: plain, blameless: true, later: later, oneAddress: "z", events: events, from: 130, to: 140, want: want}
+}
+
+// It shows on about 1 day in 10.
+func TestKnownOneOfTwoTransitLinksIntoOneAddressLacksItsName(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, `at 1(3\d|40) s the verdicts are not as wanted.* named loss`, twoTransitLinksIntoOneAddress(5, namedApart(atN0, atN1)).run(t))
+}
+
+// On some of these days, the two routers before that address pass for one.
+func TestTwoTransitLinksIntoOneAddressEachKeepAVerdict(t *testing.T) {
+	t.Parallel()
+	about := func(v verdict.Verdict, near string) bool {
+		return v.Open() && !v.OutOfSight() && slices.ContainsFunc(append([]verdict.Place{v.Place}, v.Candidates...), func(p verdict.Place) bool {
+			return slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return l.Near.String() == near })
+		})
+	}
+	for _, later := range []uint64{5, 209, 211, 226, 230} {
+		check(t, twoTransitLinksIntoOneAddress(later, func(vs []verdict.Verdict) bool {
+			return len(vs) == 2 && about(vs[0], atN0) && about(vs[1], atN1)
+		}).run(t))
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/verdict"
 )
@@ -53,7 +52,7 @@ func TestADelayWithNoPlaceOutlastsAQuickerWayBack(t *testing.T) {
 	check(t, backBy(viaZY+"z-x x-y", "z-y", "z-x", 20, delayed("y-e1", 30)).run(t))
 }
 
-func TestKnownADelayThatAQuickerWayBackMakesUpFor(t *testing.T) {
+func TestADelayOutlastsAQuickerWayBackThatMakesUpForIt(t *testing.T) {
 	t.Parallel()
 	for name, e := range map[string]ending{
 		"no place":          backBy(viaZY+"y-z", "z-y", "y-z", 32, delayed("y-e1", 30)),
@@ -62,7 +61,7 @@ func TestKnownADelayThatAQuickerWayBackMakesUpFor(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.MayShow(t, e.run(t))
+			check(t, e.run(t))
 		})
 	}
 }

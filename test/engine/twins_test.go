@@ -147,7 +147,7 @@ func (w *twins) setTargets(less float64) (list []plan.Target) {
 	var file []byte
 	for _, t := range w.scenario.Targets() {
 		if w.Float64() >= less && !slices.ContainsFunc(list, func(o plan.Target) bool { return o.Prefix == t.Prefix }) {
-			file, list = fmt.Appendln(file, t.Prefix, t.Addr, t.Weight), append(list, plan.Target(t))
+			file, list = fmt.Appendln(file, t.Prefix, t.Addr, t.Weight), append(list, t)
 		}
 	}
 	w.set(api.Targets, file)

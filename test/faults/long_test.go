@@ -62,7 +62,7 @@ func TestShardsOnWorkersMoveThroughEveryFaultOfTheirs(t *testing.T) {
 				wrong = errors.Join(wrong, fmt.Errorf("%s: it stood still for %v", w.Fault, w.Watermark))
 			}
 		}
-		knownbug.MayShow(t, wrong)
+		knownbug.MayShow(t, `\S+: it stood still for`, wrong)
 	})
 }
 
@@ -79,7 +79,7 @@ func TestOutageAndOverload(t *testing.T) {
 }
 
 const (
-	addLive  = "s.addLive(b, offset, route, before)"
+	addLive  = "s.addLive(b, date, route, before)"
 	someCuts = "s.tally.Now/250e6%3 == 0"
 )
 
@@ -111,11 +111,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for i, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			// Nodes that see what a bug has lost refuse to serve. The checker reports that stall, but it is
+			// Nodes that see what a power cut has lost refuse to serve. The checker reports that stall, but it is
 			// not the wrong answer that the bug was planted for, so the search goes on past it.
 			const mostStalls = 4
 			result := run(t, programs[i], "--rate=2000", "--faults="+bug.faults)
-			for stalls := 0; stalls < mostStalls && onlyStalled(result.Findings); stalls++ {
+			for stalls := 0; stalls < mostStalls && bug.faults == "power-loss-all" && onlyStalled(result.Findings); stalls++ {
 				result = run(t, programs[i], "--rate=2000", "--faults="+bug.faults)
 			}
 			if !slices.ContainsFunc(result.Findings, func(f record.Finding) bool { return f.Promise == bug.breaks }) {

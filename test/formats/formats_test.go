@@ -29,6 +29,8 @@ var formats = map[string][]string{
 	"hub":        {"engine.hubVersion", "engine.savedHub", "solve.saved"},
 	"shard":      {"shard.snapshotVersion", "shard.Saved"},
 	"bench":      {"lab/bench.resultsVersion", "lab/bench.record"},
+	"series":     {"model/series.blockVersion", "model/series.Cell", "model/series.RouteChange"},
+	"history":    {"serve/archive.fileVersion", "serve/archive.order", "serve/archive.parcel"},
 	"flows":      {"agent/flowfile.version", "agent/flowfile.State"},
 }
 

@@ -31,27 +31,29 @@ type habit struct {
 	file string
 	// withinS is the time that the fault has to be named in. With 0, some verdict on it is enough.
 	withinS float64
+	// onceLate has seeds on which that time was missed in virtual time.
+	onceLate []uint64
 	// play replaces rig.play, to look at the network too.
 	play func(*rig) []verdict.Line
 	// defaults is as in netns.Options. Linux cannot play a habit that is emulated.
 	defaults, emulated bool
-	// A marginal habit is not yet right in every run on Linux.
-	marginal bool
+	// A marginal habit is not yet right in every run on Linux. This is the pattern of what goes wrong.
+	marginal string
 }
 
 var habits = []habit{
 	{file: "mpls-delay", withinS: 60, emulated: true},
 	{file: "asker-limits", withinS: 30},
 	{file: "ping-only", withinS: 60},
-	{file: "linux-defaults", withinS: 30, defaults: true},
+	{file: "linux-defaults", withinS: 30, defaults: true, onceLate: []uint64{14, 42, 111}},
 	{file: "firewall-resets", withinS: 60},
 	{file: "prohibited", withinS: 60},
 	{file: "listeners", withinS: 60, play: playWithListeners},
 	{file: "egress-replies", withinS: 60},
-	{file: "one-hash-seed-two-diamonds", marginal: true},
-	{file: "one-hash-seed", marginal: true},
-	{file: "loss-on-the-way-back", marginal: true},
-	{file: "policer", play: playWithPolicer, marginal: true},
+	{file: "one-hash-seed-two-diamonds", marginal: `false blame`},
+	{file: "one-hash-seed", marginal: `false blame`},
+	{file: "loss-on-the-way-back", marginal: `false blame`},
+	{file: "policer", play: playWithPolicer, marginal: `the policer dropped|seed \d+: with 0 faults|false blame`},
 }
 
 // judge returns what is wrong with the verdicts.
@@ -90,16 +92,23 @@ func naming(faults []score.Fault) string {
 func TestHabitsInVirtualTime(t *testing.T) {
 	for _, h := range habits {
 		for n := range *seeds {
-			t.Run(fmt.Sprint(h.file, "/", n+1), func(t *testing.T) {
-				t.Parallel()
-				sc := load(h.file)
-				sc.Seed = n + 1
-				if err := h.judge(t, sc, must(lab.Virtual{Scenario: sc, Cores: 1}.Run(t.Context())).History.Lines); err != nil {
-					t.Error(err)
-				}
-			})
+			h.inVirtualTime(t, n+1)
+		}
+		for _, seed := range h.onceLate {
+			h.inVirtualTime(t, seed)
 		}
 	}
+}
+
+func (h habit) inVirtualTime(t *testing.T, seed uint64) {
+	t.Run(fmt.Sprint(h.file, "/", seed), func(t *testing.T) {
+		t.Parallel()
+		sc := load(h.file)
+		sc.Seed = seed
+		if err := h.judge(t, sc, must(lab.Virtual{Scenario: sc, Cores: 1}.Run(t.Context())).History.Lines); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // A run takes a sixth of a core, so they go side by side, with room to spare.
@@ -125,8 +134,8 @@ func (h habit) onLinux(t *testing.T) {
 	r := startRig(t, netns.Options{Defaults: h.defaults}, sc)
 	history := h.play(r)
 	err := errors.Join(h.judge(t, sc, history), r.wrong)
-	if h.marginal {
-		knownbug.MayShow(t, err)
+	if h.marginal != "" {
+		knownbug.MayShow(t, h.marginal, err)
 	} else if err != nil {
 		t.Error(err)
 	}

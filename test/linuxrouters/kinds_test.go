@@ -9,7 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/netns"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/api"
@@ -156,13 +155,12 @@ func TestALinkThatDropsUDPIsNamedOnRequest(t *testing.T) {
 	r.requireKind(40, "w0-mid", evidence.Datagrams)
 }
 
-// The first must be named. The second enters the same router seconds later, and may be filed under the first.
-func TestKnownFaultsOfTwoKindsIntoOneRouterMayShareAVerdict(t *testing.T) {
+// The second enters the same router seconds after the first is named.
+func TestFaultsOfTwoKindsIntoOneRouterAreBothNamed(t *testing.T) {
 	t.Parallel()
 	r := calmWithAllKinds(t)
 	r.dropOnTheWayToMid("w2-mid", "ip dscp af21")
 	at := r.requireKind(40, "w2-mid", evidence.OfDSCP(18))
 	r.dropOnTheWayToMid("w0-mid", "meta l4proto udp")
-	_, missed := r.awaitKind(at, "w0-mid", evidence.Datagrams)
-	knownbug.MayShow(t, missed)
+	r.requireKind(at, "w0-mid", evidence.Datagrams)
 }

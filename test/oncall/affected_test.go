@@ -51,11 +51,15 @@ func read(t *testing.T, sc *scenario.Scenario, look func(second int, r *reader))
 	return r
 }
 
-func (r *reader) standing(q api.Query) api.Standing {
+func (r *reader) view() *server.View {
 	view := &server.View{Record: r.Record(), Now: r.now, Affected: r.AffectedRecords()}
 	// The desk is given answers and no batches, so it knows of no sites.
 	view.FreshUntil = r.now.Add(state.StaleAfter)
-	return view.StandingIn(r.engine.Lookup, q)
+	return view
+}
+
+func (r *reader) standing(q api.Query) api.Standing {
+	return r.view().StandingIn(r.engine.Lookup, api.Subject{Query: q, Traffic: true, WholeWay: true})
 }
 
 func (r *reader) open() []verdict.Verdict {
@@ -191,7 +195,7 @@ func (r *reader) coverageAgreesWithLookUps(t *testing.T) {
 	survey := r.engine.Survey()
 	coverage, watched := survey.Coverage(), 0
 	for _, l := range slices.Concat(survey.Links, coverage.BlindSpots) {
-		fresh := r.now.Sub(r.engine.EachProbed([]verdict.Link{l.Link}, true)[0].At) <= api.WatchedFor
+		fresh := r.now.Sub(r.engine.Exposures([]api.Subject{{Query: api.Query{Near: l.Near, Far: l.Far}}}, nil, nil)[0].Through) <= api.WatchedFor
 		// A look-up takes no heed of silent hops, so another link between the same addresses may vouch for it.
 		twin := slices.ContainsFunc(survey.Links, func(o api.MapLink) bool { return o.Near == l.Near && o.Far == l.Far && o.Watched })
 		if watched += one(fresh); l.Flows > 0 && (twin != fresh || l.Watched != (l.SecondsToSee > 0)) {

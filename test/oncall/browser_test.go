@@ -40,6 +40,8 @@ func (r *rig) openBrowser(base string) *browser {
 	} {
 		options = append(options, chromedp.Flag(flag, true))
 	}
+	// With that cache, after many quick visits, Chromium now and then gives a page no mouse events at all.
+	options = append(options, chromedp.Flag("disable-features", "BackForwardCache"))
 	options = append(options, chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	process, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	r.Cleanup(stop)
@@ -51,7 +53,7 @@ func (r *rig) openBrowser(base string) *browser {
 	requests := chromedp.Events(tab, network.RequestWillBeSent)
 	go func() {
 		for sent, err := range requests {
-			if err == nil && !strings.HasPrefix(sent.Request.URL, b.base+"/") && sent.Request.URL != "data:," {
+			if err == nil && !strings.HasPrefix(sent.Request.URL, b.base+"/") && !strings.HasPrefix(sent.Request.URL, "data:") {
 				r.Errorf("the page asked for %s", sent.Request.URL)
 			}
 		}
@@ -148,10 +150,10 @@ func TestBrowserWalksToTheCulpritAndSeesRefusals(t *testing.T) {
 	b.see("#rivals", "no fault")
 	b.see(".chips a", hostileSite)
 	b.keepPlaceOverUpdate()
-	b.clickSlowly(`.chips a[href*="script"]`)
+	b.clickSlowly(`.chips a[href^="/lookup"][href*="script"]`)
 	b.see(".verdicts", named.ID)
 	b.see(".graph .node.site", hostileSite)
-	b.holds("document.scripts.length == 0")
+	b.holds(`document.scripts.length == 1 && document.scripts[0].parentNode == document.head`)
 	prefix := sc.Prefixes[0].Prefix.String()
 	b.do(chromedp.SetValue(chromedp.CSS("input"), prefix), chromedp.Click(chromedp.CSS("button")))
 	// The site's page may show this target too, so the title must tell them apart.

@@ -70,12 +70,12 @@ func (d *desk) hear(a verdict.Answer) {
 		d.seen[v.ID] = v
 	}
 	for _, sent := range d.tracker.Observe(alert.Reading{Now: a.Watermark, Answer: record.Answer(a.Watermark), Changes: record.Changes, Last: record.Verdict}) {
-		if sent.Name != alert.Fault || sent.Labelled.Graded() != verdict.Critical {
+		if sent.Name != alert.Fault && sent.Name != alert.Storm || sent.Labelled.Graded() != verdict.Critical {
 			continue
 		}
 		// An alert that is replaced only to give it a network stays in the same incident.
 		same := func(p page) bool {
-			return p.Subject == sent.Subject && (p.Starts == sent.Starts || p.Ends == sent.Starts && len(p.Labelled.ASNs) == 0 || sent.Ends == p.Starts && len(sent.Labelled.ASNs) == 0)
+			return p.Name == sent.Name && p.Subject == sent.Subject && (p.Starts == sent.Starts || p.Ends == sent.Starts && len(p.Labelled.ASNs) == 0 || sent.Ends == p.Starts && len(sent.Labelled.ASNs) == 0)
 		}
 		if i := slices.IndexFunc(d.pages, same); i >= 0 {
 			d.pages[i].Alert = sent

@@ -118,8 +118,12 @@ func TestThePageGoesToThoseWhoRunTheRouters(t *testing.T) {
 			border := scenario.NewLink("border", "a-nyc", "mob-br", netip.MustParseAddr("100.65.0.200"), netip.MustParseAddr("100.65.0.201"))
 			border.CostAB, border.CostBA = 110, 110
 			sc.Links = append(sc.Links, border)
-			if d := watch(t, sc); len(d.pages) != 1 || report.Contact(d.pages[0].Verdict) != c.call {
-				t.Errorf("want one page, for %s", c.call)
+			d := watch(t, sc)
+			if len(d.pages) != 1 {
+				t.Fatal("want one page")
+			}
+			if report.Contact(d.pages[0].Verdict) != c.call {
+				t.Errorf("want a page for %s", c.call)
 			}
 		})
 	}

@@ -43,6 +43,7 @@ func installPackage(r *rig) (installed string) {
 		r.Error("the binary is not static")
 	}
 	r.expect("the version", r.run(installed, "--version"), "hopscope 0.")
+	r.expect("the changelog", r.run("cat", root+"/usr/share/doc/hopscope/CHANGELOG.md"), "Upgrading")
 	for _, role := range []string{"server", "agent"} {
 		unit := "hopscope-" + role + ".service"
 		r.write(unit, strings.ReplaceAll(string(must(os.ReadFile(root+"/lib/systemd/system/"+unit))), "/usr/bin/hopscope", installed))

@@ -3,11 +3,9 @@
 package oncall_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/scenario"
@@ -53,27 +51,23 @@ func TestTheRepliesThatCrossAnUplinkDoNotPage(t *testing.T) {
 	}
 }
 
-// Any site's replies may cross this link.
-func TestKnownHarmThatBeginsWithALargerFaultInTransitDoesNotPage(t *testing.T) {
+// Any site's replies may cross this link, but they would lose 20% there.
+func TestHarmThatBeginsWithALargerFaultInTransitPages(t *testing.T) {
 	t.Parallel()
 	d := watch(t, threeTransits(110, linkLoss(60, "a-ams~a-lon", "a-ams", 0.2), linkLoss(60, "b-nyc~fib-br", "fib-br", 0.15)))
-	if len(d.pages) == 0 {
-		t.Fatal("nothing paged")
-	}
-	var wrong error
 	if len(d.pages) < 2 {
-		wrong = fmt.Errorf("two faults gave %v", d)
+		t.Errorf("two faults gave %v", d)
 	}
-	knownbug.MayShow(t, wrong)
 }
 
-// On this seed the first trial takes the fault for a limit after 8 s.
-func TestKnownAFaultThatIsTakenForALimitPagesLate(t *testing.T) {
+func TestHeavyLossOnAYoungMapPagesInTime(t *testing.T) {
 	t.Parallel()
 	o := outages(40)[3]
 	sc := threeTransits(75, o.events...)
 	sc.Seed = 23
-	knownbug.MayShow(t, o.pagesBy(t, sc, 70))
+	if late := o.pagesBy(t, sc, 70); late != nil {
+		t.Error(late)
+	}
 }
 
 func TestTheRepliesThatCrossTwoFaultsDoNotPage(t *testing.T) {
@@ -96,12 +90,7 @@ func TestARouterPagesOnce(t *testing.T) {
 	sc, d := must(gen.Quirks{}.New("mesh", "tiny", 7)).Scenario, newDesk(lab.VirtualStart)
 	sc.DurationS, sc.Events = 90, []scenario.Event{{AtS: 60, Kind: scenario.RouterLoss, Router: "r19", Loss: 0.1}}
 	must(lab.Virtual{Scenario: sc, Answered: d.hear}.Run(t.Context()))
-	if len(d.pages) == 0 {
-		t.Fatal("nothing paged")
+	if len(d.pages) != 1 {
+		t.Errorf("one router gave %v", d)
 	}
-	var wrong error
-	if len(d.pages) > 1 {
-		wrong = fmt.Errorf("one router gave %v", d)
-	}
-	knownbug.MayShow(t, wrong)
 }

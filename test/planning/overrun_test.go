@@ -26,5 +26,5 @@ func TestAColdFleetKeepsBelowARoutersLimit(t *testing.T) {
 	if most > routerLimit {
 		wrong = fmt.Errorf("a router that answers %d probes a second was offered %d", routerLimit, most)
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.Shows(t, `a router that answers 100 probes a second was offered`, wrong)
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/loadgen"
@@ -101,29 +100,47 @@ func TestNoSingleAgentNamesOrClearsALinkThatOthersWatch(t *testing.T) {
 	}
 }
 
-// Any change to the solver's probing moves which seeds show these.
-func TestKnownALyingAgentBendsAVerdict(t *testing.T) {
+func isNamed(v verdict.Verdict) bool { return v.State == verdict.Named }
+
+// nameTakenBack says when a liar has made a fault that lasts lose its name, or get that of no link.
+func nameTakenBack(seed int, lie string, loud bool) (wrong error) {
+	had := false
+	withLiar(seed, lossOn(999, 0.05), lie, loud, func(second float64, open []verdict.Verdict) {
+		has := slices.ContainsFunc(open, isNamed)
+		if had && !has && wrong == nil {
+			wrong = fmt.Errorf("the name is taken back at %v s", second)
+		}
+		if has && !slices.ContainsFunc(open, namesALink) {
+			wrong = fmt.Errorf("a way back or a target is named at %v s", second)
+		}
+		had = has
+	})
+	return wrong
+}
+
+func TestAnAgentThatHidesAFaultThroughoutTakesNoNameAway(t *testing.T) {
 	t.Parallel()
-	named := func(v verdict.Verdict) bool { return v.State == verdict.Named }
-	t.Run("a true fault loses its name", func(t *testing.T) {
-		var wrong error
-		had := false
-		withLiar(2, lossOn(999, 0.05), "", false, func(second float64, open []verdict.Verdict) {
-			has := slices.ContainsFunc(open, named)
-			if had && !has && wrong == nil {
-				wrong = fmt.Errorf("the name is taken back at %v s", second)
-			}
-			had = has
-		})
-		knownbug.MayShow(t, wrong)
-	})
-	t.Run("a healthy way back is named", func(t *testing.T) {
-		var wrong error
-		withLiar(5, "", "{at_s: 20, kind: link_loss, link: m1-core, from: core, loss: 0.3}", true, func(second float64, open []verdict.Verdict) {
-			if i := slices.IndexFunc(open, named); i >= 0 && wrong == nil {
-				wrong = fmt.Errorf("a %s is named at %v s", open[i].Scope, second)
+	if wrong := nameTakenBack(2, "", false); wrong != nil {
+		t.Error(wrong)
+	}
+}
+
+func TestALyingAgentGetsNoWayBackNamed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int{5, 6, 20, 37} {
+		withLiar(seed, "", "{at_s: 20, kind: link_loss, link: m1-core, from: core, loss: 0.3}", true, func(second float64, open []verdict.Verdict) {
+			if i := slices.IndexFunc(open, isNamed); i >= 0 {
+				t.Fatalf("seed %d: a %s is named at %v s", seed, open[i].Scope, second)
 			}
 		})
-		knownbug.MayShow(t, wrong)
-	})
+	}
+}
+
+func TestAnAgentThatStartsToHideANamedFaultBendsNoVerdict(t *testing.T) {
+	t.Parallel()
+	for seed, loud := range map[int]bool{6: false, 9: true, 14: true, 22: true, 25: false, 49: true} {
+		if wrong := nameTakenBack(seed, lossOn(50, 0.05), loud); wrong != nil {
+			t.Errorf("seed %d: %v", seed, wrong)
+		}
+	}
 }

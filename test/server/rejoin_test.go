@@ -308,7 +308,7 @@ func TestARolledBackMajorityServesNoOldHistory(t *testing.T) {
 			wrong = fmt.Errorf("it serves %d of %d acknowledged results", counted, g.acknowledged)
 		}
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.Shows(t, `it serves \d+ of \d+ acknowledged results`, wrong)
 }
 
 func TestTwoOldDisksWaitForTheLastCopy(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"hopscope/internal/agent"
@@ -57,6 +58,8 @@ type Agent struct {
 	Data string `required:"" placeholder:"DIR" help:"Where results wait until the cluster has them, and flows are kept for the next start."`
 	ProbeFlags
 	KindFlags
+	EgressFlags
+	BorrowFlags
 	ReflectPort uint16 `default:"8620" placeholder:"PORT" help:"The UDP port for other agents' STAMP probes, or 0 for none."`
 	SpoolMB     uint32 `name:"spool-mb" default:"256" placeholder:"N" help:"Probing pauses while this many megabytes wait."`
 }
@@ -66,22 +69,51 @@ func (c *Agent) Run(ctx context.Context) error {
 	if err := errors.Join(evidence.ValidateName("--name", c.Name), evidence.ValidateName("--site", c.Site)); err != nil {
 		return err
 	}
+	if err := evidence.ValidateVantage(c.Name, ""); err != nil {
+		return err
+	}
+	egresses, err := c.egresses()
+	if err != nil {
+		return err
+	}
 	cfg, err := c.Load()
 	if err != nil {
 		return err
 	}
-	cfg.Name, cfg.Site, cfg.AwaitPlan = c.Name, c.Site, true
+	cfg.Name, cfg.Site, cfg.AwaitPlan, cfg.NoLending = c.Name, c.Site, true, c.NoLending
+	if cfg.BorrowSources, err = c.sources(); err != nil {
+		return err
+	}
 	recall := recaller{path: filepath.Join(c.Data, recalledFile)}
 	if cfg.Recalled, err = recall.load(); err != nil {
 		return err
 	}
-	if cfg.Addrs, err = rawsock.Addrs(firstAddrs(cfg.Targets)); err != nil {
+	toward := firstAddrs(cfg.Targets)
+	cfg.HostAddrs = func() []netip.Addr {
+		addrs, _ := rawsock.Addrs(toward) // It is asked again in a moment.
+		return addrs
+	}
+	if cfg.Addrs, err = rawsock.Addrs(toward); err != nil {
 		return fmt.Errorf("list this host's addresses: %w", err)
 	}
 	if cfg.Kinds, err = c.kinds(hostMTU(cfg.Addrs)); err != nil {
 		return err
 	}
-	conn, err := rawsock.Open(rawsock.Options{FirstPort: agent.FirstPort, ReflectPort: c.ReflectPort, Rate: c.Rate})
+	vantages, err := c.vantages(cfg, egresses)
+	if err != nil {
+		return err
+	}
+	return c.probe(ctx, vantages, egresses, &recall)
+}
+
+func (c *Agent) probe(ctx context.Context, vantages []agent.Config, egresses []egress, recall *recaller) (err error) {
+	cfg := vantages[0]
+	options := rawsock.Options{FirstPort: agent.FirstPort, ReflectPort: c.ReflectPort, Rate: c.Rate, Borrows: len(cfg.BorrowSources) > 0}
+	dirs := []string{c.Data}
+	for _, e := range egresses {
+		options.Egresses, dirs = append(options.Egresses, e.Egress), append(dirs, filepath.Join(c.Data, "egress", e.name))
+	}
+	conn, err := rawsock.Open(options)
 	if err != nil {
 		return err
 	}
@@ -94,9 +126,15 @@ func (c *Agent) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	up, err := uplink.Open(c.Data, cluster, uplink.Options{SpoolBytes: int64(c.SpoolMB) << 20, Log: slog.Default()})
-	if err != nil {
-		return err
+	var ups []*uplink.Uplink
+	defer func() { err = errors.Join(err, drain(ups)) }()
+	for i, dir := range dirs {
+		room := float64(int64(c.SpoolMB)<<20) * (vantages[i].Rate / c.Rate)
+		up, err := uplink.Open(dir, cluster, uplink.Options{SpoolBytes: int64(room), Log: slog.Default()})
+		if err != nil {
+			return err
+		}
+		ups = append(ups, up)
 	}
 	core := agent.NewCore(cfg, clock.Now())
 	slog.Info("agent started", "name", c.Name, "site", c.Site, "addrs", cfg.Addrs, "targets", core.Watched(), "rate", c.Rate,
@@ -104,11 +142,18 @@ func (c *Agent) Run(ctx context.Context) error {
 	if left := len(cfg.Targets) - core.Watched(); left > 0 {
 		slog.Warn("some targets are left out: they repeat, are forbidden, have no route, or are more than --rate can watch", "count", left)
 	}
-	recall.Uplink = up
-	saver := agent.KeepFlows(core, &recall, c.Data, slog.Default())
-	err = agent.Run(ctx, core, conn, saver, agent.TickFor(c.Rate))
-	saver.Close()
-	return errors.Join(err, drain(up))
+	recall.Uplink = ups[0]
+	saver := agent.KeepFlows(core, recall, c.Data, slog.Default())
+	defer saver.Close()
+	driver := agent.NewDriver(core, conn, saver)
+	for i := 1; i < len(vantages); i++ {
+		core := agent.NewCore(vantages[i], clock.Now())
+		saver := agent.KeepFlows(core, ups[i], dirs[i], slog.With("egress", egresses[i-1].name))
+		defer saver.Close()
+		driver.AddEgress(core, saver)
+		slog.Info("probing by an egress", "egress", egresses[i-1].name, "rate", vantages[i].Rate)
+	}
+	return driver.Run(ctx, agent.TickFor(c.Rate))
 }
 
 // firstAddrs returns the first target of each IP version.
@@ -140,14 +185,28 @@ func (c *Agent) reservePorts(cfg *agent.Config) (ports []io.Closer) {
 	return ports
 }
 
-func drain(up *uplink.Uplink) error {
+func drain(ups []*uplink.Uplink) error {
+	if len(ups) == 0 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
-	err := up.Close(ctx)
-	stats := up.Stats()
-	slog.Info("agent stopped", "results_acknowledged", stats.Results, "batches_spooled", stats.Pending)
-	if errors.Is(err, uplink.ErrUndelivered) {
-		return nil // they are sent after the next start
+	errs := make([]error, len(ups))
+	var closing sync.WaitGroup
+	for i, up := range ups {
+		closing.Go(func() {
+			// What is undelivered is sent after the next start.
+			if err := up.Close(ctx); !errors.Is(err, uplink.ErrUndelivered) {
+				errs[i] = err
+			}
+		})
 	}
-	return err
+	closing.Wait()
+	var all uplink.Stats
+	for _, up := range ups {
+		stats := up.Stats()
+		all.Results, all.Pending = all.Results+stats.Results, all.Pending+stats.Pending
+	}
+	slog.Info("agent stopped", "results_acknowledged", all.Results, "batches_spooled", all.Pending)
+	return errors.Join(errs...)
 }

@@ -28,7 +28,18 @@ type recaller struct {
 	retryAt time.Time
 }
 
+// everything stands in for a list that was lost.
+var everything = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+
+// unsaved is there from the start of a save until one succeeds. Even a full disk can say so.
+func (r *recaller) unsaved() string { return r.path + ".new" }
+
 func (r *recaller) load() (_ []netip.Prefix, err error) {
+	if _, err := os.Lstat(r.unsaved()); err == nil {
+		slog.Warn("the last start could not keep the cluster's newest forbidden list, so nothing is probed until the cluster answers")
+		r.list = everything
+		return r.list, nil
+	}
 	if r.list, err = listfile.Load(r.path, listfile.StoredForbidden); errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
@@ -68,13 +79,17 @@ func (r *recaller) save() error {
 	for _, prefix := range r.list {
 		text = fmt.Appendln(text, prefix)
 	}
-	f, err := os.Create(r.path + ".new")
+	// The old list is out of date, and renaming it needs no new inode.
+	if err := os.Rename(r.path, r.unsaved()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f, err := os.Create(r.unsaved())
 	if err != nil {
 		return err
 	}
 	_, err = f.Write(text)
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return errors.Join(err, os.Remove(f.Name())) // The spool needs the room.
+		return errors.Join(err, os.Truncate(f.Name(), 0)) // The spool needs the room.
 	}
 	return os.Rename(f.Name(), r.path)
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -62,5 +63,25 @@ func TestTheOperatorsOwnListInTheDataDirectoryIsLeftAlone(t *testing.T) {
 	(&recaller{Uplink: planned{update: plan.Update{Assignment: given}}, path: filepath.Join(dir, recalledFile)}).Plan()
 	if text, err := os.ReadFile(own); err != nil || string(text) != "198.51.100.0/24\n" {
 		t.Errorf("it now holds %q, %v", text, err)
+	}
+}
+
+func TestAStartAfterAListWasLostToAFullDiskProbesNothingUntilItIsToldAgain(t *testing.T) {
+	path, list := filepath.Join(t.TempDir(), recalledFile), []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}
+	cluster := planned{update: plan.Update{Assignment: &plan.Assignment{Forbidden: list}}}
+	if err := os.Symlink("/dev/full", path+".new"); err != nil {
+		t.Fatal(err)
+	}
+	(&recaller{Uplink: cluster, path: path}).Plan()
+	next := recaller{Uplink: cluster, path: path}
+	if got, err := next.load(); err != nil || !slices.ContainsFunc(got, list[0].Overlaps) {
+		t.Fatalf("the next start shuns %v: %v", got, err)
+	}
+	if err := errors.Join(os.Remove(path+".new"), os.WriteFile(path+".new", nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	next.Plan()
+	if got, err := (&recaller{path: path}).load(); err != nil || !slices.Equal(got, list) {
+		t.Errorf("once there is room: %v, %v", got, err)
 	}
 }

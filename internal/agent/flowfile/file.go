@@ -13,10 +13,10 @@ import (
 // Name is the file's, in an agent's data directory.
 const Name = "flows.hopscope"
 
-// A file is the magic, a version byte, the checksum of the rest, and a State as a gob.
+// A file is the magic, a version byte, the checksum of the rest, and a State as a gob. Earlier versions only lack fields.
 const (
 	magic      = "HSFL"
-	version    = 1
+	version    = 2
 	headerSize = len(magic) + 1 + 4
 )
 
@@ -38,8 +38,8 @@ func Decode(data []byte) (*State, error) {
 	switch {
 	case len(data) < headerSize || string(data[:len(magic)]) != magic:
 		return nil, errors.New("it is not a file of flows")
-	case data[len(magic)] != version:
-		return nil, fmt.Errorf("it has version %d, but this build reads version %d", data[len(magic)], version)
+	case data[len(magic)] < 1 || data[len(magic)] > version:
+		return nil, fmt.Errorf("it has version %d, but this build reads versions 1 to %d", data[len(magic)], version)
 	case binary.LittleEndian.Uint32(data[len(magic)+1:]) != crc32.Checksum(data[headerSize:], castagnoli):
 		return nil, errors.New("its checksum is wrong")
 	}

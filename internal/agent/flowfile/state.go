@@ -1,5 +1,5 @@
 // Package flowfile is what an agent keeps of its flows from one start to the next, and the file that holds it.
-// All of it can be measured again, so a file that is missing, damaged or of another version costs only time.
+// All of it can be measured again, so a file that is missing, damaged or of a later version costs only time.
 package flowfile
 
 import (
@@ -25,6 +25,10 @@ type State struct {
 
 	// NATForks has, for IPv4 and IPv6, the TTL from which a NAT that draws ports scatters TCP flows, or 0.
 	NATForks [2]uint8
+	// Worked says, for each, that probes have been sent in it.
+	Worked [2]bool
+	// FullShare is the option that the flows were made under.
+	FullShare float64
 
 	Hops    []Hop
 	Targets []Target

@@ -17,22 +17,16 @@ import (
 // conn sends through raw IP sockets, so the kernel routes each packet, and
 // receives through packet sockets, which alone give whole IPv6 packets.
 type conn struct {
-	// out4 and out6 are -1 if the host lacks that IP version.
-	out4, out6 int
-	to4        unix.SockaddrInet4
-	to6        unix.SockaddrInet6
-	rings      []*ring
-	uplinks    *uplinks
-	sendError  error
+	// sender is the first of senders, and the egresses follow.
+	*sender
+	senders []*sender
+	rings   []*ring
 }
 
 // Open opens the sockets, in the calling thread's network namespace.
 func Open(o Options) (wire.Conn, error) {
-	c := &conn{out4: -1, out6: -1}
-	err := errors.Join(c.open(&c.out4, unix.AF_INET, unix.ETH_P_IP, o), c.open(&c.out6, unix.AF_INET6, unix.ETH_P_IPV6, o))
-	if err == nil {
-		c.uplinks, err = openUplinks()
-	}
+	c := new(conn)
+	err := c.open(o)
 	if err == nil {
 		return c, nil
 	}
@@ -43,54 +37,30 @@ func Open(o Options) (wire.Conn, error) {
 	return nil, fmt.Errorf("open raw sockets: %w", err)
 }
 
-func (c *conn) open(out *int, family int, etherType uint16, o Options) error {
-	fd, err := unix.Socket(family, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
-	if errors.Is(err, unix.EAFNOSUPPORT) {
+func (c *conn) open(o Options) error {
+	for _, e := range append([]Egress{{}}, o.Egresses...) {
+		s, err := openSender(e, o.Borrows)
+		if c.senders = append(c.senders, s); err != nil {
+			return err
+		}
+	}
+	c.sender = c.senders[0]
+	return errors.Join(c.listen(c.out4, unix.ETH_P_IP, o), c.listen(c.out6, unix.ETH_P_IPV6, o))
+}
+
+// listen receives an IP version, if the host can send it.
+func (c *conn) listen(out int, etherType uint16, o Options) error {
+	if out < 0 {
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	*out = fd
-	// Without this the kernel hides that a full queue has dropped a packet.
-	level, option := unix.IPPROTO_IP, unix.IP_RECVERR
-	if family == unix.AF_INET6 {
-		level, option = unix.IPPROTO_IPV6, unix.IPV6_RECVERR
-	}
-	if err := errors.Join(unix.SetsockoptInt(fd, level, option, 1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, 1<<20)); err != nil {
-		return err
-	}
-	r, err := openRing(etherType, filter(family == unix.AF_INET6, o), o.Rate)
+	r, err := openRing(etherType, filter(etherType == unix.ETH_P_IPV6, o), o.Rate)
 	if err == nil {
 		c.rings = append(c.rings, r)
 	}
 	return err
 }
 
-// Send makes one system call for each packet, so that a failure is known at once.
-// The kernel does not route by the header's source unless told it, and a host with two uplinks picks one by that.
-func (c *conn) Send(at clock.Time, b []byte) bool {
-	var err error
-	if hop := c.uplinks.choose(at, b); b[0]>>4 == 4 {
-		if c.to4.Addr = [4]byte(b[16:]); hop.gateway.Is4() {
-			c.to4.Addr = hop.gateway.As4()
-		}
-		err = unix.Sendmsg(c.out4, b, unix.PktInfo4(&unix.Inet4Pktinfo{Ifindex: int32(hop.device), Spec_dst: [4]byte(b[12:])}), &c.to4, 0)
-	} else {
-		if c.to6.Addr, c.to6.ZoneId = [16]byte(b[24:]), hop.device; hop.gateway.Is6() {
-			c.to6.Addr = hop.gateway.As16()
-		}
-		err = unix.Sendmsg(c.out6, b, unix.PktInfo6(&unix.Inet6Pktinfo{Ifindex: hop.device, Addr: [16]byte(b[8:])}), &c.to6, 0)
-	}
-	if err != nil {
-		c.sendError = err
-		c.uplinks.forget()
-	}
-	return err == nil
-}
-
-// SendError is why Send last failed.
-func (c *conn) SendError() error { return c.sendError }
+func (c *conn) Egress(i int) wire.Sender { return c.senders[1+i] }
 
 func (c *conn) Flush() {}
 
@@ -111,15 +81,10 @@ func (c *conn) Close() (err error) {
 	for _, r := range c.rings {
 		err = errors.Join(err, r.close())
 	}
-	if c.uplinks != nil {
-		err = errors.Join(err, c.uplinks.close())
+	for _, s := range c.senders {
+		err = errors.Join(err, s.close())
 	}
-	for _, fd := range []int{c.out4, c.out6} {
-		if fd >= 0 {
-			err = errors.Join(err, unix.Close(fd))
-		}
-	}
-	*c = conn{out4: -1, out6: -1}
+	c.rings = nil
 	return err
 }
 

@@ -5,6 +5,7 @@ package rawsock
 import (
 	"errors"
 	"io"
+	"syscall"
 
 	"hopscope/internal/agent/wire"
 )
@@ -13,6 +14,8 @@ var errUnsupported = errors.New("probing a real network needs Linux")
 
 // Open fails on this system.
 func Open(Options) (wire.Conn, error) { return nil, errUnsupported }
+
+func (Egress) control(bool) func(_, _ string, c syscall.RawConn) error { return nil }
 
 // Reserve fails on this system.
 func Reserve(uint16) (io.Closer, error) { return nil, errUnsupported }

@@ -20,19 +20,15 @@ type Options struct {
 	ReflectPort uint16
 	// Rate is the packets a second to make room for.
 	Rate float64
+	// Egresses are the ways out that wire.Egress gives.
+	Egresses []Egress
+	// Borrows lets packets leave with addresses that the host does not have.
+	Borrows bool
 }
 
 // Source returns the address that the host would reach dst from, or the zero
 // Addr if it has no route. It sends nothing.
-func Source(dst netip.Addr) netip.Addr {
-	const discardPort = 9
-	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(dst, discardPort)))
-	if err != nil {
-		return netip.Addr{}
-	}
-	defer conn.Close()
-	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap().WithZone("")
-}
+func Source(dst netip.Addr) netip.Addr { return Egress{}.Source(dst) }
 
 // Holds reports whether the host has an address, or may have.
 func Holds(addr netip.Addr) bool {

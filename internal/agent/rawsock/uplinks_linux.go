@@ -1,6 +1,7 @@
 package rawsock
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
@@ -14,39 +15,44 @@ import (
 	"hopscope/internal/model/evidence"
 )
 
-// Linux routes a raw socket's packets as if both ports were 0, so all probes to a target would take
-// one member of a multipath route. For such routes the kernel is asked which a connection would take.
+// Linux routes a raw socket's packets with no protocol and no ports, so all probes to a target would take one member
+// of a multipath route, and match no rule on those. The kernel is therefore asked which way a connection would take.
 
 // routesLast is how long an answer is kept. A failed send ends that sooner.
 const routesLast = 5 * time.Second
 
-// nextHop is a member of a multipath route. The zero value leaves the choice to the kernel.
+// nextHop is a way out of the host. The zero value leaves the choice to the kernel.
 type nextHop struct {
 	device  uint32
 	gateway netip.Addr
+	// routeAs, if set, is a destination whose datagrams the kernel sends this way. Nothing is sent to it.
+	routeAs netip.Addr
 }
 
 // uplinks asks the kernel for routes, and remembers the answers.
 type uplinks struct {
-	fd        int
-	buf       []byte
-	until     clock.Time
-	multipath map[[2]netip.Addr]bool
-	chosen    map[evidence.Flow]nextHop
+	egress Egress
+	fd     int
+	buf    []byte
+	until  clock.Time
+	// usual is the way that the kernel would pick by itself, or the zero value for a multipath route.
+	usual  map[[2]netip.Addr]nextHop
+	chosen map[evidence.Flow]nextHop
 }
 
-func openUplinks() (*uplinks, error) {
+func openUplinks(e Egress) (*uplinks, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, fmt.Errorf("netlink: %w", err)
 	}
-	return &uplinks{fd: fd, buf: make([]byte, 8192), multipath: map[[2]netip.Addr]bool{}, chosen: map[evidence.Flow]nextHop{}}, nil
+	return &uplinks{egress: e, fd: fd, buf: make([]byte, 8192), usual: map[[2]netip.Addr]nextHop{}, chosen: map[evidence.Flow]nextHop{}}, nil
 }
 
 func (u *uplinks) close() error { return unix.Close(u.fd) }
 
-func (u *uplinks) forget() {
-	if len(u.chosen) > 0 {
+// forget drops the answers after a send by hop has failed, unless the kernel chose that way.
+func (u *uplinks) forget(hop nextHop) {
+	if hop != (nextHop{}) {
 		u.until = 0
 	}
 }
@@ -59,31 +65,51 @@ func (u *uplinks) choose(now clock.Time, b []byte) nextHop {
 	}
 	if now >= u.until {
 		u.until = now.Add(routesLast)
-		clear(u.multipath)
+		clear(u.usual)
 		clear(u.chosen)
-	}
-	ends := [2]netip.Addr{p.Flow.Src, p.Flow.Dst}
-	multipath, known := u.multipath[ends]
-	if !known {
-		_, multipath = u.lookUp(&p.Flow, unix.RTM_F_FIB_MATCH)
-		u.multipath[ends] = multipath
-	}
-	if !multipath {
-		return nextHop{}
 	}
 	hop, known := u.chosen[p.Flow]
 	if !known {
-		hop, _ = u.lookUp(&p.Flow, 0)
+		if hop, _ = u.lookUp(&p.Flow, 0); hop == u.usualWay(p.Flow.Src, p.Flow.Dst) {
+			hop = nextHop{}
+		} else if p.Flow.Dst.Is4() && hop.gateway.Is6() {
+			hop.routeAs = u.routedBy(hop, p.Flow.Src, p.Flow.Dst)
+		}
 		u.chosen[p.Flow] = hop
 	}
 	return hop
+}
+
+func (u *uplinks) usualWay(src, dst netip.Addr) nextHop {
+	hop, known := u.usual[[2]netip.Addr{src, dst}]
+	if bare := (evidence.Flow{Src: src, Dst: dst}); !known {
+		if _, multipath := u.lookUp(&bare, unix.RTM_F_FIB_MATCH); !multipath {
+			hop, _ = u.lookUp(&bare, 0)
+		}
+		u.usual[[2]netip.Addr{src, dst}] = hop
+	}
+	return hop
+}
+
+// routedBy finds an address near dst that hashes to hop, since an IPv4 socket cannot be given an IPv6 gateway.
+func (u *uplinks) routedBy(hop nextHop, src, dst netip.Addr) netip.Addr {
+	const tries = 64
+	for i := range byte(tries) {
+		near := dst.As4()
+		near[3] ^= i
+		f := evidence.Flow{Src: src, Dst: netip.AddrFrom4(near), Proto: evidence.UDP}
+		if way, _ := u.lookUp(&f, 0); way == hop {
+			return f.Dst
+		}
+	}
+	return netip.Addr{}
 }
 
 // lookUp is `ip route get`, or with RTM_F_FIB_MATCH gives the whole route. If it fails, so will the send.
 func (u *uplinks) lookUp(f *evidence.Flow, flags uint32) (hop nextHop, multipath bool) {
 	const nexthopID = 30 // RTA_NH_ID, which may stand for a group
 	// The kernel answers within the write.
-	if _, err := unix.Write(u.fd, appendRouteRequest(u.buf[:0], f, flags)); err != nil {
+	if _, err := unix.Write(u.fd, appendRouteRequest(u.buf[:0], f, u.egress, flags)); err != nil {
 		return hop, false
 	}
 	n, err := unix.Read(u.fd, u.buf)
@@ -101,6 +127,8 @@ func (u *uplinks) lookUp(f *evidence.Flow, flags uint32) (hop nextHop, multipath
 			hop.device = binary.NativeEndian.Uint32(a.Value)
 		case unix.RTA_GATEWAY:
 			hop.gateway, _ = netip.AddrFromSlice(a.Value)
+		case unix.RTA_VIA:
+			hop.gateway, _ = netip.AddrFromSlice(a.Value[2:]) // Its family comes first.
 		case unix.RTA_MULTIPATH, nexthopID:
 			multipath = true
 		}
@@ -108,20 +136,23 @@ func (u *uplinks) lookUp(f *evidence.Flow, flags uint32) (hop nextHop, multipath
 	return hop, multipath
 }
 
-func appendRouteRequest(b []byte, f *evidence.Flow, flags uint32) []byte {
+func appendRouteRequest(b []byte, f *evidence.Flow, e Egress, flags uint32) []byte {
 	host, family, bits := binary.NativeEndian, byte(unix.AF_INET), byte(f.Dst.BitLen())
+	icmp := byte(unix.IPPROTO_ICMP)
 	if f.Dst.Is6() {
-		family = unix.AF_INET6
+		family, icmp = unix.AF_INET6, unix.IPPROTO_ICMPV6
 	}
 	b = host.AppendUint16(host.AppendUint16(host.AppendUint32(b, 0), unix.RTM_GETROUTE), unix.NLM_F_REQUEST)
-	b = host.AppendUint32(append(host.AppendUint64(b, 0), family, bits, bits, 0, 0, 0, 0, 0), flags)
+	b = host.AppendUint32(append(host.AppendUint64(b, 0), family, bits, bits, e.DSCP<<2, 0, 0, 0, 0), flags)
 	add := func(kind uint16, value []byte) {
 		b = append(host.AppendUint16(host.AppendUint16(b, uint16(unix.SizeofRtAttr+len(value))), kind), value...)
 		b = append(b, make([]byte, -len(b)&3)...)
 	}
 	add(unix.RTA_SRC, f.Src.AsSlice())
 	add(unix.RTA_DST, f.Dst.AsSlice())
-	add(unix.RTA_IP_PROTO, []byte{byte(f.Proto)})
+	add(unix.RTA_MARK, host.AppendUint32(nil, e.Mark))
+	// Only TCP, UDP and ICMP can be asked about, so ICMP stands for a raw packet.
+	add(unix.RTA_IP_PROTO, []byte{cmp.Or(byte(f.Proto), icmp)})
 	add(unix.RTA_SPORT, binary.BigEndian.AppendUint16(nil, f.SrcPort))
 	add(unix.RTA_DPORT, binary.BigEndian.AppendUint16(nil, f.DstPort))
 	host.PutUint32(b, uint32(len(b)))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hopscope/internal/client"
+	"hopscope/internal/client/cli"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -19,7 +20,7 @@ import (
 // deliver makes one attempt to send p, which was taken from l.
 func (u *Uplink) deliver(ctx context.Context, l *lane, p *pending) {
 	var ack api.Ack
-	sender := api.Sender{Backlog: l == &u.backlog}
+	sender := api.Sender{Backlog: l == &u.backlog, Version: cli.Version()}
 	if self, have := u.identity(); !sender.Backlog && p.id.Incarnation == self.Incarnation {
 		sender.Have = &have
 	}
@@ -31,7 +32,8 @@ func (u *Uplink) deliver(ctx context.Context, l *lane, p *pending) {
 		}, &ack)
 	}
 	code := codeOf(err)
-	rejected := code == api.Invalid || code == api.TooLarge || code == api.Conflict || errors.Is(err, ErrDamaged)
+	rejected := code == api.Invalid || code == api.TooLarge || code == api.Conflict || errors.Is(err, ErrDamaged) ||
+		code == api.Denied && p.submitted.IsZero() && u.admitted.Load()
 	if rejected {
 		err = u.setAside(data, err)
 	}
@@ -59,6 +61,9 @@ func (u *Uplink) deliver(ctx context.Context, l *lane, p *pending) {
 	case rejected:
 		u.stats.SetAside++
 	default:
+		if p.hello {
+			u.admitted.Store(true)
+		}
 		u.stats.Batches++
 		u.stats.Results += p.results
 		if !p.submitted.IsZero() {
@@ -104,11 +109,15 @@ func (u *Uplink) stamp(sender api.Sender) func(http.Header) {
 	}
 }
 
-// hear notes the cluster's time from an answer.
+// hear notes the cluster's time from an answer, any order for a trace, and how far to thin the probes.
 func (u *Uplink) hear(h http.Header) {
+	u.hearTrace(h)
 	if at, _ := api.TimeOf(h, api.HeaderClock); at != 0 {
 		u.offset.Store(new(at.Sub(clock.Now())))
 	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.stats.Thin = api.ThinOf(h)
 }
 
 func (u *Uplink) load(p *pending) ([]byte, error) {

@@ -42,11 +42,14 @@ type Stats struct {
 	// Full asks the agent to stop making results. Submit still takes them.
 	Full bool
 	// Throttled means that the cluster has lately had no room even for fresh batches.
-	// It asks the agent to make only the results that matter most.
 	Throttled bool
+	// Thin is the share of its steady probes that the cluster asks the agent to leave unsent.
+	Thin float64
 	// Cloned means that another process uses this incarnation. The agent must
 	// take a new one.
 	Cloned bool
+	// Trace is the order that came with the last answer, or nil.
+	Trace *Trace
 	// Heard is when the cluster last confirmed the plan.
 	Heard clock.Time
 	// Latency runs from Submit to the acknowledgement.
@@ -65,6 +68,9 @@ type Uplink struct {
 
 	// offset is the least that the cluster's clock can be ahead of ours, or nil until it has answered.
 	offset atomic.Pointer[time.Duration]
+	// admitted is set once the cluster has taken this process's name and site. The credential is then the right one,
+	// and will never be good for what an earlier process left under others.
+	admitted atomic.Bool
 
 	mu     sync.Mutex
 	closed bool
@@ -87,6 +93,7 @@ type pending struct {
 	results   uint64
 	entry     Entry
 	spooled   bool
+	hello     bool
 	// overdue has the spool synced, unless the batch is delivered first.
 	overdue *time.Timer
 	// data is dropped when a spooled batch joins the backlog.
@@ -123,7 +130,7 @@ func Open(dir string, c *client.Client, options Options) (*Uplink, error) {
 // Submit spools a batch and queues it. It does not keep b, or wait for the network.
 func (u *Uplink) Submit(b *evidence.Batch) error {
 	data := evidence.Append(make([]byte, 0, 256+6*len(b.Probes)), b)
-	p := &pending{id: b.ID, submitted: time.Now(), results: b.Results(), data: data}
+	p := &pending{id: b.ID, submitted: time.Now(), results: b.Results(), hello: b.Hello != nil, data: data}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.closed {

@@ -4,17 +4,22 @@
 // a field. For bart's that is seconds each, and an interface stops it. See journal/test-time.md.
 package prefixes
 
-import "net/netip"
+import (
+	"iter"
+	"net/netip"
+)
 
 // Table gives the value of an address's longest matching prefix.
 type Table[V any] interface {
 	Insert(netip.Prefix, V)
 	Lookup(netip.Addr) (V, bool)
+	LookupPrefixLPM(netip.Prefix) (netip.Prefix, V, bool)
 }
 
 // Set is a Table with no values.
 type Set interface {
 	Insert(netip.Prefix)
 	Contains(netip.Addr) bool
+	Subnets(netip.Prefix) iter.Seq[netip.Prefix]
 	LookupPrefixLPM(netip.Prefix) (netip.Prefix, bool)
 }

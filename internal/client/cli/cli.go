@@ -18,6 +18,9 @@ import (
 // version is set by packaging/build.
 var version = "development"
 
+// Version is the program's.
+func Version() string { return version }
+
 // Globals are the options of every program.
 type Globals struct {
 	Config     kong.ConfigFlag  `env:"HOPSCOPE_CONFIG" placeholder:"FILE" help:"Read options from a YAML file. HOPSCOPE_OPTION_NAME in the environment sets one too."`

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,26 +21,14 @@ func optionSources() []kong.Option {
 	return []kong.Option{
 		kong.Resolvers(kong.ResolverFunc(func(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 			// Deployments often use HOPSCOPE_VERSION to pick a release.
-			if value := os.Getenv(variableOf(flag)); value != "" && takesOptions(ctx) && flag.Name != "version" {
+			if value := os.Getenv(variableOf(flag)); value != "" && takesOption(ctx, flag) && flag.Name != "version" {
 				return value, nil
 			}
 			return nil, nil
 		})),
 		kong.Configuration(readOptionFile),
-		kong.KindMapper(reflect.String, kong.MapperFunc(readText)),
+		kong.PostBuild(checkValues),
 	}
-}
-
-// readText refuses a second file where one is read. The first would be dropped, with all that it holds.
-func readText(ctx *kong.DecodeContext, target reflect.Value) error {
-	earlier := target.String()
-	if err := ctx.Scan.PopValueInto("string", target.Addr().Interface()); err != nil {
-		return err
-	}
-	if ctx.Value.Tag.PlaceHolder == "FILE" && earlier != "" && earlier != target.String() {
-		return fmt.Errorf("it takes one file, but was given %q and %q", earlier, target.String())
-	}
-	return nil
 }
 
 func variableOf(flag *kong.Flag) string {
@@ -51,9 +40,18 @@ func commandOf(ctx *kong.Context) string {
 	return command
 }
 
-// takesOptions keeps an operator's usual settings away from the emulator, whose
+// takesOption keeps an operator's usual settings away from the emulator, whose
 // made-up evidence must never reach a real cluster by accident.
-func takesOptions(ctx *kong.Context) bool { return commandOf(ctx) != "lab" && commandOf(ctx) != "demo" }
+// What a host says of itself is for its server or agent: to other commands the same flags name what to act on.
+func takesOption(ctx *kong.Context, flag *kong.Flag) bool {
+	switch commandOf(ctx) {
+	case "lab", "demo":
+		return false
+	case "server", "agent", "": // hopscope-agent has no commands.
+		return true
+	}
+	return !slices.Contains([]string{"site", "name", "worker"}, flag.Name)
+}
 
 // optionFile maps flags' names to their values, for every command that has them.
 type optionFile map[string]yaml.Node
@@ -67,7 +65,7 @@ func readOptionFile(r io.Reader) (kong.Resolver, error) {
 	return file, oneyaml.Unmarshal(text, &file)
 }
 
-// Validate refuses a misspelt option, which would otherwise do nothing.
+// Validate refuses a misspelt or nested option, which would otherwise do nothing.
 func (f optionFile) Validate(app *kong.Application) error {
 	known := map[string]bool{}
 	err := kong.Visit(app, func(node kong.Visitable, next kong.Next) error {
@@ -76,9 +74,12 @@ func (f optionFile) Validate(app *kong.Application) error {
 		}
 		return next(nil)
 	})
-	for name := range f {
+	for name, value := range f {
 		if !known[name] {
 			return fmt.Errorf("the config file sets %q, but no command has that option", name)
+		}
+		if value.Decode(new(string)) != nil && value.Decode(new([]string)) != nil {
+			return fmt.Errorf("line %d of the config file nests a list or a map under %q; write every option at the top level", value.Line, name)
 		}
 	}
 	return err
@@ -87,7 +88,7 @@ func (f optionFile) Validate(app *kong.Application) error {
 // Resolve gives a value as it was written. YAML would take the name 010 for the number 8.
 func (f optionFile) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	node := f[flag.Name]
-	if node.ShortTag() == "!!null" || os.Getenv(variableOf(flag)) != "" || !takesOptions(ctx) {
+	if node.ShortTag() == "!!null" || os.Getenv(variableOf(flag)) != "" || !takesOption(ctx, flag) {
 		return nil, nil
 	}
 	var text string

@@ -66,6 +66,8 @@ type Result struct {
 	Contradictions []string `json:"contradictions,omitempty"`
 	// Why, if it was asked for, has an entry for each fault.
 	Why []Why `json:"why,omitempty"`
+	// Storm is set for a class of storm that was run with agents.
+	Storm *score.Storm `json:"storm,omitempty"`
 	// Peers holds a summary for each of the job's.
 	Peers []score.Summary `json:"peers,omitempty"`
 	// Replay is a command that repeats the run.

@@ -13,8 +13,8 @@ import (
 	"hopscope/internal/lab/peers"
 )
 
-// Version 2 adds false all-clears and stuck verdicts, and version 3 second ids, strays, times and the causes of misses. Earlier results have none.
-const resultsVersion = 3
+// Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, and 4 storms. Earlier results have none.
+const resultsVersion = 4
 
 // Job names a whole bench, of which one machine may run only a share.
 type Job struct {

@@ -49,8 +49,10 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 	fleet := ceiling.NewFleet(net.Scenario, max(1, cfg.Cores))
 	judge, checker := score.NewJudge(net.Scenario), recount.New(fleet.Graph.Alias)
 	var history []verdict.Line
-	looks := new(diary)
+	looks, storm := new(diary), watchStorm(result.Class, net.Scenario)
 	switch {
+	case cfg.Loop && storm != nil:
+		history, err = cfg.closedLoop(ctx, net.Scenario, checker, looks, storm.hear)
 	case cfg.Loop:
 		history, err = cfg.closedLoop(ctx, net.Scenario, checker, looks)
 	case cfg.Analyze:
@@ -63,6 +65,11 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 	}
 	result.Report = judge.Score(history)
 	ceiling.Annotate(fleet, judge, &result.Report)
+	if cfg.Loop && storm != nil {
+		if result.Storm, err = storm.score(judge, &result.Report); err != nil {
+			return err
+		}
+	}
 	if cfg.Why {
 		result.Why = looks.explain(net.Scenario, judge, &result.Report)
 	}
@@ -78,7 +85,7 @@ func (cfg *Config) run(ctx context.Context, result *Result) error {
 // recounts reports whether a run's raw evidence fits in memory.
 func (cfg *Config) recounts() bool { return cfg.Size != "kestrel" }
 
-func (cfg *Config) closedLoop(ctx context.Context, sc *scenario.Scenario, checker *recount.Checker, looks *diary) ([]verdict.Line, error) {
+func (cfg *Config) closedLoop(ctx context.Context, sc *scenario.Scenario, checker *recount.Checker, looks *diary, hearers ...func(verdict.Answer)) ([]verdict.Line, error) {
 	study := solve.Study{Off: cfg.Without}
 	if cfg.Why {
 		study.Looked = looks.note
@@ -90,7 +97,12 @@ func (cfg *Config) closedLoop(ctx context.Context, sc *scenario.Scenario, checke
 	}}
 	if checker != nil && cfg.recounts() {
 		virtual.Tap = func(b *evidence.Batch) error { checker.Add(b); return nil }
-		virtual.Answered = checker.Watch
+		hearers = append(hearers, checker.Watch)
+	}
+	virtual.Answered = func(a verdict.Answer) {
+		for _, hear := range hearers {
+			hear(a)
+		}
 	}
 	result, err := virtual.Run(ctx)
 	if err != nil {

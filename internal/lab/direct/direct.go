@@ -2,14 +2,17 @@
 //
 // The packets, and the walk that they take, are those of router processes. All
 // agents share one emu.Network, so its limits, policers and NATs are fleet-wide.
-// Only the copies and sockets between processes are gone.
+// Only the copies and sockets between processes are gone. A fleet that is too
+// large for one machine is divided by a Mesh.
 package direct
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"hopscope/internal/agent/wire"
 	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/tunnel"
 	"hopscope/internal/model/clock"
@@ -18,9 +21,16 @@ import (
 // lateAfter is how long a probe may wait for a reflector before its sender could take that for loss.
 const lateAfter = 500 * time.Millisecond
 
-// Fleet attaches every agent of a network.
+// Clock tells the time.
+type Clock = func() clock.Time
+
+// Fleet attaches a range of a network's agents.
 type Fleet struct {
-	now   func() clock.Time
+	meshed
+	network *emu.Network
+	now     Clock
+	// conns begins with that of agent first.
+	first int
 	conns []*Conn
 	lanes []*lane
 	// alarms rises with each late packet, and tells all agents to set their probes aside.
@@ -34,26 +44,36 @@ type lane struct {
 	// stepped is the clock.Time at which one of them last took its packets.
 	stepped          atomic.Int64
 	packets, invalid uint64
+	// doubts counts the times that it found another lane stalled. It last looked at lookedAt, and Dropped has been dropped since.
+	doubts, dropped uint64
+	lookedAt        clock.Time
+	// errands has one for each process of a mesh.
+	errands []errand
+	granted []bool
 }
 
 // Attach connects a network's agents, in runs of perLane. Only one goroutine
 // at a time may use the connections of a run.
-func Attach(network *emu.Network, agents, perLane int, now func() clock.Time) *Fleet {
-	f := &Fleet{now: now}
-	for agent := range agents {
-		if agent%perLane == 0 {
+func Attach(network *emu.Network, agents, perLane int, now Clock) *Fleet {
+	return attach(network, 0, agents, perLane, now)
+}
+
+func attach(network *emu.Network, from, to, perLane int, now Clock) *Fleet {
+	f := &Fleet{network: network, now: now, first: from}
+	for agent := from; agent < to; agent++ {
+		if (agent-from)%perLane == 0 {
 			l := &lane{fleet: f}
 			l.walker = network.Share(nil, l)
-			l.walker.CachePaths(min(perLane, agents-agent))
+			l.walker.CachePaths(min(perLane, to-agent))
 			f.lanes = append(f.lanes, l)
 		}
-		f.conns = append(f.conns, &Conn{lane: f.lanes[len(f.lanes)-1]})
+		f.conns = append(f.conns, &Conn{lane: f.lanes[len(f.lanes)-1], agent: int32(agent)})
 	}
 	return f
 }
 
 // Conn returns the connection of an agent, numbered as in the scenario.
-func (f *Fleet) Conn(agent int) *Conn { return f.conns[agent] }
+func (f *Fleet) Conn(agent int) *Conn { return f.conns[agent-f.first] }
 
 // Late counts the late packets so far. It may be called at any time.
 func (f *Fleet) Late() uint64 { return f.late.Load() }
@@ -69,7 +89,7 @@ func (f *Fleet) Stats() tunnel.Stats {
 
 // Deliver keeps a packet until its time.
 func (l *lane) Deliver(agent int, at clock.Time, packet []byte) {
-	c := l.fleet.conns[agent]
+	c := l.fleet.Conn(agent)
 	if c.lane == l {
 		c.inbox.Put(at, packet)
 		return
@@ -86,19 +106,26 @@ func (*lane) Forward(int, emu.Flight, []byte) {}
 // Conn is one agent's wire.Conn.
 type Conn struct {
 	lane  *lane
+	agent int32
 	inbox emu.Inbox
-	// doubts counts the times that Dropped found some lane stalled.
-	doubts uint64
 
-	// mail is from other lanes.
-	hasMail atomic.Bool
-	mu      sync.Mutex
-	mail    emu.Inbox
+	// mail is from other lanes, and handovers from other processes.
+	hasMail   atomic.Bool
+	mu        sync.Mutex
+	mail      emu.Inbox
+	handovers []emu.Handover
 }
 
 // Send takes a damaged packet too, and loses it as a network would.
-func (c *Conn) Send(at clock.Time, packet []byte) bool {
-	if c.lane.packets++; !c.lane.walker.Enter(at, packet) {
+func (c *Conn) Send(at clock.Time, packet []byte) bool { return c.sendBy(0, at, packet) }
+
+// Egress returns the i'th of the site's egresses.
+func (c *Conn) Egress(i int) wire.Sender {
+	return wire.SendFunc(func(at clock.Time, packet []byte) bool { return c.sendBy(uint8(i+1), at, packet) })
+}
+
+func (c *Conn) sendBy(egress uint8, at clock.Time, packet []byte) bool {
+	if c.lane.packets++; !c.lane.walker.Enter(emu.Sender{Agent: c.agent, Egress: egress}, at, packet) {
 		c.lane.invalid++
 	}
 	return true
@@ -119,26 +146,60 @@ func (c *Conn) Receive(handle func(at clock.Time, packet []byte)) {
 
 // collect counts only mail as late. Agents of one lane stall together, and each notices that itself.
 func (c *Conn) collect(now clock.Time) {
+	l, overdue := c.lane, now.Add(-lateAfter)
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.hasMail.Store(false)
-	if late := c.mail.MoveTo(&c.inbox, now.Add(-lateAfter)); late > 0 {
-		c.lane.fleet.late.Add(uint64(late))
-		c.lane.fleet.alarms.Add(1)
+	late, handovers := c.mail.MoveTo(&c.inbox, overdue), c.handovers
+	c.handovers = nil
+	c.mu.Unlock()
+	for _, h := range handovers {
+		if !l.walker.TakeOver(h) {
+			l.invalid++
+		} else if h.At < overdue {
+			late++
+		}
+	}
+	if l.walker.Flush(); late > 0 {
+		l.fleet.late.Add(uint64(late))
+		l.fleet.alarms.Add(1)
 	}
 }
 
 // Dropped rises whenever this agent's probes may be waiting for a stalled reflector.
 func (c *Conn) Dropped() uint64 {
-	f := c.lane.fleet
-	since := int64(f.now().Add(-lateAfter))
-	for _, l := range f.lanes {
-		if stepped := l.stepped.Load(); l != c.lane && stepped != 0 && stepped < since {
-			c.doubts++
-			break
+	// One look serves a lane's whole step, since other cores keep writing what it reads.
+	const lookEvery = 5 * time.Millisecond
+	l, f := c.lane, c.lane.fleet
+	now := f.now()
+	if now.Sub(l.lookedAt) < lookEvery {
+		return l.dropped
+	}
+	oldest, alarms := f.oldestStep(l, now), f.alarms.Load()
+	for _, p := range f.peers {
+		if p != nil {
+			oldest, alarms = earlier(oldest, &p.stepped), alarms+p.alarms.Load()
 		}
 	}
-	return c.doubts + f.alarms.Load()
+	if now.Sub(oldest) > lateAfter-lookEvery {
+		l.doubts++
+	}
+	l.lookedAt, l.dropped = now, l.doubts+alarms
+	return l.dropped
+}
+
+// oldestStep returns when this process's slowest lane was last stepped. It passes over one lane, which may be nil.
+func (f *Fleet) oldestStep(but *lane, now clock.Time) clock.Time {
+	for _, l := range f.lanes {
+		if l != but {
+			now = earlier(now, &l.stepped)
+		}
+	}
+	return now
+}
+
+// earlier ignores a time that has never been set.
+func earlier(t clock.Time, other *atomic.Int64) clock.Time {
+	return min(t, cmp.Or(clock.Time(other.Load()), t))
 }
 
 // Close does nothing.

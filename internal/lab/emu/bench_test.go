@@ -44,7 +44,9 @@ func BenchmarkRoundTrip(b *testing.B) {
 	n := emu.New(sc, 0)
 	n.Warm()
 	w := n.Walker()
-	for name, send := range map[string]func(clock.Time, []byte, emu.Deliver) bool{"alone": w.Send, "convoy": w.Queue} {
+	for name, send := range map[string]func(clock.Time, []byte, emu.Deliver) bool{"alone": w.Send, "convoy": func(at clock.Time, p []byte, d emu.Deliver) bool {
+		return w.Queue(emu.Owner, at, p, d)
+	}} {
 		b.Run(name, func(b *testing.B) {
 			sent, replies := 0, 0
 			var probe []byte

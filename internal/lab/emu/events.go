@@ -91,7 +91,9 @@ func addedDelay(events []delayEvent, t time.Duration) (sum time.Duration) {
 type arcEvents struct {
 	losses  []lossEvent
 	delays  []delayEvent
-	policer *meter
+	policer *policer
+	// checksSource drops every packet with a borrowed address.
+	checksSource bool
 }
 
 type rehashEvent struct {
@@ -118,10 +120,7 @@ func (r *router) saltAt(t time.Duration) uint64 {
 // addEvents files each event with what it happens to. Lists are in order of
 // start, and where events cannot add up, the one that started last counts.
 func (n *Network) addEvents(sc *scenario.Scenario, ids map[string]int32) {
-	links := make(map[string]int32, len(sc.Links))
-	for i := range sc.Links {
-		links[sc.Links[i].ID] = int32(i)
-	}
+	links := sc.LinkIndex()
 	order := make([]int, len(sc.Events))
 	for i := range order {
 		order[i] = i

@@ -25,9 +25,9 @@ type turn struct {
 const settlers = 32
 
 // hold keeps a question for Settle.
-func (w *Walker) hold(q question) {
+func (w *Walker) hold(q question, at time.Duration) {
 	turns := &w.turns[q.trip.router%settlers]
-	*turns, w.held = append(*turns, turn{q.trip.at, q.trip.dice, w, len(w.held)}), append(w.held, q)
+	*turns, w.held = append(*turns, turn{at, q.trip.dice, w, len(w.held)}), append(w.held, q)
 }
 
 // Settle shares the tokens among the packets that the walkers hold, in order of

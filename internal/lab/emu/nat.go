@@ -72,6 +72,9 @@ func (n *nat) lookup(b binding) (netip.AddrPort, bool) {
 	return private.addrPort(), ok
 }
 
+// refuses reports whether a packet bears an address that the NAT could not take a reply back to. n may be nil.
+func (n *nat) refuses(t *trip) bool { return n != nil && t.borrowed && t.Flow.Src.Is4() }
+
 // translate rewrites a packet that leaves the site. n may be nil.
 func (n *nat) translate(t *trip) {
 	if n != nil && t.Flow.Src.Is4() {

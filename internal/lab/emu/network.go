@@ -68,9 +68,12 @@ type arc struct {
 }
 
 type agent struct {
-	gateway addrPair
-	nat     *nat
-	losses  []lossEvent
+	router, site int32
+	// egresses are arcs that leave router.
+	egresses []int32
+	gateway  addrPair
+	nat      *nat
+	losses   []lossEvent
 	// resetPorts are closed by the site's firewall.
 	resetPorts []uint16
 }
@@ -127,8 +130,9 @@ func (n *Network) addLinks(sc *scenario.Scenario, ids map[string]int32) {
 		out := arc{to: ids[l.B], loss: chanceOf(l.Loss), delay: scenario.Millis(l.DelayMs), jitter: scenario.Millis(l.JitterMs)}
 		back := out
 		back.to = ids[l.A]
-		if l.PolicePPS > 0 {
-			out.events, back.events = &arcEvents{policer: newMeter(l.PolicePPS)}, &arcEvents{policer: newMeter(l.PolicePPS)}
+		if l.PolicePPS > 0 || l.ChecksSource {
+			out.events = &arcEvents{policer: newPolicer(l.PolicePPS), checksSource: l.ChecksSource}
+			back.events = &arcEvents{policer: newPolicer(l.PolicePPS), checksSource: l.ChecksSource}
 		}
 		n.arcs = append(n.arcs, out, back)
 		n.inbound = append(n.inbound, pairOf(l.BAddr, l.BAddr6), pairOf(l.AAddr, l.AAddr6))
@@ -136,9 +140,12 @@ func (n *Network) addLinks(sc *scenario.Scenario, ids map[string]int32) {
 }
 
 func (n *Network) addSites(sc *scenario.Scenario, ids map[string]int32) {
-	for i := range sc.Sites {
+	for i, egresses := range egressArcs(sc) {
 		site := &sc.Sites[i]
-		a := agent{gateway: pairOf(site.Gateway, site.Gateway6), resetPorts: site.ResetPorts}
+		a := agent{
+			router: ids[site.Router], site: int32(i), egresses: egresses,
+			gateway: pairOf(site.Gateway, site.Gateway6), resetPorts: site.ResetPorts,
+		}
 		if site.NAT.IsValid() && len(site.Agents) > 0 {
 			a.nat = &nat{addr: site.NAT}
 			public := placeAt(ids[site.Router])

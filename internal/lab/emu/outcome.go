@@ -58,7 +58,7 @@ func (w *Walker) Probe(at clock.Time, flow evidence.Flow, ttl uint8) Outcome {
 
 // sendFor queues the packet just built, as part of a probe's round trip.
 func (w *Walker) sendFor(p *Probe, at time.Duration) {
-	if t := w.newTrip(w.built); t != nil && w.fromAgent(t, at) {
+	if t := w.newTrip(w.built); t != nil && w.fromAgent(t, Owner, at) {
 		t.probe = p
 		w.waiting = append(w.waiting, t)
 	}

@@ -158,7 +158,7 @@ func TestParallelRunsRepeat(t *testing.T) {
 			walkers = append(walkers, w)
 			group.Go(func() {
 				for i, f := first, flowTo("10.9.0.1", evidence.TCP); i < 4000; i += walkerCount {
-					w.Queue(second(float64(i)/4000), packet.AppendProbe(nil, &f, uint8(1+i%4), uint16(1+i)), deliver)
+					w.Queue(Owner, second(float64(i)/4000), packet.AppendProbe(nil, &f, uint8(1+i%4), uint16(1+i)), deliver)
 				}
 				w.Flush()
 			})

@@ -68,7 +68,7 @@ func TestCachedPathsGiveTheSamePacketsAtTheSameTimesInTheSameOrder(t *testing.T)
 			probe := packet.AppendProbe(nil, &flows[random.IntN(len(flows))], uint8(1+random.IntN(40)), uint16(1+i))
 			flush := random.IntN(20) == 0 || i == probes-1
 			for side, w := range []*emu.Walker{plain, cached} {
-				w.Queue(clock.Time(busyS*time.Second/probes)*clock.Time(i), probe, func(at clock.Time, p []byte) {
+				w.Queue(emu.Owner, clock.Time(busyS*time.Second/probes)*clock.Time(i), probe, func(at clock.Time, p []byte) {
 					got[side] = append(got[side], fmt.Sprint(at, string(p)))
 				})
 				if flush {

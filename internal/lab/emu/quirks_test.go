@@ -138,7 +138,7 @@ func TestLabelSwitchedRepliesRideToTheTunnelsEnd(t *testing.T) {
 		hosted[i] = true
 		h.walkers = append(h.walkers, n.Share(hosted, h))
 	}
-	h.walkers[0].Enter(start, packet.AppendProbe(nil, &f, 4, 9))
+	h.walkers[0].Enter(Owner, start, packet.AppendProbe(nil, &f, 4, 9))
 	for h.walkers[0].Flush(); len(h.todo) > 0; h.todo = h.todo[1:] {
 		h.todo[0]()
 	}
@@ -228,7 +228,7 @@ func TestListener(t *testing.T) {
 				if ms < 0 {
 					ms, seq, flags = -ms, seq-1<<20+1, packet.RST
 				}
-				w.Queue(start.Add(scenario.Millis(float64(ms))), packet.AppendSegment(nil, &f, 64, seq, 0, flags), deliver)
+				w.Queue(Owner, start.Add(scenario.Millis(float64(ms))), packet.AppendSegment(nil, &f, 64, seq, 0, flags), deliver)
 			}
 			w.Flush()
 			for tick, other := 1, flowTo("10.9.0.1", evidence.UDP); tick < 50; tick++ {

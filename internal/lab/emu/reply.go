@@ -22,8 +22,9 @@ type question struct {
 	// voice is set if a router answers, and host if a target has details.
 	voice *voice
 	host  *host
-	// meter is the host's or the policer's.
-	meter *meter
+	// meter is the host's.
+	meter   *meter
+	policer *policer
 	// askers is the host's, if its answer is an ICMP error.
 	askers *askers
 	// does is what the target does with the packet.
@@ -100,29 +101,14 @@ func (w *Walker) reachTarget(t *trip) {
 func (w *Walker) ask(q question) {
 	switch {
 	case q.voice != nil && q.voice.silentAt(q.trip.at):
+	case w.part != nil:
+		w.askOwners(q)
 	case w.holding && (q.voice != nil && q.voice.limited || q.meter != nil || q.askers != nil):
 		q.trip = w.copyOf(q.trip)
-		w.hold(q)
+		w.hold(q, q.trip.at)
 	case q.granted():
 		w.answer(q)
 	}
-}
-
-// police reports whether a packet passes a link's policer now.
-func (w *Walker) police(t *trip, policer *meter) bool {
-	switch {
-	case t.policed:
-		t.policed = false
-	case policer == nil || !t.isProbe():
-	case w.holding:
-		kept := w.copyOf(t)
-		kept.policed = true
-		w.hold(question{trip: kept, meter: policer})
-		return false
-	default:
-		return policer.grants(t.at)
-	}
-	return true
 }
 
 func (w *Walker) copyOf(t *trip) *trip {
@@ -136,6 +122,9 @@ func (w *Walker) copyOf(t *trip) *trip {
 // granted spends the tokens that the packet needs, if there are any.
 func (q *question) granted() bool {
 	t := q.trip
+	if q.policer != nil {
+		return q.policer.passes(t)
+	}
 	return q.meter.grants(t.at) && q.askers.grants(t.at, t.Flow.Src) && (q.voice == nil || q.voice.grants(t.at, t.Flow.Src))
 }
 

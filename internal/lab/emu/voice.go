@@ -61,12 +61,13 @@ func (v *voice) silentAt(t time.Duration) bool {
 
 // grants spends a token of the asker's own bucket, then one of the shared bucket.
 func (v *voice) grants(t time.Duration, asker netip.Addr) bool {
-	if !v.limited {
-		return true
-	}
-	if !v.askers.grants(t, asker) {
-		return false
-	}
+	return !v.limited || v.askers.grants(t, asker) && v.grantsShared(t)
+}
+
+// shares reports whether the router ever has a bucket for all askers together.
+func (v *voice) shares() bool { return v.limited && (len(v.limits) > 1 || v.limits[0].bucket != nil) }
+
+func (v *voice) grantsShared(t time.Duration) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.playStrangers(t)

@@ -33,6 +33,8 @@ type Flight struct {
 	Dice     uint64
 	// Arc is twice the link's index, plus 1 from b to a.
 	Arc int32
+	// Borrowed says that the packet bears another site's address than its sender's.
+	Borrowed bool
 }
 
 // Border takes the packets that leave a walker's share of the network. They
@@ -63,6 +65,8 @@ type Walker struct {
 	holding         bool
 	held, answering []question
 	turns           [settlers][]turn
+	// part is nil unless Confine was called.
+	part *part
 	handshakes
 	probeID uint16
 	one     [1]Probe
@@ -95,6 +99,8 @@ type trip struct {
 	riding bool
 	// policed is set for a probe that was held at its next link's policer, and has passed.
 	policed bool
+	// borrowed is as in Flight.
+	borrowed bool
 
 	// round counts the links that it has crossed in this convoy, or is none once its trip has ended.
 	round int32
@@ -144,40 +150,47 @@ func (t *trip) bytes() []byte {
 
 // Send is Network.Send without the cost of finding a walker.
 func (w *Walker) Send(at clock.Time, ipPacket []byte, deliver Deliver) bool {
-	ok := w.Queue(at, ipPacket, deliver)
+	ok := w.Queue(Owner, at, ipPacket, deliver)
 	w.Flush()
 	return ok
 }
 
 // Queue is Send for many packets in a row, and several times faster on a large
 // network. They may wait until Flush, and all go to the latest deliver.
-func (w *Walker) Queue(at clock.Time, ipPacket []byte, deliver Deliver) bool {
+func (w *Walker) Queue(by Sender, at clock.Time, ipPacket []byte, deliver Deliver) bool {
 	w.deliver = deliver
-	return w.Enter(at, ipPacket)
+	return w.Enter(by, at, ipPacket)
 }
 
-// Enter is Queue for a walker made by Share. The agent's router must be hosted.
-func (w *Walker) Enter(at clock.Time, ipPacket []byte) bool {
+// Enter is Queue for a walker made by Share. The sender's router must be hosted.
+func (w *Walker) Enter(by Sender, at clock.Time, ipPacket []byte) bool {
 	t := w.newTrip(ipPacket)
 	if t == nil {
 		return false
 	}
-	if !t.Verify() || !w.fromAgent(t, at.Sub(w.net.start)) {
+	if !t.Verify() || !w.fromAgent(t, by, at.Sub(w.net.start)) {
 		w.release(t)
 		return false
 	}
-	w.begin(t)
+	if w.handsOverBorrowed(t, by) {
+		w.release(t)
+	} else {
+		w.begin(t)
+	}
 	return true
 }
 
-// fromAgent puts a packet at the router of the agent that it is from, if there is one.
-func (w *Walker) fromAgent(t *trip, at time.Duration) bool {
-	from, ok := w.net.sources.get(t.Flow.Src)
-	if !ok || from.agent == none || w.hosted != nil && !w.hosted[from.router] {
+// fromAgent puts a packet at its sender's router, if this walker has that.
+func (w *Walker) fromAgent(t *trip, by Sender, at time.Duration) bool {
+	if !w.net.embark(t, by) || w.hosted != nil && !w.hosted[t.router] {
 		return false
 	}
-	t.at, t.launched, t.router, t.agent = at, at, from.router, from.agent
+	t.at, t.launched = at, at
 	identity := uint64(t.Seq)<<32 ^ uint64(t.IPID)<<24 ^ uint64(t.Checksum)<<8 ^ uint64(t.ttl)
+	if t.borrowed || by.Egress != 0 {
+		// Equal packets that leave at one moment by two ways must not share their luck.
+		identity = mix(identity, uint64(t.agent)<<8|uint64(by.Egress))
+	}
 	t.dice = dice(mix(mix(w.net.seed, t.hash.fiveTuple), mix(uint64(at), identity)))
 	return true
 }
@@ -198,6 +211,7 @@ func (w *Walker) Resume(f Flight, ipPacket []byte) bool {
 		return false
 	}
 	t.at, t.launched, t.dice, t.router, t.arc = f.At, f.Launched, dice(f.Dice), n.arcs[f.Arc].to, f.Arc
+	t.borrowed = f.Borrowed
 	// No error but one in a tunnel leaves a label-switched router with its whole TTL.
 	if t.Kind == packet.TimeExceeded && t.ttl == routerTTL && n.routers[n.arcs[f.Arc^1].to].labelSwitched {
 		t.board()
@@ -232,6 +246,9 @@ func (w *Walker) leave(t *trip) bool {
 		return false
 	}
 	if t.agent != none {
+		if n.agents[t.agent].nat.refuses(t) {
+			return false
+		}
 		n.agents[t.agent].nat.translate(t)
 	}
 	t.next, t.first = t.first, none
@@ -329,7 +346,7 @@ func (w *Walker) cross(t *trip) bool {
 	}
 	a := &w.net.arcs[t.next]
 	if a.events != nil {
-		if !w.police(t, a.events.policer) || t.dropped(a.events.losses) {
+		if t.borrowed && a.events.checksSource || !w.police(t, a.events.policer) || t.dropped(a.events.losses) {
 			return false
 		}
 		t.at += addedDelay(a.events.delays, t.at)
@@ -342,7 +359,7 @@ func (w *Walker) cross(t *trip) bool {
 		return false
 	}
 	if w.hosted != nil && !w.hosted[t.router] {
-		w.border.Forward(int(t.router), Flight{t.at, t.launched, uint64(t.dice), t.arc}, t.bytes())
+		w.border.Forward(int(t.router), Flight{t.at, t.launched, uint64(t.dice), t.arc, t.borrowed}, t.bytes())
 		return false
 	}
 	return true
@@ -351,6 +368,9 @@ func (w *Walker) cross(t *trip) bool {
 // arrive ends a trip at the address that it was sent to.
 func (w *Walker) arrive(t *trip) {
 	n := w.net
+	if w.handsOverArrived(t) {
+		return
+	}
 	if t.to.nat != none {
 		if !n.agents[t.to.nat].nat.restore(t) {
 			return

@@ -23,6 +23,10 @@ type Quirks struct {
 	NAT, Firewalls float64
 	// Of targets: those that answer only ping, port 443 or both, and those that say "prohibited" to all.
 	Picky, Prohibited float64
+	// Borrow is the share of sites without a NAT that may borrow addresses. It changes no route, loss or event.
+	Borrow float64
+	// Egresses is the share of sites with several uplinks that probe by each. It changes none either.
+	Egresses float64
 }
 
 var (
@@ -40,6 +44,7 @@ func (q *Quirks) shares() map[string]*float64 {
 		"egress": &q.Egress, "asker-limit": &q.AskerLimit, "symmetric": &q.Symmetric, "echo-by-address": &q.EchoByAddress,
 		"tunnels": &q.Tunnels, "unequal-costs": &q.UnequalCosts, "policers": &q.Policers, "nat": &q.NAT,
 		"firewalls": &q.Firewalls, "picky": &q.Picky, "prohibited": &q.Prohibited, "timestamps": &q.Timestamps,
+		"borrow": &q.Borrow, "egresses": &q.Egresses,
 	}
 }
 
@@ -139,6 +144,37 @@ func (b *builder) addQuirks(q Quirks) {
 	})
 	some(q.Prohibited, len(prefixes), func(i int, _ dice) { prefixes[i].Answers = scenario.Prohibited })
 	some(q.Timestamps, len(routers), func(i int, _ dice) { routers[i].Timestamps = true })
+
+	some(q.Borrow, len(sites), func(i int, _ dice) { sites[i].BorrowSources = !sites[i].NAT.IsValid() })
+	uplinks := b.uplinks()
+	some(checkingUplinks, len(uplinks), func(i int, _ dice) {
+		for _, l := range uplinks[i] {
+			l.ChecksSource = q.Borrow > 0
+		}
+	})
+	some(q.Egresses, len(sites), func(i int, _ dice) {
+		var ids []string
+		for _, l := range slices.Concat(uplinks...) {
+			if l.A == sites[i].Router || l.B == sites[i].Router {
+				ids = append(ids, l.ID)
+			}
+		}
+		if len(ids) > 1 {
+			sites[i].Egresses = ids
+		}
+	})
+}
+
+// checkingUplinks is the share of sites' uplinks that drop borrowed addresses.
+const checkingUplinks = 0.2
+
+// uplinks returns the bundles that leave the sites' routers.
+func (b *builder) uplinks() [][]*scenario.Link {
+	home := map[string]bool{}
+	for i := range b.net.Sites {
+		home[b.net.Sites[i].Router] = true
+	}
+	return b.bundles(func(i int) bool { return home[b.net.Links[i].A] || home[b.net.Links[i].B] })
 }
 
 // networks groups the routers by AS.
@@ -151,12 +187,17 @@ func (b *builder) networks() [][]*scenario.Router {
 	return networks
 }
 
-// borders groups the links between networks by their ends, so that a bundle stays one.
-func (b *builder) borders() (bundles [][]*scenario.Link) {
+// borders returns the bundles between networks.
+func (b *builder) borders() [][]*scenario.Link {
+	return b.bundles(func(i int) bool { return b.net.roles[i]&betweenNetworks != 0 })
+}
+
+// bundles groups some links by their ends.
+func (b *builder) bundles(wanted func(link int) bool) (bundles [][]*scenario.Link) {
 	index := map[[2]string]int{}
 	for i := range b.net.Links {
 		l := &b.net.Links[i]
-		if b.net.roles[i]&betweenNetworks == 0 {
+		if !wanted(i) {
 			continue
 		}
 		ends := [2]string{l.A, l.B}

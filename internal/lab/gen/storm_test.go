@@ -15,13 +15,16 @@ func TestAStormHurtsDozensOfLinksAtOnce(t *testing.T) {
 	if err := class.Stage(net, Options{WarmS: 80}); err != nil {
 		t.Fatal(err)
 	}
-	links := map[string]bool{}
-	for _, e := range net.Events {
+	links, together, unrelated := map[string]bool{}, net.Events[:len(net.Events)-1], net.Events[len(net.Events)-1]
+	for _, e := range together {
 		if links[e.Link] = true; max(e.AtS-net.Events[0].AtS, net.Events[0].AtS-e.AtS) > 2 {
 			t.Errorf("%+v starts apart from %+v", e, net.Events[0])
 		}
 	}
-	if len(links) != len(net.Events) || len(links) < 30 || len(links) > 60 || net.Validate() != nil {
+	if links[unrelated.Link] || unrelated.AtS < together[0].AtS+28 {
+		t.Errorf("%+v is part of the storm", unrelated)
+	}
+	if len(links) != len(together) || len(links) < 30 || len(links) > 60 || net.Validate() != nil {
 		t.Errorf("%d events on %d links: %v", len(net.Events), len(links), net.Validate())
 	}
 }

@@ -33,7 +33,9 @@ type Drone struct {
 	id    evidence.BatchID
 	hello evidence.Hello
 	// Flat spends the whole rate evenly, whatever the plan's rates and leases.
-	Flat   bool
+	Flat bool
+	// thin is the share of its steady probes that an overloaded cluster has no room for.
+	thin   float64
 	random *rand.Rand
 
 	assignment *plan.Assignment

@@ -89,8 +89,12 @@ func (l *Load) fly(ctx context.Context, who Identity, u *uplink.Uplink) error {
 			interval = next
 			ticker.Reset(interval)
 		}
-		if u.Stats().Full {
+		stats := u.Stats()
+		if stats.Full {
 			continue
+		}
+		if !d.Flat {
+			d.thin = stats.Thin
 		}
 		if err := l.step(d, u); err != nil {
 			return fmt.Errorf("agent %s: %w", who.Name, err)

@@ -22,11 +22,7 @@ var start = clock.FromSeconds(1.8e9)
 // fly runs a scenario's drones against an engine, and shows tap each batch as a node would read it.
 func fly(t *testing.T, sc *scenario.Scenario, tap func(second int, b *evidence.Batch)) (history verdict.History) {
 	e, oracle := engine.New(engine.Config{}), NewWorld(sc, start).Oracle()
-	var targets []plan.Target
-	for _, target := range sc.Targets() {
-		targets = append(targets, plan.Target(target))
-	}
-	e.SetTargets(targets)
+	e.SetTargets(sc.Targets())
 	var drones []*Drone
 	for i, who := range Roster(sc, 667, 0, 0) {
 		drones = append(drones, NewDrone(who.Name, uint64(i+1), who.Hello, start))

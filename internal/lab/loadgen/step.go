@@ -110,7 +110,7 @@ func (s *step) probeSteadily() {
 	if wanted == 0 {
 		return
 	}
-	seconds := min(s.seconds, min(s.credit, s.hello.Rate*s.seconds)/wanted)
+	seconds := (1 - s.thin) * min(s.seconds, min(s.credit, s.hello.Rate*s.seconds)/wanted)
 	for i := range s.flows {
 		if f := &s.flows[i]; f.traced {
 			if f.due += f.rate * seconds; f.due >= 1 {

@@ -14,7 +14,12 @@ const sweep = `read -r _; rm -rf -- "$0" || { sleep 1; rm -rf -- "$0"; }`
 // TempDir makes a temporary folder that goes when remove is called, or when this
 // process ends in any way. A shell holds a pipe from it, and sweeps up once that closes.
 func TempDir(pattern string) (dir string, remove func(), err error) {
-	if dir, err = os.MkdirTemp("", pattern); err != nil {
+	return TempDirIn("", pattern)
+}
+
+// TempDirIn is TempDir within a given folder.
+func TempDirIn(parent, pattern string) (dir string, remove func(), err error) {
+	if dir, err = os.MkdirTemp(parent, pattern); err != nil {
 		return "", nil, err
 	}
 	sweeper := exec.Command("/bin/sh", "-c", sweep, dir)

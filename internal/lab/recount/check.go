@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"hopscope/internal/model/clock"
@@ -71,15 +72,16 @@ func (c *Checker) Check(v *verdict.Verdict) []string {
 			found = append(found, fmt.Sprintf("no trace shows %v in either direction", link))
 			continue
 		}
+		picked := func(addr netip.Addr) bool { return c.parallelAfter(v, link, addr) }
 		fromRouter := c.crossing(v, link, func(near netip.Addr) bool { return c.alias(near) == c.alias(link.Near) })
-		if why := contradict(fromRouter, rate); why != "" {
+		if why := contradict(fromRouter, rate, picked); why != "" {
 			onAnyAddress = append(onAnyAddress, fmt.Sprintf("%v: %s", link, why))
 		}
 		counts := c.crossing(v, link, func(near netip.Addr) bool { return near == link.Near })
-		if len(counts) == 0 {
+		if len(counts) == 0 && !slices.ContainsFunc(v.Links, func(before verdict.Link) bool { return before.Far == link.Near }) {
 			counts = fromRouter
 		}
-		if why := contradict(counts, rate); why != "" {
+		if why := contradict(counts, rate, picked); why != "" && !c.mayBeMixedUp(v, link, rate) {
 			found = append(found, fmt.Sprintf("%v: %s", link, why))
 		}
 	}
@@ -89,6 +91,33 @@ func (c *Checker) Check(v *verdict.Verdict) []string {
 		return onAnyAddress
 	}
 	return found
+}
+
+// mayBeMixedUp reports whether a link's address may have other flows than the link has, because its router answers from the link out.
+// Then a listed link beside it suffers, and a second one does too, or it spares some of its flows, or traces come to the address from several routers.
+func (c *Checker) mayBeMixedUp(v *verdict.Verdict, link verdict.Link, rate float64) bool {
+	fromRouter := func(near netip.Addr) bool { return c.alias(near) == c.alias(link.Near) }
+	fromOthers := func(near netip.Addr) bool { return near.IsValid() && !fromRouter(near) }
+	suffering, shared := 0, false
+	for _, p := range v.Links {
+		if !fromRouter(p.Near) || c.alias(p.Far) != c.alias(link.Far) {
+			continue
+		}
+		if counts := c.crossing(v, p, fromRouter); len(counts) > 0 && contradict(counts, rate, func(netip.Addr) bool { return true }) == "" {
+			suffering, shared = suffering+1, shared || p.Far != link.Far && uneven(counts)
+		}
+		shared = shared || len(c.crossing(v, verdict.Link{Far: p.Far}, fromOthers)) > 0
+	}
+	return suffering > 1 || suffering == 1 && shared
+}
+
+// parallelAfter reports whether the verdict lists one of several parallel links, the one to addr, right after a link.
+// The hash that picks among those may also pick among hidden members of that link, so sharing addr is no coincidence.
+func (c *Checker) parallelAfter(v *verdict.Verdict, link verdict.Link, addr netip.Addr) bool {
+	twin := func(far netip.Addr) bool {
+		return far != addr && c.traced(verdict.Link{Near: link.Far, Far: far}, v.Watermark)
+	}
+	return slices.Contains(v.Links, verdict.Link{Near: link.Far, Far: addr}) && slices.ContainsFunc(c.seenAs[c.alias(addr)], twin)
 }
 
 // traced reports whether some flow's traces, taken together, had shown a link
@@ -168,7 +197,7 @@ func (f *flow) fastestBefore(at clock.Time) time.Duration {
 }
 
 // contradict says why a link cannot be harming its probes at the rate, or returns "".
-func contradict(counts []count, rate float64) string {
+func contradict(counts []count, rate float64, picked func(netip.Addr) bool) string {
 	var all count
 	byHop := map[netip.Addr][]count{}
 	for _, n := range counts {
@@ -180,7 +209,7 @@ func contradict(counts []count, rate float64) string {
 	if tooClean(all, rate) {
 		return fmt.Sprintf("only %.0f of %.0f probes across it suffered", all.bad, all.sent)
 	}
-	delete(byHop, netip.Addr{})
+	maps.DeleteFunc(byHop, func(addr netip.Addr, _ []count) bool { return !addr.IsValid() || picked(addr) })
 	for _, addr := range slices.SortedFunc(maps.Keys(byHop), netip.Addr.Compare) {
 		rest, suffering := all, 0.0
 		for _, n := range byHop[addr] {
@@ -196,6 +225,23 @@ func contradict(counts []count, rate float64) string {
 		}
 	}
 	return ""
+}
+
+// uneven reports whether the counts are a hundred times likelier if half of the flows are spared than if all suffer alike.
+func uneven(counts []count) bool {
+	var all count
+	for _, n := range counts {
+		all.sent, all.bad = all.sent+n.sent, all.bad+n.bad
+	}
+	mean := all.bad / all.sent
+	return mean > 0 && mean < 1 && slices.ContainsFunc([]float64{1.1, 1.4, 2, 4}, func(times float64) bool {
+		odds, hurt := 0.0, min(0.999, times*mean)
+		for _, n := range counts {
+			at := func(rate float64) float64 { return distuv.Binomial{N: n.sent, P: rate}.LogProb(n.bad) }
+			odds += floats.LogSumExp([]float64{at(hurt), at(mean / 10)}) - math.Ln2 - at(mean)
+		}
+		return odds > math.Log(100)
+	})
 }
 
 func tooClean(n count, rate float64) bool {

@@ -134,3 +134,78 @@ func TestAliasesClearAWholeClaimButNotPartOfOne(t *testing.T) {
 		t.Error("the segment lists a link that is clean by its own addresses")
 	}
 }
+
+func TestSharingTheNextHopIsExcusedOnlyForAListedParallelLink(t *testing.T) {
+	for _, test := range []struct {
+		beside byte
+		links  []verdict.Link
+		want   bool
+	}{
+		{12, []verdict.Link{link(5, 1), link(1, 2)}, false},
+		{12, []verdict.Link{link(5, 1)}, true},
+		{7, []verdict.Link{link(5, 1), link(1, 2)}, true},
+	} {
+		s := newStory()
+		hurt, well := []byte{5, 1, 2, 9}, []byte{5, 1, test.beside, 9}
+		for range 40 {
+			s.flow(300, hurt, hurt)
+			s.flow(0, well, well)
+		}
+		if got := s.contradicts(0.15, test.links...); got != test.want {
+			t.Errorf("with the well flows at %d, %v is contradicted: %v", test.beside, test.links, got)
+		}
+	}
+}
+
+func TestAWellParallelLinkIsExcusedOnlyWhereAddressesDoNotFollowLinks(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		s := newStory()
+		hurt, well, other := []byte{1, 2, 9}, []byte{1, 12, 9}, []byte{7, 12, 9}
+		s.flow(300, hurt, hurt)
+		if s.flow(0, well, well); shared {
+			s.flow(0, other, other)
+		}
+		if got := s.contradicts(0.3, link(1, 2), link(1, 12)); got == shared {
+			t.Errorf("where its address follows another router too: %v, it is contradicted: %v", shared, got)
+		}
+	}
+}
+
+// An address whose flows fare in two ways may have those of two links.
+func TestAWellParallelLinkIsExcusedBesideOneThatSparesFlows(t *testing.T) {
+	for lost, want := range map[int]bool{300: true, 0: false} {
+		s := newStory()
+		hurt, well := []byte{1, 2, 9}, []byte{1, 12, 9}
+		s.flow(300, hurt, hurt)
+		s.flow(lost, hurt, hurt)
+		s.flow(0, well, well)
+		if got := s.contradicts(0.15, link(1, 2), link(1, 12)); got != want {
+			t.Errorf("beside flows that lose 300 and %d, it is contradicted: %v", lost, got)
+		}
+	}
+}
+
+// One faulty link cannot hurt two addresses of a router that answers from the link in.
+func TestHarmAtTwoAddressesExcusesAThird(t *testing.T) {
+	for lost, want := range map[int]bool{0: true, 300: false} {
+		s := &story{Checker: New(func(a netip.Addr) netip.Addr { return addr(a.As4()[3] % 10) })}
+		for far, lost := range map[byte]int{2: 300, 12: lost, 22: 0} {
+			s.flow(lost, []byte{1, far, 9}, []byte{1, far, 9})
+		}
+		if got := s.contradicts(0.3, link(1, 2), link(1, 12), link(1, 22)); got != want {
+			t.Errorf("where the second address loses %d of 1,000, it is contradicted: %v", lost, got)
+		}
+	}
+}
+
+func TestAliasesDoNotClearTheRestOfASegmentForWantOfItsOwnProbes(t *testing.T) {
+	s := newStory()
+	s.flow(300, []byte{1, 2, 3, 9}, []byte{1, 2, 4, 9})
+	s.flow(0, []byte{7, 12, 3, 9}, []byte{7, 12, 3, 9})
+	if s.contradicts(0.3, link(1, 2), link(2, 3)) {
+		t.Error("no probe shows that 2 and 12 are one router")
+	}
+	if !s.contradicts(0.3, link(2, 3)) {
+		t.Error("the aliases clear all of the claim")
+	}
+}

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
+
+	"hopscope/internal/model/evidence"
 )
 
 // These bounds keep every time and path cost within 64 bits.
@@ -150,6 +153,18 @@ func (c *checker) site(s *Site) {
 	for _, addr := range s.Agents6 {
 		c.optional6("agents6", addr)
 		c.agent("agents6", addr)
+	}
+	if len(s.Egresses) > evidence.MaxEgresses {
+		c.fail("egresses", "has more than %d links", evidence.MaxEgresses)
+	}
+	for i, id := range s.Egresses {
+		if l := c.links[id]; l == nil || l.A != s.Router && l.B != s.Router {
+			c.fail("egresses", "has %q, which is no link of router %q", id, s.Router)
+		} else if slices.Contains(s.Egresses[:i], id) {
+			c.fail("egresses", "has %q twice", id)
+		} else if err := evidence.ValidateVantage(fmt.Sprintf("%s-%d", s.ID, len(s.Agents)), id); err != nil {
+			c.fail("egresses", "has %q: %v", id, err)
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"iter"
 	"net/netip"
+
+	"hopscope/internal/model/plan"
 )
 
 // Agent is one of a site's agents.
@@ -34,11 +36,7 @@ func (s *Site) AgentAddrs(i int) []netip.Addr {
 }
 
 // Target is what the product may know of a prefix.
-type Target struct {
-	Prefix netip.Prefix
-	Addr   netip.Addr
-	Weight float64
-}
+type Target = plan.Target
 
 // Targets lists every prefix's target, in file order.
 func (s *Scenario) Targets() []Target {
@@ -116,6 +114,15 @@ func (s *Scenario) RouterIndex() map[string]int32 {
 	index := make(map[string]int32, len(s.Routers))
 	for i := range s.Routers {
 		index[s.Routers[i].ID] = int32(i)
+	}
+	return index
+}
+
+// LinkIndex maps each link's id to its place in Links.
+func (s *Scenario) LinkIndex() map[string]int32 {
+	index := make(map[string]int32, len(s.Links))
+	for i := range s.Links {
+		index[s.Links[i].ID] = int32(i)
 	}
 	return index
 }

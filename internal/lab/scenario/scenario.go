@@ -111,6 +111,8 @@ type Link struct {
 	BAddr6 netip.Addr `json:"b_addr6,omitzero"`
 	// PolicePPS limits the probes a second in each direction. Replies pass freely.
 	PolicePPS float64 `json:"police_pps,omitempty"`
+	// ChecksSource drops every packet that bears another site's address than its sender's.
+	ChecksSource bool `json:"checks_source,omitempty"`
 }
 
 // Site is a group of agents behind one router.
@@ -130,6 +132,10 @@ type Site struct {
 	ResetPorts []uint16 `json:"reset_ports,omitempty"`
 	// AlsoProbe is its agents' --also-probe.
 	AlsoProbe []evidence.Kind `json:"also_probe,omitempty"`
+	// BorrowSources gives its agents --borrow-sources, for every agent's address.
+	BorrowSources bool `json:"borrow_sources,omitempty"`
+	// Egresses are links of its router. Its agents get an --egress for each, named by the link's id.
+	Egresses []string `json:"egresses,omitempty"`
 }
 
 // Prefix is a destination network with one host that may answer.

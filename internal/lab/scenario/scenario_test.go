@@ -145,7 +145,7 @@ func TestUnknownFieldsWarn(t *testing.T) {
 func TestWhatTheProductKnows(t *testing.T) {
 	s := mustParse(t, small)
 	got := fmt.Sprint(s.Agents(), s.Targets(), s.Networks())
-	want := "[{ams-1 ams [198.18.0.1]}] [{10.1.2.0/24 10.1.2.1 1}] [{100.64.0.0/32 64500} {100.64.0.1/32 64501} " +
+	want := "[{ams-1 ams [198.18.0.1]}] [{10.1.2.0/24 10.1.2.1 1 }] [{100.64.0.0/32 64500} {100.64.0.1/32 64501} " +
 		"{198.18.0.254/32 64500} {198.18.0.1/32 64500} {10.1.2.0/24 64501}]"
 	if got != want {
 		t.Errorf("got %s\nwant %s", got, want)

@@ -65,10 +65,12 @@ func (j *Judge) weighPaths(pl *place, e *scenario.Event, atS float64) (Outcome, 
 	}
 	sources, targets := j.hosts.sources(pl.Sites), j.hosts.targets(pl.Prefixes)
 	hurtSites, hurtTargets, onWayOut := map[int]bool{}, map[int]bool{}, false
-	// Long lists get fewer flows for each pair, and more pairs make up for it.
-	tries := max(1, min(flowsPerPair, 100_000/max(1, len(sources)*len(targets))))
+	tries, since := triesFor(len(sources)*len(targets)), j.routedSince(atS)
 	for s, site := range sources {
 		for t, target := range targets {
+			if hurtSites[s] && hurtTargets[t] || !j.mayCross(pair{site, target, since}, tries, faulty, atS) {
+				continue
+			}
 			for try := 0; try < tries && (!hurtSites[s] || !hurtTargets[t]); try++ {
 				flow := j.view.Walk(site.Agents[try%len(site.Agents)], target, try, atS)
 				if crosses(flow.Forward) || crosses(flow.Return) {

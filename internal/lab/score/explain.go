@@ -74,7 +74,13 @@ func (j *Judge) whyMissed(e *scenario.Event, history []verdict.Line) string {
 	for _, l := range j.view.Affected(e) {
 		probes, replies = probes+view.Use(l).Probes, replies+view.Use(l).Replies
 	}
-	var said []string
+	// Only the last word of the first few verdicts is shown, and to describe one is costly.
+	const shown = 4
+	type word struct {
+		verdict.Verdict
+		atS float64
+	}
+	var words []word
 	index, earlier := map[string]int{}, map[string]bool{}
 	for _, line := range history {
 		for _, v := range line.Verdicts {
@@ -83,13 +89,17 @@ func (j *Judge) whyMissed(e *scenario.Event, history []verdict.Line) string {
 				continue
 			}
 			if _, seen := index[v.ID]; !seen {
-				index[v.ID], said = len(said), append(said, "")
+				index[v.ID], words = len(words), append(words, word{})
 			}
-			said[index[v.ID]] = j.summarise(&v, line.AtS)
+			words[index[v.ID]] = word{v, line.AtS}
 		}
 	}
+	var said []string
+	for _, w := range words[:min(len(words), shown)] {
+		said = append(said, j.summarise(&w.Verdict, w.atS))
+	}
 	return fmt.Sprintf("it carries %.2f%% of even probes and %.2f%% of replies; %s", 100*probes, 100*replies,
-		cmp.Or(strings.Join(said[:min(len(said), 4)], "; "), "no verdict appeared"))
+		cmp.Or(strings.Join(said, "; "), "no verdict appeared"))
 }
 
 func (j *Judge) summarise(v *verdict.Verdict, atS float64) string {

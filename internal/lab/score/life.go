@@ -49,9 +49,11 @@ func (t *tracker) judgeEnd(last, next *version, faults []Fault) {
 	case v == nil:
 	case v.State == verdict.Cleared:
 		how = "cleared"
-	case v.ReasonCode == verdict.ClosedByHand, t.heir(v, atS) != nil,
+	case v.ReasonCode == verdict.ClosedByHand, t.heir(v, atS).standsFor(last),
 		v.ReasonCode == verdict.Expired && last.Unconfirmed:
 		return
+	case t.heir(v, atS) != nil:
+		how = "merged into " + v.MergedInto + ", which is about another fault,"
 	default:
 		how = "closed as " + string(v.ReasonCode)
 	}

@@ -101,12 +101,13 @@ type Judge struct {
 	view    *survey.Map
 	surveys map[float64]*survey.Survey
 	hosts   *hosts
+	crossed crossedLinks
 }
 
 // NewJudge prepares to score a scenario.
 func NewJudge(sc *scenario.Scenario) *Judge {
 	view := survey.NewMap(sc)
-	return &Judge{view: view, surveys: map[float64]*survey.Survey{}, hosts: newHosts(view.Graph)}
+	return &Judge{view: view, surveys: map[float64]*survey.Survey{}, hosts: newHosts(view.Graph), crossed: crossedLinks{}}
 }
 
 // Restage moves the judge to a scenario that differs from its first only in duration, and in events that change no route.

@@ -180,11 +180,16 @@ func (t *tracker) heir(v *verdict.Verdict, atS float64) *version {
 	return nil
 }
 
+// standsFor reports whether a version, which may be nil, can go on for one that was merged into it: it is not placed at other faults only.
+func (v *version) standsFor(merged *version) bool {
+	return v != nil && (v.tie <= byTime || slices.ContainsFunc(merged.about, func(ep *episode) bool { return slices.Contains(v.about, ep) }))
+}
+
 // passOnMerged gives each verdict that has taken another in the tie of that one, if that is the stronger.
 func (t *tracker) passOnMerged(line *verdict.Line) {
 	for i := range line.Verdicts {
 		if heir := t.heir(&line.Verdicts[i], line.AtS); heir != nil {
-			if merged := t.byID[line.Verdicts[i].ID].at(line.AtS); merged.tie > heir.tie {
+			if merged := t.byID[line.Verdicts[i].ID].at(line.AtS); merged.tie > heir.tie && heir.standsFor(merged) {
 				heir.about, heir.tie = merged.about, merged.tie
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hopscope/internal/agent/wire"
 	"hopscope/internal/lab/emu"
 	"hopscope/internal/model/clock"
 )
@@ -37,7 +38,14 @@ type conn struct {
 
 // Send refuses probes while the routers are behind, so that a slow machine measures
 // less instead of wrongly. Answers always go, or the far agent would see loss.
-func (c *conn) Send(at clock.Time, packet []byte) bool {
+func (c *conn) Send(at clock.Time, packet []byte) bool { return c.sendBy(0, at, packet) }
+
+// Egress returns the i'th of the site's egresses.
+func (c *conn) Egress(i int) wire.Sender {
+	return wire.SendFunc(func(at clock.Time, packet []byte) bool { return c.sendBy(uint8(i+1), at, packet) })
+}
+
+func (c *conn) sendBy(egress uint8, at clock.Time, packet []byte) bool {
 	if len(packet) > maxPacket || c.closed.Load() {
 		return false
 	}
@@ -45,7 +53,7 @@ func (c *conn) Send(at clock.Time, packet []byte) bool {
 		c.lane.port.heldBack.Add(1)
 		return false
 	}
-	c.unsent = appendFrame(c.unsent, &frame{Flight: emu.Flight{At: at.Sub(c.lane.start)}, agent: c.agent, packet: packet})
+	c.unsent = appendFrame(c.unsent, &frame{Flight: emu.Flight{At: at.Sub(c.lane.start)}, agent: c.agent, egress: egress, packet: packet})
 	return true
 }
 

@@ -80,20 +80,32 @@ func parseHeader(b []byte) (h header, ok bool) {
 type frame struct {
 	emu.Flight
 	// agent is the sender or receiver, or between for a packet between routers.
-	agent  int32
+	agent int32
+	// egress is as in emu.Sender.
+	egress uint8
 	packet []byte
 }
 
 const between = -1
+
+// An agent's number shares its word with an egress, and an arc's with Borrowed.
+const (
+	agentBits   = 24
+	borrowedBit = 1 << 30
+)
 
 // appendFrame writes the packet's length, its time, and an agent's number or
 // the complement of an arc's. The rest of the flight follows an arc.
 func appendFrame(b []byte, f *frame) []byte {
 	b = le.AppendUint64(le.AppendUint16(b, uint16(len(f.packet))), uint64(f.At))
 	if f.agent != between {
-		b = le.AppendUint32(b, uint32(f.agent))
+		b = le.AppendUint32(b, uint32(f.egress)<<agentBits|uint32(f.agent))
 	} else {
-		b = le.AppendUint32(b, uint32(^f.Arc))
+		arc := f.Arc
+		if f.Borrowed {
+			arc |= borrowedBit
+		}
+		b = le.AppendUint32(b, uint32(^arc))
 		b = le.AppendUint64(le.AppendUint64(b, uint64(f.Launched)), f.Dice)
 	}
 	return append(b, f.packet...)
@@ -130,8 +142,10 @@ func frames(body []byte) iter.Seq[frame] {
 				if len(body) < flightLen {
 					return
 				}
-				f.Arc, f.agent = ^f.agent, between
+				f.Arc, f.Borrowed, f.agent = ^f.agent&^borrowedBit, ^f.agent&borrowedBit != 0, between
 				f.Launched, f.Dice, body = time.Duration(le.Uint64(body)), le.Uint64(body[8:]), body[flightLen:]
+			} else {
+				f.agent, f.egress = f.agent&(1<<agentBits-1), uint8(f.agent>>agentBits)
 			}
 			if len(body) < size {
 				return

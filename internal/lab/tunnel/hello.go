@@ -16,7 +16,7 @@ const (
 	firstRepeat, lastRepeat = 20 * time.Millisecond, time.Second
 )
 
-// hello introduces a hub and its agents, or a neighbouring router process.
+// hello claims agents for a hub. With no hub, it only asks whether the fingerprint is right.
 type hello struct {
 	// fingerprint is that of the process that the sender takes the receiver for.
 	fingerprint uint64

@@ -84,15 +84,19 @@ func (h *Hub) addLane(dialing, running context.Context, c HubConfig, layout *lay
 		l.conns[agent] = &conn{lane: l, router: l.port.connect(c.Routers[process], 0), agent: int32(agent)}
 		h.conns[agent] = l.conns[agent]
 	}
-	hellos, self := map[string]*peer{}, rand.Uint64()|1
+	checks, hellos, self := map[string]*peer{}, map[string]*peer{}, rand.Uint64()|1
 	for process, list := range byProcess {
+		checks[hello{fingerprint: layout.fingerprintOf(process)}.String()] = l.conns[list[0]].router
 		for some := range slices.Chunk(list, agentsPerHello) {
 			hellos[hello{layout.fingerprintOf(process), self, some}.String()] = l.conns[some[0]].router
 		}
 	}
 	h.group.Go(func() { l.port.read(l) })
-	if err := l.port.introduce(dialing, hellos); err != nil {
-		return err
+	// A claim takes agents from the hub that has them, so none is made until every process has been checked.
+	for _, round := range []map[string]*peer{checks, hellos} {
+		if err := l.port.introduce(dialing, round); err != nil {
+			return err
+		}
 	}
 	for _, router := range l.port.allPeers(nil) {
 		router.confirmed.Store(int64(clock.Now()))

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"encoding/json"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -40,10 +41,17 @@ func newLayout(sc *scenario.Scenario, processes int) (*layout, error) {
 		process := l.routers[ids[sc.Sites[i].Router]]
 		l.agents = append(l.agents, slices.Repeat([]int{process}, len(sc.Sites[i].Agents))...)
 	}
+	var err error
+	l.fingerprint, err = Fingerprint(sc, processes)
+	return l, err
+}
+
+// Fingerprint tells apart scenarios, and numbers of processes that share one.
+func Fingerprint(sc *scenario.Scenario, processes int) (uint64, error) {
 	hash := fnv.New64a()
-	_, _ = fmt.Fprintln(hash, sc.Seed, sc.Routers, sc.Links, sc.Sites, len(sc.Prefixes), sc.Events, processes)
-	l.fingerprint = hash.Sum64()
-	return l, nil
+	// The file's own form leaves out the fields that a scenario does not use, so a release that adds one keeps its fingerprints.
+	err := json.NewEncoder(hash).Encode([]any{sc.Seed, sc.Routers, sc.Links, sc.Sites, len(sc.Prefixes), append([]scenario.Event{}, sc.Events...), processes})
+	return hash.Sum64(), err
 }
 
 // fingerprintOf lets each process check that it is the one that a sender took it for.

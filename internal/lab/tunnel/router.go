@@ -156,11 +156,11 @@ func (r *Router) leftOver() (job *datagram) {
 	return job
 }
 
-// greet answers a neighbour, or registers a hub's agents. The latest hub to claim an agent has it.
+// greet checks a sender's fingerprint, or registers a hub's agents. The latest hub to claim an agent has it.
 func (r *Router) greet(text []byte, from netip.AddrPort) {
 	h, ok := parseHello(text, len(r.homes))
 	switch {
-	case !ok || h.fingerprint != r.layout.fingerprintOf(r.config.Index):
+	case !ok || h.hub == 0 && h.fingerprint != r.layout.fingerprintOf(r.config.Index):
 		r.port.say(kindRefusal, text, from)
 	case h.hub == 0:
 		r.port.say(kindWelcome, text, from)

@@ -46,7 +46,7 @@ func (w *worker) enter(f *frame) bool {
 	if f.agent == between {
 		return w.walker.Resume(f.Flight, f.packet)
 	}
-	return w.walker.Enter(clock.Time(f.At), f.packet)
+	return w.walker.Enter(emu.Sender{Agent: f.agent, Egress: f.egress}, clock.Time(f.At), f.packet)
 }
 
 // Deliver drops a packet for an agent that is switched off, as a network would.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -25,7 +26,12 @@ type Membership struct {
 	Changed bool `json:"changed,omitempty"`
 	// Refounded is set if empty voters founded it on an accepted loss, without hearing from the rest.
 	Refounded bool `json:"refounded,omitempty"`
+	// Former has the last nodes that were removed or lost their votes, with the version that did so.
+	Former map[string]uint64 `json:"former,omitempty"`
 }
+
+// formerVersions bounds Former, since every hello carries it.
+const formerVersions = 256
 
 // IsVoter reports whether addr votes.
 func (m Membership) IsVoter(addr string) bool { return slices.Contains(m.Voters, addr) }
@@ -64,7 +70,20 @@ func (m Membership) with(addr string, role Role) Membership {
 		}
 		return list
 	}
-	return Membership{m.Cluster, m.Version + 1, edit(m.Voters, role == Voter), edit(m.Workers, role == Worker), true, m.Refounded}
+	former := map[string]uint64{}
+	maps.Copy(former, m.Former)
+	if role == Voter {
+		delete(former, addr)
+	} else if m.IsVoter(addr) || role == Outside { // A new voter is a worker at first, and may get no further.
+		former[addr] = m.Version + 1
+	}
+	maps.DeleteFunc(former, func(_ string, version uint64) bool { return version+formerVersions < m.Version })
+	return Membership{m.Cluster, m.Version + 1, edit(m.Voters, role == Voter), edit(m.Workers, role == Worker), true, m.Refounded, former}
+}
+
+// settledSince reports whether addr is a voter, or has been removed after that version.
+func (m Membership) settledSince(addr string, version uint64) bool {
+	return m.IsVoter(addr) || m.Former[addr] > version
 }
 
 func (m Membership) quorum() int { return len(m.Voters)/2 + 1 }

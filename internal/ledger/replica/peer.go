@@ -92,6 +92,8 @@ type peer struct {
 	hasOffset bool
 	link
 
+	secededUntil int // the tick until which it counts as serving another cluster
+
 	// At a leader: the entry whose commit admits the peer.
 	barrier   store.Position
 	announced bool
@@ -164,6 +166,9 @@ func (c *Core) meet(env Envelope) *peer {
 		c.log.Warn("ignoring a node that belongs to another cluster, or was given other --peers", "peer", p.addr)
 	}
 	if p.foreign = foreign; foreign || p.forked {
+		if env.Hello != nil {
+			c.noteSecession(p, env.Hello)
+		}
 		if p.hello = nil; env.Hello != nil && env.Hello.Ask {
 			c.sendHello(p, c.hello()) // so that it can tell its operator too
 		}

@@ -45,7 +45,8 @@ func (c *Core) tickReads() {
 func (c *Core) sendRead() {
 	r := &c.reads
 	// Raft lets a lone voter answer before it has found its commit index again.
-	if c.leader == 0 || c.isLeader() && !c.leadsCommitted() {
+	// And a cluster that has yet to log its members still needs every voter, so it must not seem to serve.
+	if c.leader == 0 || c.isLeader() && !c.leadsCommitted() || c.known.Version == 0 {
 		r.retryAt = c.ticks
 		return
 	}

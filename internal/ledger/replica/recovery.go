@@ -66,7 +66,7 @@ func (c *Core) Authors() (authors []string) {
 func (c *Core) Trust(by string, trusted bool) {
 	for _, o := range c.orders() {
 		if o.By == by {
-			if trusted && !c.forced() {
+			if trusted && !c.forced() && c.Seceded() == nil {
 				c.log.Warn("forced to recover, at the risk of losing acknowledged entries", "by", by)
 			}
 			o.trusted = trusted
@@ -93,7 +93,7 @@ func (c *Core) orders() (live []*heldOrder) {
 
 // forced reports that this node agrees to a loss at present.
 func (c *Core) forced() bool {
-	return c.recovery.alone || slices.ContainsFunc(c.orders(), func(o *heldOrder) bool { return o.trusted })
+	return c.recovery.alone || slices.ContainsFunc(c.orders(), func(o *heldOrder) bool { return o.trusted }) && c.Seceded() == nil
 }
 
 // ownOrder is what this node's hellos carry.

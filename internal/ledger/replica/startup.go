@@ -36,12 +36,20 @@ func beganAlone(owner store.Owner) bool {
 
 // nextOwner is what the directory records of this start.
 func nextOwner(cfg Config, members, latest Membership) store.Owner {
-	last := cfg.Store.Owner()
-	growing := last.Addr != "" && !cfg.ForceAlone && slices.ContainsFunc(cfg.Peers, func(peer string) bool {
-		return !members.IsVoter(peer) && (last.Growing || !slices.Contains(last.Peers, peer))
-	})
-	owner := store.Owner{Addr: cfg.Addr, Peers: cfg.Peers, Growing: growing, Unforced: !cfg.ForceAlone}
-	owner.Cluster = cmp.Or(members.Cluster, cfg.Store.Owner().Cluster)
+	last, newcomers := cfg.Store.Owner(), map[string]uint64{}
+	for _, peer := range cfg.Peers {
+		since, awaited := last.Newcomers[peer]
+		if !slices.Contains(last.Peers, peer) || last.Growing && last.Newcomers == nil {
+			since, awaited = last.Version, last.Addr != ""
+		}
+		if awaited && !cfg.ForceAlone && !members.settledSince(peer, since) {
+			newcomers[peer] = since
+		}
+	}
+	owner := store.Owner{
+		Addr: cfg.Addr, Peers: cfg.Peers, Growing: len(newcomers) > 0, Newcomers: newcomers, Version: members.Version,
+		Cluster: cmp.Or(members.Cluster, last.Cluster), Unforced: !cfg.ForceAlone,
+	}
 	if members.Version > 0 && members.Cluster != latest.Cluster {
 		owner.Left = latest.Cluster
 	}
@@ -50,11 +58,14 @@ func nextOwner(cfg Config, members, latest Membership) store.Owner {
 
 // newcomers are the voters that the cluster is about to add, going by --peers. For all that this disk
 // can tell it added them long ago, and has been rolled back, so it must hear from them before it serves.
-func (c *Core) newcomers() []string {
-	if !c.owner.Growing {
-		return nil
+// One that the log has added or removed since it was listed is accounted for.
+func (c *Core) newcomers() (addrs []string) {
+	for _, peer := range c.owner.Peers {
+		if since, awaited := c.owner.Newcomers[peer]; awaited && !c.known.settledSince(peer, since) {
+			addrs = append(addrs, peer)
+		}
 	}
-	return c.owner.Peers
+	return addrs
 }
 
 // LoneFounder returns the only voter if it runs without peers. Were it to gain any

@@ -37,6 +37,8 @@ type Member struct {
 	Last        uint64 `json:"last_index"`
 	Checkpoint  uint64 `json:"checkpoint_index"`
 	ShortOfDisk bool   `json:"short_of_disk"`
+	// Leaving is set from the start of a drain until the node restarts.
+	Leaving bool `json:"-"`
 	// ClockOffset is its wall clock minus this process's clock.Now, if ClockKnown.
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 	ClockKnown  bool          `json:"clock_known"`
@@ -101,7 +103,7 @@ func (c *Core) member(addr string) Member {
 		m.Reachable, m.ClockOffset, m.ClockKnown = c.recent(p), p.offset, p.hasOffset && c.recent(p)
 	}
 	if h != nil {
-		m.Joining, m.Last, m.Checkpoint, m.ShortOfDisk = h.Rejoining, h.Last.Index, h.Checkpoint, h.Short
+		m.Joining, m.Last, m.Checkpoint, m.ShortOfDisk, m.Leaving = h.Rejoining, h.Last.Index, h.Checkpoint, h.Short, h.Leaving
 	}
 	return m
 }

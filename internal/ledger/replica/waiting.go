@@ -39,6 +39,8 @@ func (c *Core) waiting() string {
 		return "this worker was removed from the cluster; stop it, or restart it to join again"
 	case len(forked) > 0:
 		return list(forked) + ": holding another history than this node; `hopscope cluster list` there says what to do"
+	case c.Seceded() != nil:
+		return list(c.Seceded()) + ": in another cluster than this node, and serving; if that followed --force-alone, wipe this node and add it there"
 	case len(foreign) > 0:
 		return list(foreign) + ": in another cluster than this node, or given other --peers"
 	case c.rejoin.admitted && missing != "":

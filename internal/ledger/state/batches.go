@@ -16,12 +16,17 @@ type agentRecord struct {
 	Newest clock.Time
 	Totals Totals
 	Offset time.Duration
+	// Version is that of its program. A Retired agent is not listed.
+	Version string
+	Retired bool
 	// Incarnations are kept for ever: a spool may come back after any time. Runs counts their spans.
 	Incarnations map[uint64]*incarnation
 	Runs         int
 	Digests      digests
 	// SaysCurrent means that it marks the batches of its running incarnation.
 	SaysCurrent bool
+	// SaysBacklog means that it marks its backlog: it has done so, or it states a version, which promises that.
+	SaysBacklog bool
 	// Impaired is why its last batch, which came at ImpairedAt, said that it cannot measure.
 	Impaired   evidence.Impairment
 	ImpairedAt clock.Time
@@ -47,15 +52,26 @@ func (s *State) applyBatch(body []byte) Outcome {
 	agent, inc := s.add(&r, digest, encoded)
 	s.charge(agent, &r)
 	agent.noteImpairment(&r)
+	agent.noteRunning(&r)
 
 	// The spool of an earlier start was measured on a clock that may since have been set.
 	agent.SaysCurrent = agent.SaysCurrent || r.Current
+	agent.SaysBacklog = agent.SaysBacklog || !s.earlier() && (r.Backlog || agent.Version != "")
 	if r.Sent != 0 && !r.Backlog && (r.Current || !agent.SaysCurrent || r.NotBefore != 0) {
-		inc.Offset.observe(&r, s.earlier())
-		agent.Offset = inc.Offset.Applied
+		last, stood := inc.Counted[len(inc.Counted)-1].Last, inc.Offset.StoodAt
+		inc.Offset.observe(&r, last, s.Version)
+		if !agent.SaysBacklog && !s.earlier() {
+			inc.Offset.distrust(&r, r.ID.Seq == last, inc.Offset.StoodAt > stood)
+		}
+		if inc.Offset.Known || s.earlier() {
+			agent.Offset = inc.Offset.Applied
+		}
 	}
 	offset, dated := inc.Offset.date(&r)
 	out := Outcome{Took: true, Undated: !dated, Work: Work{Batch: encoded, Offset: offset, From: r.ID, Site: r.Site}}
+	if !dated && !s.earlier() {
+		out.Work.Presumed = inc.Offset.presume(&r, agent.Offset)
+	}
 	if inc.Unmapped {
 		out.Restate, inc.Unmapped = s.Upgraded, !r.Introduces
 	}
@@ -171,15 +187,25 @@ func (s *State) Repeat(r Receipt, encoded []byte) (bool, error) {
 		"the agent was cloned or restored, or has sent over %d batches since", r.ID.Seq, r.ID.Agent, digestWindow)
 }
 
-// AgentCount is how many agents have ever reported.
-func (s *State) AgentCount() int { return len(s.Agents) }
+// AgentCount is how many agents and egresses are listed.
+func (s *State) AgentCount() (n int) {
+	for _, a := range s.Agents {
+		if !a.Retired {
+			n++
+		}
+	}
+	return n
+}
 
-// AgentList describes every agent that has ever reported, by name.
+// AgentList describes every agent that has reported and is not retired, by name.
 func (s *State) AgentList() []api.Agent {
 	list := make([]api.Agent, 0, len(s.Agents))
 	for name, a := range s.Agents {
+		if a.Retired {
+			continue
+		}
 		list = append(list, api.Agent{
-			Name: name, Site: a.Site, Newest: a.Newest, Batches: a.Totals.Batches, Results: a.Totals.Results,
+			Name: name, Site: a.Site, Version: a.Version, Newest: a.Newest, Batches: a.Totals.Batches, Results: a.Totals.Results,
 			ClockOffsetMs: float64((-a.Offset).Milliseconds()), Blind: a.impairment(s.LastCut).String(),
 		})
 	}

@@ -30,16 +30,20 @@ func (a *agentRecord) impairment(now clock.Time) evidence.Impairment {
 // blindSites lists, by name, the sites where some agent says that it cannot measure and no other does measure.
 func (s *State) blindSites(now clock.Time) (blind []api.BlindSite) {
 	why := map[string]evidence.Impairment{}
-	for _, a := range s.Agents {
-		if impaired := a.impairment(now); impaired != 0 && a.Site != "" {
+	for name, a := range s.Agents {
+		if impaired := a.impairment(now); impaired != 0 && a.Site != "" && !evidence.IsEgress(name) {
 			why[a.Site] |= impaired
 		}
 	}
 	if len(why) == 0 {
 		return nil
 	}
-	for _, a := range s.Agents {
-		if a.Impaired == 0 && now.Sub(a.Newest) <= StaleAfter {
+	silentAfter := api.SilentAfter
+	if s.earlier() {
+		silentAfter = StaleAfter
+	}
+	for name, a := range s.Agents {
+		if a.Impaired == 0 && now.Sub(a.Newest) <= silentAfter && !evidence.IsEgress(name) {
 			delete(why, a.Site)
 		}
 	}

@@ -24,10 +24,13 @@ type Change struct {
 	RetireSite string `json:"retire_site,omitempty"`
 	// Heard goes with it, for salvage: the last batch of each start of that site's agents.
 	Heard []evidence.BatchID `json:"heard,omitempty"`
+	// RetireAgent takes a silent agent off the list, until it reports again.
+	RetireAgent string `json:"retire_agent,omitempty"`
 	// Close ends an open verdict with no proof of repair.
 	Close *Closure `json:"close,omitempty"`
-	// Confirms names a command that has taken effect, for salvage.
+	// Confirms names a command that has taken effect, for salvage. It comes with its Subject, and Given.
 	Confirms Ticket `json:"confirms,omitempty"`
+	Subject  string `json:"subject,omitempty"`
 	// ClockOffsets, unless nil, replaces the voters' logged clock offsets.
 	ClockOffsets map[string]time.Duration `json:"clock_offsets,omitzero"`
 }
@@ -71,6 +74,11 @@ func (s *State) applyChange(body []byte) Outcome {
 	if v := c.Close; v != nil && !s.closeByHand(v.ID, v.By, v.Note) {
 		return Outcome{Err: api.Errorf(api.NotFound, "there is no open verdict %q", v.ID)}
 	}
+	if c.RetireAgent != "" {
+		if err := s.retireAgent(c.RetireAgent); err != nil {
+			return Outcome{Err: err}
+		}
+	}
 	delete(s.Sites, c.RetireSite)
 	if c.Revoke != "" && !s.Revoked[c.Revoke] {
 		s.Revoked[c.Revoke] = true
@@ -78,6 +86,7 @@ func (s *State) applyChange(body []byte) Outcome {
 			s.Revokers[c.Revoke] = revoker{c.By, c.Given, c.Uptime}
 		}
 	}
+	s.dateCommand(&c)
 	if c.ClockOffsets != nil {
 		s.ClockOffsets = c.ClockOffsets
 	}

@@ -2,9 +2,13 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"hopscope/internal/model/verdict"
 )
+
+// closingStep is too short to claim any more evidence, and long enough for the times that clients keep.
+const closingStep = time.Microsecond
 
 // closeByHand ends an open verdict at an operator's word, and reports whether there was one with that id.
 // Reads show it at once. The solver learns of it with the next cut.
@@ -14,6 +18,13 @@ func (s *State) closeByHand(id, by, note string) bool {
 		return false
 	}
 	verdicts := slices.Clone(s.Committed.Verdicts)
+	if !s.earlier() {
+		// The last watermark has been served, and whoever follows changes asks only for what comes after it.
+		s.Committed.Time = s.Committed.Time.Add(closingStep)
+		for j := range verdicts {
+			verdicts[j].Watermark = s.Committed.Time
+		}
+	}
 	verdicts[i].Close(verdict.ClosedByHand, verdict.Closing{At: s.LastCut, By: by, Note: note})
 	s.Committed.Verdicts = s.follow(verdicts)
 	return true

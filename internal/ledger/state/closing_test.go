@@ -22,3 +22,13 @@ func TestAVerdictThatIsClosedByHandStaysClosedWhileTheSolverLags(t *testing.T) {
 		t.Errorf("%d changes, and %d closings for the solver", len(s.Changes), len(s.closedByHand()))
 	}
 }
+
+func TestARepairThatWasOnItsWayDoesNotUndoAClose(t *testing.T) {
+	s, open := New(), linkVerdict(verdict.Named, "100.64.0.2", 0)
+	s.Version = entryVersion
+	s.Committed.Verdicts = s.follow([]verdict.Verdict{open})
+	s.closeByHand(open.ID, "ops", "fibre replaced")
+	if got := s.follow([]verdict.Verdict{linkVerdict(verdict.Cleared, "100.64.0.2", 0)})[0]; got.Closed == nil {
+		t.Errorf("the verdict is %+v", got)
+	}
+}

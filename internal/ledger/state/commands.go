@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 )
 
 // Command wraps an entry by which an operator overwrites something. An entry can be held up for any time,
@@ -39,6 +40,8 @@ type overwrite struct {
 	Author string
 	// Lineage names the commands on the subject so far, alike in every history that has them.
 	Lineage []Ticket
+	// At is the cluster time at which it took effect: that of the last cut, until its confirmation gives the exact one.
+	At clock.Time
 }
 
 // Entry returns inner as part of this command.
@@ -97,9 +100,24 @@ func (s *State) applyCommand(body []byte) Outcome {
 	if out.Err == nil && !c.Partial {
 		s.Commands++
 		lineage = appendBounded(lineage, c.name(ticketOf(inner)), rememberedCommands)
-		s.Overwrites[c.Subject] = overwrite{s.Commands, ticketOf(inner), c.Author, lineage}
+		last := overwrite{Number: s.Commands, Ticket: ticketOf(inner), Author: c.Author, Lineage: lineage}
+		if !s.earlier() {
+			last.At = s.LastCut
+		}
+		s.Overwrites[c.Subject] = last
 	}
 	return out
+}
+
+// OverwrittenAt returns the cluster time of the last command on a subject. It is 0 if there was none, or an earlier release took it.
+func (s *State) OverwrittenAt(subject string) clock.Time { return s.Overwrites[subject].At }
+
+// dateCommand takes a confirmation, unless a later command has come meanwhile.
+func (s *State) dateCommand(c *Change) {
+	if last := s.Overwrites[c.Subject]; len(last.Lineage) > 0 && last.Lineage[len(last.Lineage)-1] == c.Confirms {
+		last.At = max(last.At, c.Given)
+		s.Overwrites[c.Subject] = last
+	}
 }
 
 // lineage names a list that an earlier release saved, with no command, by its content.

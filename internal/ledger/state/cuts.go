@@ -49,6 +49,8 @@ type Cut struct {
 	Forked bool `json:"forked,omitzero"`
 	// Closed tells the solver of the verdicts that an operator has closed.
 	Closed []verdict.Verdict `json:"-"`
+	// RetiredSites tells it of those, by name.
+	RetiredSites []string `json:"-"`
 }
 
 // EvidenceThrough is the time by which half of the active sites' newest evidence was measured, or 0.
@@ -115,6 +117,8 @@ func (s *State) applyCut(body []byte) Outcome {
 	s.LastCut = now
 	s.TargetsProbed = min(s.TargetsProbed, now)
 	cut := &Cut{Time: now, Results: s.Totals.Results, Fingerprint: s.Fingerprint, TargetsProbed: s.TargetsProbed, Blind: s.blindSites(now), Closed: s.closedByHand()}
+	cut.RetiredSites = s.retiredSites()
+	cut.Blind = slices.DeleteFunc(cut.Blind, func(b api.BlindSite) bool { return cut.Retired(b.Site) && !s.earlier() })
 	if len(in.Rest()) > 0 {
 		history := in.Uvarint()
 		cut.Forked, s.History = s.History != 0 && s.History != history, history

@@ -2,7 +2,6 @@ package state
 
 import (
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -33,10 +32,4 @@ func generationOf(id string) int {
 	_, suffix, _ := strings.Cut(id, ".")
 	generation, _ := strconv.Atoi(suffix)
 	return generation
-}
-
-// Retired reports whether a site that has fallen silent is not expected back.
-func (c *Cut) Retired(silent string) bool {
-	_, awaited := slices.BinarySearchFunc(c.Lagging, silent, func(s SiteTime, name string) int { return strings.Compare(s.Site, name) })
-	return !awaited
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -41,6 +42,21 @@ func (s *State) Known(c *api.Chunk) (places []int) {
 		}
 	}
 	return places
+}
+
+// OfImport returns a ticket that also names the run of an import, in its upper half.
+func (t Ticket) OfImport(run uint32) Ticket { return Ticket(run)<<32 | Ticket(uint32(t)) }
+
+// savedID is kept among the records' ids, to tell which run saved a chunk.
+func savedID(ticket Ticket, c *api.Chunk) (id api.RecordID) {
+	sum := sha256.Sum256(appendNumbers(slices.Clone(c.IDs[0][:]), int64(ticket>>32)))
+	return api.RecordID(sum[:len(id)])
+}
+
+// SavedBy reports whether the run that a ticket names has saved the chunk.
+func (s *State) SavedBy(ticket Ticket, c *api.Chunk) bool {
+	_, _, found := s.Imports.find(savedID(ticket, c))
+	return found
 }
 
 // maxBucket bounds the set at 2 GiB. Ids are hashes, so the first bucket fills at about 250 million.
@@ -83,7 +99,7 @@ func recentSites(b *evidence.Batch, now clock.Time) map[string]clock.Time {
 	return newest
 }
 
-func (s *State) applyChunk(body []byte) Outcome {
+func (s *State) applyChunk(ticket Ticket, body []byte) Outcome {
 	in := readEntry(body)
 	results := uint64(in.Varint())
 	sites := make([]SiteTime, in.count())
@@ -99,6 +115,9 @@ func (s *State) applyChunk(body []byte) Outcome {
 	}
 	for _, id := range c.IDs {
 		s.Imports.add(id)
+	}
+	if !s.earlier() {
+		s.Imports.add(savedID(ticket, &c))
 	}
 	s.count(results, c.Batch)
 	fleet := s.hasFleet() && !s.beforeVersion3()

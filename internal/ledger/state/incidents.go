@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
+	"hopscope/internal/model/maintenance"
 	"hopscope/internal/model/verdict"
 )
 
@@ -15,24 +17,7 @@ const (
 func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	verdicts, gone := slices.Clone(offered), byID(s.Committed.Verdicts)
 	for i := range verdicts {
-		v := &verdicts[i]
-		old := gone[v.ID]
-		if old != nil && old.Closed != nil && v.Open() {
-			// The solver has yet to hear that an operator closed it.
-			closed := *old
-			closed.Watermark = v.Watermark
-			*v = closed
-		}
-		if v.Migrate(); v.Record == nil && v.Closed == nil && old != nil {
-			v.Record = old.Record // It is logged only when it changes.
-		}
-		if v.Evidence == nil && old != nil && (old.Claim() == v.Claim() || v.State == verdict.Cleared) {
-			v.Evidence = old.Evidence
-		}
-		// A node that replays answers of version 1 must end as one that has them in its checkpoint.
-		if !s.upgrading() {
-			v.Follow(old)
-		}
+		s.carryOver(&verdicts[i], gone[verdicts[i].ID])
 	}
 	if !s.beforeVersion3() {
 		verdict.GradeOutages(verdicts)
@@ -50,7 +35,11 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 			// It does not come back until something else changes, so sites that come and go cannot fill the history.
 			v.Site, same = "", old.Site == ""
 		}
-		if !same {
+		var window string
+		if old != nil {
+			window = old.Maintenance
+		}
+		if v.Maintenance = maintenance.Covering(s.Windows, v, window); !same || v.Maintenance != window {
 			change := *v
 			change.Evidence, change.Held, change.Record = nil, nil, nil
 			s.Changes = s.remember(s.Changes, change, maxChanges)
@@ -64,10 +53,32 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	return verdicts
 }
 
+// carryOver gives a verdict what it keeps from its last version, which may be nil.
+func (s *State) carryOver(v, old *verdict.Verdict) {
+	if old != nil && old.Closed != nil && v.Closed == nil && (v.Open() || s.Version > version4) {
+		// The solver has yet to hear that an operator closed it.
+		closed := *old
+		closed.Watermark = v.Watermark
+		*v = closed
+	}
+	if v.Migrate(); v.Record == nil && v.Closed == nil && old != nil {
+		v.Record = old.Record // It is logged only when it changes.
+	}
+	if v.Evidence == nil && old != nil && (old.Claim() == v.Claim() || v.State == verdict.Cleared) {
+		v.Evidence = old.Evidence
+	}
+	// A node that replays answers of version 1 must end as one that has them in its checkpoint.
+	if !s.upgrading() {
+		v.Follow(old)
+	}
+	v.Site = s.replayedSite(v)
+	v.Maintenance = cmp.Or(old, v).Maintenance // One in a window can page for no outage.
+}
+
 // remember never overwrites an element, so readers may keep older slices. A full list drops its
 // oldest tenth. Hosts going off and on must not push out what paged, so that goes only if it fills most of it.
 func (s *State) remember(list []verdict.Verdict, v verdict.Verdict, limit int) []verdict.Verdict {
-	if len(list) < limit || s.upgrading() {
+	if s.versions = append(s.versions, v); len(list) < limit || s.upgrading() {
 		return append(list, v)[max(0, len(list)+1-limit):]
 	}
 	alerted := func(v *verdict.Verdict) bool { return v.Graded() != verdict.Info }

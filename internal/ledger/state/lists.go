@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/listfile"
+	"hopscope/internal/model/maintenance"
 	"hopscope/internal/shard"
 )
 
@@ -17,11 +18,21 @@ type listReader func(source string, text []byte) (int, func() *shard.Lists, erro
 // listReaders holds each list's reader for a new text, and the one for a text in the log. That refuses nothing,
 // since an earlier release may have taken what this one would not.
 var listReaders = map[api.Setting]struct{ offered, stored listReader }{
-	api.Targets:   {readList(listfile.Targets, shard.Lists.WithTargets), readList(listfile.StoredTargets, shard.Lists.WithTargets)},
-	api.Forbidden: {readList(listfile.Forbidden, shard.Lists.WithForbidden), readList(listfile.StoredForbidden, shard.Lists.WithForbidden)},
-	api.Networks:  {readList(listfile.Networks, shard.Lists.WithNetworks), readList(listfile.StoredNetworks, shard.Lists.WithNetworks)},
-	api.Aliases:   {readList(listfile.Aliases, shard.Lists.WithAliases), readList(listfile.StoredAliases, shard.Lists.WithAliases)},
+	api.Targets:     {readList(listfile.Targets, shard.Lists.WithTargets), readList(listfile.StoredTargets, shard.Lists.WithTargets)},
+	api.Forbidden:   {readList(listfile.Forbidden, shard.Lists.WithForbidden), readList(listfile.StoredForbidden, shard.Lists.WithForbidden)},
+	api.Networks:    {readList(listfile.Networks, shard.Lists.WithNetworks), readList(listfile.StoredNetworks, shard.Lists.WithNetworks)},
+	api.Aliases:     {readList(listfile.Aliases, shard.Lists.WithAliases), readList(listfile.StoredAliases, shard.Lists.WithAliases)},
+	api.Maintenance: {readWindows, readWindows},
+	api.Names:       {readList(listfile.Names, func(l shard.Lists, _ []listfile.Named) *shard.Lists { return &l }), skipList},
 }
+
+// skipList is for a list that no shard needs.
+func skipList(string, []byte) (int, func() *shard.Lists, error) {
+	return 0, func() *shard.Lists { return new(shard.Lists) }, nil
+}
+
+// readWindows gives the shards nothing, since planned work changes no probe and no claim.
+var readWindows = readList(maintenance.Read, func(l shard.Lists, _ []maintenance.Window) *shard.Lists { return &l })
 
 func readList[T any](parse func(string, io.Reader) ([]T, error), with func(shard.Lists, []T) *shard.Lists) listReader {
 	return func(source string, text []byte) (int, func() *shard.Lists, error) {
@@ -52,6 +63,8 @@ func (s Setting) Parse() (*shard.Lists, error) {
 	read := listReaders[s.Name].stored
 	if read == nil {
 		return nil, ErrNewerEntry
+	} else if s.Version1 {
+		read = readList(listfile.FirstReleaseTargets, shard.Lists.WithTargets)
 	}
 	text, err := s.Text()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 )
 
 const (
@@ -31,7 +32,7 @@ type offsetFilter struct {
 	Known bool
 	// Applied is the correction in use.
 	Applied time.Duration
-	// First is the batch with which it became known. The clock may have stood still before that.
+	// First is the first batch that it dates. The clock may have stood still before that.
 	First uint64
 	// What was made before the offset last rose, by number or by the agent's time, gets Earlier.
 	Earlier time.Duration
@@ -39,6 +40,8 @@ type offsetFilter struct {
 	RoseAt  clock.Time
 	// StoodAt is the most that the agent's clock can have read by then, if it has stepped back.
 	StoodAt clock.Time
+	// These are for distrust. What is dated up to Doubted gets Earlier too. Stamp dates the newest batch, and Stepped is when that last went back.
+	Doubted, Stamp, Stepped clock.Time
 
 	// The least sample is Least over the open window, and Before over the one before it.
 	Least, Before time.Duration
@@ -47,7 +50,8 @@ type offsetFilter struct {
 }
 
 // observe learns from a request whose clock is the one that dated its batch. An earlier release's entry keeps that release's rules.
-func (f *offsetFilter) observe(r *Receipt, earlier bool) {
+// last is the highest number of the batches that have come.
+func (f *offsetFilter) observe(r *Receipt, last uint64, version byte) {
 	before := *f
 	// The true offset is this, less the request's delay.
 	most := r.Received.Sub(r.Sent)
@@ -65,9 +69,13 @@ func (f *offsetFilter) observe(r *Receipt, earlier bool) {
 	switch {
 	case !before.Known && f.Known:
 		f.First, f.Earlier = r.ID.Seq, f.Applied
+		// Those that overtook it went undated. To date it would put its traces long after their results, which would then have no path.
+		if last > r.ID.Seq && version > version4 {
+			f.First = last + 1
+		}
 	case f.Applied > before.Applied:
 		f.Earlier, f.RoseSeq, f.RoseAt = min(f.Earlier, before.Applied), max(f.RoseSeq, r.ID.Seq), r.Sent
-		if !earlier {
+		if version >= version4 {
 			f.StoodAt = max(f.StoodAt, r.Sent.Add(f.Applied-before.Applied))
 			f.takeForOld(r)
 		}
@@ -80,6 +88,22 @@ func (f *offsetFilter) observe(r *Receipt, earlier bool) {
 func (f *offsetFilter) takeForOld(r *Receipt) {
 	lead := 2 * min(max(r.Sent.Sub(cmp.Or(r.Newest, r.Sent)), 0), futureSlack)
 	f.RoseSeq, f.RoseAt = max(f.RoseSeq, r.ID.Seq), max(f.RoseAt, min(r.Sent.Add(lead), f.StoodAt))
+}
+
+// distrust is for a sender that may not mark its backlog. One that it sends at the pace of its making, after its clock stepped back,
+// is the same bytes as fresh results from a machine that stood still. So all counts as old that the clock can have read before the step.
+// That ends once its newest batch is dated before the last such, and so was made after the step.
+func (f *offsetFilter) distrust(r *Receipt, newest, rose bool) {
+	if newest && r.Newest != 0 {
+		if f.Stamp.Sub(r.Newest) > futureSlack && r.Sent.Sub(r.Newest) <= futureSlack {
+			f.Doubted, f.Stepped = 0, r.Received
+		}
+		f.Stamp = r.Newest
+	}
+	// With no lower bound, the offset follows a step by up to three windows.
+	if rose && r.Received.Sub(f.Stepped) > 3*offsetWindow {
+		f.Doubted = f.StoodAt
+	}
 }
 
 // predatesStep reports whether a batch shows that its sender, whose clock stepped back, is still sending what it measured
@@ -123,7 +147,7 @@ func (f *offsetFilter) adopt(estimate time.Duration) {
 
 // date returns what to add to a batch's times, and whether its age is known.
 func (f *offsetFilter) date(r *Receipt) (offset time.Duration, known bool) {
-	if offset = f.Applied; r.ID.Seq <= f.RoseSeq || r.Newest <= f.RoseAt {
+	if offset = f.Applied; r.ID.Seq <= f.RoseSeq || r.Newest <= max(f.RoseAt, f.Doubted) {
 		offset = min(offset, f.Earlier)
 	}
 	// A sender that shows no clock vouches for its own times, as a file does.
@@ -132,6 +156,30 @@ func (f *offsetFilter) date(r *Receipt) (offset time.Duration, known bool) {
 		return offset, true
 	}
 	return r.Received.Sub(r.Newest) - unknownAge, false
+}
+
+// presume gives the likeliest date to a batch that date cannot prove. Its flows have other evidence, before and after it.
+// usual is the offset that the agent last proved, which a restart seldom changes.
+func (f *offsetFilter) presume(r *Receipt, usual time.Duration) evidence.Presumed {
+	guess, most := offsetFilter{Applied: usual}, r.Received.Sub(r.Sent)
+	var doubt time.Duration
+	switch {
+	case f.Known:
+		guess.Applied = min(f.Applied, f.Earlier)
+	case r.Sent == 0:
+	case r.NotBefore > api.NotYetHeard:
+		if least := min(r.NotBefore, r.Received).Sub(r.Sent); least > usual || most < usual-offsetTolerance {
+			guess.adopt(least)
+		}
+	case most < usual-offsetTolerance:
+		guess.adopt(most)
+	case most > usual+plausibleOffset:
+		doubt = most - usual // The request was late, or the clock is slow.
+	}
+	if _, ok := credible(r.Newest.Add(guess.Applied), r.Received); !ok {
+		return evidence.Presumed{}
+	}
+	return evidence.Presumed{Unproved: true, Offset: guess.Applied, Doubt: doubt}
 }
 
 // credible caps a result's time at its arrival, and rejects one from the future.

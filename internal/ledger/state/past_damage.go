@@ -20,7 +20,9 @@ type agentStart struct {
 }
 
 // Confirmation is what to log once the command with this ticket has taken effect.
-func (c Command) Confirmation(ticket Ticket) Change { return Change{Confirms: c.name(ticket)} }
+func (c Command) Confirmation(ticket Ticket) Change {
+	return Change{Confirms: c.name(ticket), Subject: c.Subject}
+}
 
 // Confirmed names the command that an entry confirms, or returns 0.
 func Confirmed(entry []byte) Ticket { return changeIn(entry).Confirms }

@@ -25,6 +25,9 @@ type Receipt struct {
 	NotBefore, Received clock.Time
 	// Growth is what the node had not seen before.
 	Growth Growth
+	// Version is the agent's. It is logged only with NewVersion, since it seldom changes.
+	Version    string
+	NewVersion bool
 	// Impaired is why the agent cannot measure.
 	Impaired evidence.Impairment
 
@@ -45,7 +48,7 @@ type Receipt struct {
 func NewReceipt(b *evidence.Batch, from api.Sender, now clock.Time) Receipt {
 	r := Receipt{
 		ID: b.ID, Site: b.Site(), Results: b.Results(), Sent: from.Clock, NotBefore: from.NotBefore, Received: now,
-		Backlog: from.Backlog, Current: from.Have != nil && !from.Backlog, Targets: probesTargets(b), Impaired: b.Impaired,
+		Backlog: from.Backlog, Current: from.Have != nil && !from.Backlog, Targets: probesTargets(b), Impaired: b.Impaired, Version: from.Version,
 		Introduces: b.Hello != nil || len(b.Probes) > 0 &&
 			slices.ContainsFunc(b.Flows, func(def evidence.FlowDef) bool { return def.Ref == b.Probes[0].Flow }),
 	}
@@ -70,8 +73,8 @@ func eachResult(b *evidence.Batch, visit func(evidence.Ref, clock.Time)) {
 const impairedShift = 8
 
 // flags are in the order of their bits in an entry.
-func (r *Receipt) flags() [6]*bool {
-	return [...]*bool{&r.Backlog, &r.Current, &r.Held, &r.Targets, &r.Introduces, &r.Salvaged}
+func (r *Receipt) flags() [7]*bool {
+	return [...]*bool{&r.Backlog, &r.Current, &r.Held, &r.Targets, &r.Introduces, &r.Salvaged, &r.NewVersion}
 }
 
 // BatchEntry saves an agent's batch, which must have passed evidence.Decode.
@@ -88,6 +91,9 @@ func BatchEntry(ticket Ticket, r Receipt, encoded []byte) []byte {
 	entry = appendNumbers(entry, flags, int64(r.ID.Incarnation), int64(r.ID.Seq), int64(r.Results),
 		int64(r.Received), int64(r.Received-r.Sent), int64(r.Received-r.Newest))
 	entry = appendNumbers(appendText(entry, r.Credential), int64(r.Received-r.NotBefore), int64(r.Growth.Flows), int64(r.Growth.Links))
+	if r.NewVersion {
+		entry = appendText(entry, r.Version)
+	}
 	return append(binary.LittleEndian.AppendUint64(entry, digestOfBatch(encoded)), encoded...)
 }
 
@@ -111,5 +117,8 @@ func (in *entryReader) receipt() (r Receipt, digest uint64) {
 	r.Credential = in.text()
 	r.NotBefore = r.Received - clock.Time(in.Varint())
 	r.Growth = Growth{Flows: int(in.Varint()), Links: int(in.Varint())}
+	if r.NewVersion {
+		r.Version = in.text()
+	}
 	return r, in.Uint64()
 }

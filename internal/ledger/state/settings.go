@@ -2,18 +2,22 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/maintenance"
 )
 
 const (
 	// A setting travels in parts, so that a long list holds up no batch.
 	settingPartBytes = 512 << 10
 	recentUploads    = 16
+	// A list of over longListBytes ends in an empty part. Nodes read it before that puts it in force, so no shard waits for it.
+	longListBytes = 4 << 20
 )
 
 // Neither constructor can fail with these options.
@@ -26,6 +30,8 @@ var (
 type Setting struct {
 	Name   api.Setting
 	Packed []byte
+	// Version1 is set on the targets that a log of that version took.
+	Version1 bool
 }
 
 // Text returns the file. It is empty if the setting was never set.
@@ -52,7 +58,20 @@ type Upload struct {
 
 // NewUpload prepares text that has passed CheckSetting. The id must be unique.
 func NewUpload(id uint64, name api.Setting, text []byte) Upload {
-	return Upload{id, name, slices.Collect(slices.Chunk(packer.EncodeAll(text, nil), settingPartBytes))}
+	u := Upload{id, name, slices.Collect(slices.Chunk(packer.EncodeAll(text, nil), settingPartBytes))}
+	// What is forbidden must hold at once.
+	if len(text) > longListBytes && name != api.Forbidden {
+		u.parts = append(u.parts, nil)
+	}
+	return u
+}
+
+// Awaits returns the list, if it should be read before this part is sent.
+func (u Upload) Awaits(part int) (_ Setting, waits bool) {
+	if len(u.parts[part]) > 0 {
+		return Setting{}, false
+	}
+	return Setting{Name: u.name, Packed: slices.Concat(u.parts...)}, true
 }
 
 // Parts is the number of entries.
@@ -113,13 +132,24 @@ func (s *State) applySettingPart(body []byte) Outcome {
 		return Outcome{}
 	}
 	u.Packed = append(u.Packed, in.Rest()...)
-	if u.Next++; u.Next < parts {
+	setting := Setting{Name: name, Packed: u.Packed}
+	// Only the last part with any text is short.
+	if u.Next++; u.Next == parts-1 && len(u.Packed)%settingPartBytes != 0 {
+		return Outcome{Took: true, Work: Work{Coming: &setting}}
+	} else if u.Next < parts {
 		return Outcome{Took: true}
 	}
-	setting := Setting{name, u.Packed}
 	u.Packed = nil
-	if bytes.Equal(setting.Packed, s.Settings[name].Packed) {
+	if bytes.Equal(setting.Packed, s.Settings[name].Packed) && !s.Settings[name].Version1 {
 		return Outcome{}
+	}
+	if name == api.Maintenance {
+		text, damage := setting.Text()
+		windows, err := maintenance.Read(string(name), bytes.NewReader(text))
+		if err = cmp.Or(damage, err); err != nil {
+			return Outcome{Err: err}
+		}
+		s.Windows = windows
 	}
 	s.Settings[name] = setting
 	if name == api.Targets && s.TargetsProbed == 0 && !s.upgrading() {

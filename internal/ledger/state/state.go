@@ -12,6 +12,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/maintenance"
 	"hopscope/internal/model/verdict"
 )
 
@@ -21,6 +22,8 @@ type State struct {
 	data
 	// heard is the Heard of retirements that were read past damage. Only a state for salvage has any.
 	heard map[agentStart]uint64
+	// versions gathers Work.Versions while an entry is applied.
+	versions []verdict.Verdict
 }
 
 // data is everything that a checkpoint holds of State.
@@ -53,6 +56,8 @@ type data struct {
 	Affected map[string]*affected.Record
 
 	Settings map[api.Setting]Setting
+	// Windows is the maintenance setting, parsed.
+	Windows []maintenance.Window
 	// Uploads are those of earlier releases.
 	Uploads, LaterUploads []*upload
 	Revoked               map[string]bool
@@ -104,7 +109,7 @@ type Outcome struct {
 	Work    Work
 }
 
-// Work is what an entry means for the shards. Besides Heritage, at most one of its pointers and slices is set.
+// Work is what an entry means for the shards. Besides Heritage and Versions, at most one of its pointers and slices is set.
 type Work struct {
 	// Heritage starts another generation of inference before the rest is done.
 	Heritage *Heritage
@@ -115,13 +120,19 @@ type Work struct {
 	// Batch is encoded evidence. Its times plus Offset are cluster times.
 	Batch  []byte
 	Offset time.Duration
+	// Presumed puts an undated batch in order with the rest.
+	Presumed evidence.Presumed
 	// From is who sent the batch, and Site what it stated, if anything. Both are unset for an import.
 	From    evidence.BatchID
 	Site    string
 	Cut     *Cut
 	Setting *Setting
+	// Coming is a long list that is likely to be set soon.
+	Coming *Setting
 	// Tier is the body of a TierEntry.
 	Tier []byte
+	// Versions are those that the entry has added to Changes and Past.
+	Versions []verdict.Verdict
 }
 
 // Apply takes the log's next entry, which must never change afterwards.
@@ -146,7 +157,7 @@ func (s *State) Apply(entry []byte) Outcome {
 	out := s.applyBody(entry)
 	out.Earlier, out.Work.Upgraded = s.earlier(), upgraded
 	out.Work.Heritage, out.Work.Bygone = heritage, s.upgrading() && out.Err == nil
-	out.Ticket = ticketOf(entry)
+	out.Ticket, out.Work.Versions, s.versions = ticketOf(entry), s.versions, nil
 	return out
 }
 
@@ -159,7 +170,7 @@ func (s *State) applyBody(entry []byte) (out Outcome) {
 			out = s.applyBatch(body)
 		}
 	case kindChunk:
-		out = s.applyChunk(body)
+		out = s.applyChunk(ticketOf(entry), body)
 	case kindCut:
 		out = s.applyCut(body)
 	case kindAnswer:

@@ -51,7 +51,7 @@ func TestANewVotersClockDoesNotMoveClusterTimeWithNoLoggedOffsets(t *testing.T) 
 	if now, _ := k.Now(epoch); now != epoch {
 		wrong = fmt.Errorf("cluster time is %v ahead", now.Sub(epoch))
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.Shows(t, `cluster time is 1h0m0s ahead`, wrong)
 }
 
 // Both machines have restarted, so neither knows how long it was down.
@@ -65,5 +65,5 @@ func TestAFastClockInATieGivesClusterTimeNoLead(t *testing.T) {
 	if now, _ := k.Now(epoch); now != epoch {
 		wrong = fmt.Errorf("cluster time is %v ahead", now.Sub(epoch))
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.Shows(t, `cluster time is 1h0m0s ahead`, wrong)
 }

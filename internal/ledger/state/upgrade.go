@@ -6,10 +6,13 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/verdict"
 )
 
 // Nodes that upgrade from version 1 hold checkpoints from different places in the log.
@@ -19,6 +22,7 @@ import (
 const (
 	version1         = 1
 	version3         = 3
+	version4         = 4
 	version1SiteLife = 24 * time.Hour
 	version1Ring     = 2048
 )
@@ -32,22 +36,52 @@ func (s *State) earlier() bool { return s.Version < entryVersion }
 // beforeVersion3 is earlier for the rules that came with version 3, whose own entries keep them.
 func (s *State) beforeVersion3() bool { return s.Version < version3 }
 
+// replayedSite is a verdict's site by the rule of the entry's version. Version 3 gave one wherever the place lay.
+func (s *State) replayedSite(v *verdict.Verdict) string {
+	if s.Version != version3 || v.Evidence == nil {
+		return v.Site
+	}
+	if e := v.Evidence; e.Site == "" && !e.BetweenSites && len(e.Sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
+		return e.Sites[0]
+	}
+	return v.Evidence.Site
+}
+
 // upgrade runs before the first entry of a later version.
 func (s *State) upgrade() *Heritage {
 	s.Upgraded = s.LastCut
-	if _, listed := s.Settings[api.Targets]; listed {
-		s.TargetsProbed = s.LastCut
+	if targets, listed := s.Settings[api.Targets]; listed {
+		targets.Version1 = true
+		s.TargetsProbed, s.Settings[api.Targets] = s.LastCut, targets
 	}
 	for _, agent := range s.Agents {
 		for _, inc := range agent.Incarnations {
 			inc.Unmapped = true
 		}
 	}
+	s.dateVersion1Ends()
 	h := s.Bequeath(0)
 	for _, v := range s.Changes {
 		h.Generation = max(h.Generation, generationOf(v.ID)+1)
 	}
 	return h
+}
+
+// dateVersion1Ends ends each cleared verdict when it was cleared, since version 1 kept no end.
+// It copies the lists, which readers may hold.
+func (s *State) dateVersion1Ends() {
+	cleared := map[string]clock.Time{}
+	for _, list := range []*[]verdict.Verdict{&s.Changes, &s.Past, &s.Committed.Verdicts} {
+		*list = slices.Clone(*list)
+		for i := range *list {
+			if v := &(*list)[i]; v.State == verdict.Cleared {
+				if list == &s.Changes {
+					cleared[v.ID] = v.Watermark
+				}
+				v.Ended = cleared[v.ID]
+			}
+		}
+	}
 }
 
 func (s *State) applyVersion1Batch(body []byte) Outcome {

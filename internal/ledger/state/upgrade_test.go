@@ -23,3 +23,23 @@ func TestReplayingOldAnswersAddsNothingToThem(t *testing.T) {
 		t.Errorf("%+v became %+v, with %d changes", v, got, len(s.Changes))
 	}
 }
+
+// A provider's report would charge it for the time up to the upgrade.
+func TestAVerdictThatVersion1ClearedDoesNotEndAtTheUpgrade(t *testing.T) {
+	s := New()
+	answer := func(second float64, version byte, state verdict.State) {
+		v := linkVerdict(state, "100.64.0.2", 1)
+		v.Watermark = at(second)
+		for _, entry := range [][]byte{CutEntry(v.Watermark), must(AnswerEntry(Solved{Cut{Time: v.Watermark}, []verdict.Verdict{v}}, Solved{}))} {
+			entry[0] = version
+			s.Apply(entry)
+		}
+	}
+	answer(1, version1, verdict.Named)
+	answer(30, version1, verdict.Cleared)
+	answer(40, version1, verdict.Cleared)
+	answer(900, entryVersion, verdict.Cleared)
+	if v := s.Committed.Verdicts[0]; v.Watermark != at(900) || v.Ended != at(30) || s.Changes[1].Ended != at(30) {
+		t.Errorf("it is %+v, after %+v", v, s.Changes)
+	}
+}

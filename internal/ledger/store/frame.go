@@ -14,7 +14,7 @@ import (
 const (
 	frameHeader = 12
 	// format is the version of every file that this package writes.
-	format = 2
+	format = 3
 	// oldestFormat lacks only fields whose zero values are right for it.
 	oldestFormat = 1
 )

@@ -37,6 +37,10 @@ type Owner struct {
 	Peers []string `json:"peers"`
 	// Growing marks a node whose Peers have gained one that its log does not know of.
 	Growing bool `json:"growing,omitempty"`
+	// Newcomers are those peers, each with the Version of the last start that did not list it. Format 2 has none.
+	Newcomers map[string]uint64 `json:"newcomers,omitempty"`
+	// Version is that of the membership at its start.
+	Version uint64 `json:"version,omitempty"`
 	// Cluster is the one that it belonged to at its start, if it knew.
 	Cluster uint64 `json:"cluster,omitempty"`
 	// Unforced says that it was not told to stand alone. Left is the cluster that it gave up, if it was.

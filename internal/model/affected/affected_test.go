@@ -59,7 +59,7 @@ func TestARecordHoldsExactlyWhatItsSurveysFound(t *testing.T) {
 		for range rapid.IntRange(1, 4).Draw(t, "surveys") {
 			var rows []Row
 			for range rapid.IntRange(0, 30).Draw(t, "rows") {
-				r := Row{anySite.Draw(t, "site"), anyPrefix.Draw(t, "prefix"), rapid.Bool().Draw(t, "measured")}
+				r := Row{Site: anySite.Draw(t, "site"), Prefix: anyPrefix.Draw(t, "prefix"), Measured: rapid.Bool().Draw(t, "measured")}
 				key := Row{Site: r.Site, Prefix: r.Prefix}
 				rows, want[key] = append(rows, r), want[key] || r.Measured
 			}
@@ -98,6 +98,7 @@ func TestOnlyABetterNameDropsWhatWasFound(t *testing.T) {
 		kept    bool
 	}{
 		"a suspect gives way to a name": {onLink(verdict.Undetermined, "10.0.0.1"), onLink(verdict.Named, "10.0.0.2"), time.Hour, false},
+		"a suspect gets its name":       {onLink(verdict.Undetermined, "10.0.0.1"), onLink(verdict.Named, "10.0.0.1"), time.Second, false},
 		"a young name narrows":          {onLink(verdict.Named, "10.0.0.1"), onLink(verdict.Named, "10.0.0.2"), time.Second, false},
 		"an old name changes":           {onLink(verdict.Named, "10.0.0.1"), onLink(verdict.Named, "10.0.0.2"), time.Minute, true},
 		"routes change":                 {onLink(verdict.Named, "10.0.0.1"), onLink(verdict.Named, "10.0.0.1"), time.Second, true},
@@ -225,7 +226,7 @@ func BenchmarkWide(b *testing.B) {
 }
 
 func FuzzABlockIsReadOrRefused(f *testing.F) {
-	f.Add(setOf(Row{"ams", netip.MustParsePrefix("10.0.0.0/24"), true}, Row{Site: "fra"}).blocks()[0].Data)
+	f.Add(setOf(Row{"ams", netip.MustParsePrefix("10.0.0.0/24"), "", true}, Row{Site: "fra"}).blocks()[0].Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		record := &Record{Blocks: []Block{{Data: data}}}
 		if rows, total := record.Set().Table().Page("", netip.Prefix{}, 0, 1<<20); len(rows) != total {

@@ -50,8 +50,12 @@ func (r *Record) Holds(site string, prefix netip.Prefix) bool {
 		if !l.prefix.Overlaps(prefix) {
 			return false
 		}
-		at := slices.Index(names, site)
-		return site == "" || at >= 0 && l.all.has(at)
+		for at := range l.all.each() {
+			if site == "" || site == siteOf(names[at]) {
+				return true
+			}
+		}
+		return false
 	})
 }
 

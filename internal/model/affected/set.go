@@ -12,13 +12,17 @@ import (
 	mathbits "math/bits"
 	"net/netip"
 	"slices"
-	"strings"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 )
 
 // Row is one site's traffic to one prefix. The zero Prefix stands for other sites' agents.
 type Row struct {
 	Site   string       `json:"site"`
 	Prefix netip.Prefix `json:"prefix,omitzero"`
+	// Egress is the way out by which it met the fault, where the site has named its ways and the path shows which.
+	Egress string `json:"egress"`
 	// Measured is set if a probed flow met the fault. Otherwise the map only shows that such traffic may have.
 	Measured bool `json:"measured"`
 }
@@ -76,12 +80,22 @@ type cell struct{ all, measured Sites }
 
 // Set is a set of rows. The zero Set is empty.
 type Set struct {
+	// Partial is set by a survey that knows of more traffic which may be hurt.
+	Partial bool
+	// Joined and Left are when a route last moved onto the places that it surveyed, and off them.
+	Joined, Left clock.Time
+
 	names []string
 	bits  map[string]Sites
 	cells map[netip.Prefix]cell
 }
 
-// Site returns the set that holds only the named site.
+func siteOf(origin string) string {
+	site, _ := evidence.Origin.Split(origin)
+	return site
+}
+
+// Site returns the set that holds only the named site. The name is an evidence.Origin, so it may give an egress too.
 func (s *Set) Site(name string) Sites {
 	if s.bits == nil {
 		s.bits, s.cells = map[string]Sites{}, map[netip.Prefix]cell{}
@@ -107,6 +121,11 @@ func (s *Set) Add(sites Sites, prefix netip.Prefix, measured bool) {
 	s.cells[prefix] = c
 }
 
+// Has reports whether it holds the traffic of all the sites to a prefix.
+func (s *Set) Has(sites Sites, prefix netip.Prefix) bool {
+	return sites.without(s.cells[prefix.Masked()].all) == ""
+}
+
 // AddListed takes prefixes that suffered from some of the sites, and leaves alone those that it has.
 // Such lists do not say from which site, unless there is only one of either.
 func (s *Set) AddListed(names []string, prefixes []netip.Prefix) {
@@ -114,68 +133,29 @@ func (s *Set) AddListed(names []string, prefixes []netip.Prefix) {
 	for _, name := range names {
 		sites = sites.Or(s.Site(name))
 	}
-	if len(prefixes) == 0 {
-		s.Add(sites, netip.Prefix{}, false)
-	}
 	for _, prefix := range prefixes {
 		if s.cells[prefix.Masked()].all == "" {
 			s.Add(sites, prefix, len(names) == 1 || len(prefixes) == 1)
+		}
+	}
+	// A site with no row to any of them suffered on its way to other sites.
+	known := s.Summary().Sites
+	for _, name := range names {
+		if len(prefixes) == 0 || !slices.Contains(known, name) {
+			s.Add(s.Site(name), netip.Prefix{}, false)
 		}
 	}
 }
 
 func (s *Set) keys() []netip.Prefix {
 	keys := slices.AppendSeq(make([]netip.Prefix, 0, len(s.cells)), maps.Keys(s.cells))
-	// They are masked already, which Prefix.Compare would do again each time.
-	slices.SortFunc(keys, func(a, b netip.Prefix) int { return cmp.Or(a.Addr().Compare(b.Addr()), a.Bits()-b.Bits()) })
+	slices.SortFunc(keys, comparePrefixes)
 	return keys
 }
 
-// Table is a set in order, to be paged. It never changes.
-type Table struct {
-	names    []string
-	prefixes []netip.Prefix
-	cells    []cell
-}
-
-// Table sorts the set.
-func (s *Set) Table() *Table {
-	t := &Table{slices.Clone(s.names), s.keys(), make([]cell, len(s.cells))}
-	for i, prefix := range t.prefixes {
-		t.cells[i] = s.cells[prefix]
-	}
-	return t
-}
-
-// Page returns some of the rows from a site to the prefixes that overlap the given one, and how many there are in all.
-// Either may be unset, for any. Rows are ordered by prefix, and then by site.
-func (t *Table) Page(site string, within netip.Prefix, offset, limit int) (rows []Row, total int) {
-	order := make([]int, 0, len(t.names))
-	for i, name := range t.names {
-		if site == "" || site == name {
-			order = append(order, i)
-		}
-	}
-	slices.SortFunc(order, func(a, b int) int { return strings.Compare(t.names[a], t.names[b]) })
-	rows = []Row{}
-	// Few prefixes differ in their sites.
-	selected := map[Sites][]int{}
-	for at, prefix := range t.prefixes {
-		if within.IsValid() && !within.Overlaps(prefix) {
-			continue
-		}
-		c := t.cells[at]
-		sites, known := selected[c.all]
-		if !known {
-			sites = slices.DeleteFunc(slices.Clone(order), func(i int) bool { return !c.all.has(i) })
-			selected[c.all] = sites
-		}
-		for n := max(offset-total, 0); n < len(sites) && len(rows) < limit; n++ {
-			rows = append(rows, Row{t.names[sites[n]], prefix, c.measured.has(sites[n])})
-		}
-		total += len(sites)
-	}
-	return rows, total
+// comparePrefixes takes them as masked already, which Prefix.Compare would do again each time.
+func comparePrefixes(a, b netip.Prefix) int {
+	return cmp.Or(a.Addr().Compare(b.Addr()), a.Bits()-b.Bits())
 }
 
 // Summary counts a set.
@@ -200,9 +180,10 @@ func (s *Set) Summary() Summary {
 		all = all.Or(sites)
 	}
 	for i := range all.each() {
-		sum.Sites = append(sum.Sites, s.names[i])
+		sum.Sites = append(sum.Sites, siteOf(s.names[i]))
 	}
 	slices.Sort(sum.Sites)
+	sum.Sites = slices.Compact(sum.Sites)
 	return sum
 }
 

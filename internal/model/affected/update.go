@@ -44,6 +44,12 @@ func AtHosts(v *verdict.Verdict) bool {
 	return len(places) > 0 && !slices.ContainsFunc(places, func(p verdict.Place) bool { return p.Scope != verdict.ScopeDestination })
 }
 
+// Unplaced reports whether the verdict's fault may lie on a link that it does not list, as on a way back.
+func Unplaced(v *verdict.Verdict) bool {
+	places := Places(v)
+	return len(places) == 0 || slices.ContainsFunc(places, func(p verdict.Place) bool { return p.Scope == verdict.ScopeReturnPath })
+}
+
 // Untraceable reports whether the verdict may hurt traffic that the map cannot point to: it lies on a way back,
 // or has no name, so that only a sample of the flows that suffer shows where it is.
 func Untraceable(v *verdict.Verdict) bool {
@@ -79,17 +85,21 @@ func (r *Record) Revision() uint64 {
 }
 
 // Updates returns the steps that bring a record up to a survey of the verdict, or none if that shows nothing new. It uses up found.
-func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) (updates []Update) {
-	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: Untraceable(v)}}
-	next.Afresh = old == nil || next.Named && !old.Covers(v) && (!old.Named || now.Sub(old.Began) < narrowsFor)
-	if next.Afresh {
-		// Routes may have left it before anyone looked, as under an earlier release.
-		old, next.Partial = nil, next.Partial || !AtHosts(v) && (v.OutOfSight() || !v.Open())
+func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) []Update {
+	afresh := old == nil || v.State == verdict.Named && (!old.Named || !old.Covers(v) && now.Sub(old.Began) < narrowsFor)
+	return updates(old, v, found, now, afresh)
+}
+
+func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh bool) (steps []Update) {
+	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: found.Partial || Untraceable(v)}}
+	if next.Afresh = afresh; afresh {
+		// Routes may have left it before anyone looked.
+		old, next.Partial = nil, next.Partial || !AtHosts(v) && (v.OutOfSight() || !v.Open() || found.Left > v.Began())
 	} else {
 		// What a name has shown outweighs the doubts from before it, and from a time without it.
 		switch {
 		case old.Named && !next.Named:
-			next.Partial = old.Partial
+			next.Partial = old.Partial || found.Partial && v.KeepsPlace()
 		case old.Named == next.Named:
 			next.Partial = next.Partial || old.Partial
 		}
@@ -105,12 +115,19 @@ func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) (updat
 			// Until the last step the record covers no place, so nobody takes it for whole.
 			step := next
 			step.Places = 0
-			updates, size = append(updates, step), len(blocks[0].Data)
+			steps, size = append(steps, step), len(blocks[0].Data)
 			next.After, next.Afresh, next.Blocks = next.After+1, false, nil
 		}
 		next.Blocks = append(next.Blocks, blocks[0])
 	}
-	return append(updates, next)
+	return append(steps, next)
+}
+
+// Late returns the update that marks a record as not whole, since routes may have come and gone while nobody surveyed it.
+func Late(id string, old *Record) Update {
+	u := Update{ID: id, After: old.Revision(), Record: *old}
+	u.Partial, u.Blocks = true, nil
+	return u
 }
 
 // Apply returns the record after the update, or nil if the update was made for another version.

@@ -71,7 +71,12 @@ const (
 	Forbidden Setting = "forbidden"
 	Networks  Setting = "networks"
 	Aliases   Setting = "aliases"
+	// Maintenance is edited a window at a time, at PathMaintenance.
+	Maintenance Setting = "maintenance"
 )
+
+// PathMaintenance lists the windows, takes one by POST, and ends one by DELETE of its id.
+const PathMaintenance = "/v1/maintenance"
 
 // The limits on request bodies, after any gzip content encoding is undone.
 const (

@@ -16,6 +16,10 @@ const (
 // PathImported takes a Chunk that has only IDs, and answers with a ChunkAck. It saves nothing.
 const PathImported = PathImports + "/known"
 
+// HeaderImport names one run of an import, by a random number of 32 bits.
+// If that run repeats a chunk, it gets the answer that it missed.
+const HeaderImport = "Hopscope-Import"
+
 // RecordID is a hash that stands for one imported record.
 type RecordID [10]byte
 
@@ -33,7 +37,7 @@ type Chunk struct {
 // ChunkAck answers a Chunk.
 type ChunkAck struct {
 	// Known has the places in IDs, in rising order, of the records that were saved
-	// before. If there are none, this request saved the chunk.
+	// before. If there are none, this request saved the chunk, or an earlier try of it.
 	Known []int `json:"known"`
 }
 

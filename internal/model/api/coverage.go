@@ -30,7 +30,7 @@ type Coverage struct {
 	LimitedRouters int          `json:"limited_routers"`
 	LimitedTargets int          `json:"limited_targets"`
 	Targets        TargetCounts `json:"targets"`
-	// Unanswered lists the heaviest of the UnansweredCount listed prefixes in which nothing has ever answered.
+	// Unanswered lists the heaviest of the UnansweredCount listed prefixes with no answering host of their own.
 	Unanswered      []Unanswered `json:"unanswered"`
 	UnansweredCount int          `json:"unanswered_count"`
 	// BlindSpots lists the slow and unwatched links with the most traffic.
@@ -80,12 +80,12 @@ func (s *Survey) Coverage() Coverage {
 }
 
 // distinct adds together the links that are one, since a router has many
-// addresses, and leaves out those that every route has left.
+// addresses, and leaves out those that only an earlier reading of the traces showed. One that routes have left is not watched.
 func distinct(links []MapLink) []MapLink {
 	var merged []MapLink
 	at := map[uint32]int{}
 	for _, l := range links {
-		if l.Flows == 0 {
+		if l.Flows == 0 && l.Left == 0 {
 			continue
 		}
 		i, seen := at[l.Key]
@@ -117,9 +117,11 @@ type Replies struct {
 type Unanswered struct {
 	Prefix       netip.Prefix `json:"prefix"`
 	TrafficShare float64      `json:"traffic_share"`
+	// Shared is set if a host answers in a narrower listed prefix within it. Its search may have settled there, which no flow tells.
+	Shared bool `json:"answers_in_narrower,omitempty"`
 }
 
-// Unanswered returns the listed prefixes in which, or for which, no address has answered. The heaviest come first.
+// Unanswered returns the listed prefixes for which no address of their own is known to answer. The heaviest come first.
 func (r *Replies) Unanswered() []Unanswered {
 	var listed bart.Table[int]
 	byTarget, total := map[netip.Addr][]int{}, 0.0
@@ -128,13 +130,19 @@ func (r *Replies) Unanswered() []Unanswered {
 		total += t.Weight
 		byTarget[t.First()] = append(byTarget[t.First()], i)
 	}
-	answers := make([]bool, len(r.Listed))
+	answers, shared := make([]bool, len(r.Listed)), make([]bool, len(r.Listed))
 	for _, addr := range r.Answered {
 		if i, ok := listed.Lookup(addr); ok {
 			answers[i] = true
 			for _, other := range byTarget[r.Listed[i].First()] {
 				answers[other] = answers[other] || r.Listed[i].Tries(addr) && r.Listed[other].Tries(addr)
 			}
+		}
+		// A wider search whose likely hosts are silent tries its last host, which may lie in a narrower prefix.
+		for _, i := range listed.Supernets(netip.PrefixFrom(addr, addr.BitLen())) {
+			t := r.Listed[i]
+			shared[i] = !t.Addr.IsValid()
+			answers[i] = answers[i] || !t.Addr.IsValid() && plan.Candidate(t.Prefix.Masked(), plan.HostsPerRound(t.Prefix)-1) == addr
 		}
 		for _, i := range byTarget[addr] {
 			answers[i] = true
@@ -143,7 +151,7 @@ func (r *Replies) Unanswered() []Unanswered {
 	silent := []Unanswered{}
 	for i, t := range r.Listed {
 		if !answers[i] {
-			silent = append(silent, Unanswered{t.Prefix, t.Weight / cmp.Or(total, 1)})
+			silent = append(silent, Unanswered{t.Prefix, t.Weight / cmp.Or(total, 1), shared[i]})
 		}
 	}
 	slices.SortStableFunc(silent, func(a, b Unanswered) int { return cmp.Compare(b.TrafficShare, a.TrafficShare) })

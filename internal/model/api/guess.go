@@ -106,3 +106,14 @@ func Readings(q Query) []Reading {
 	}
 	return []Reading{{q, false}}
 }
+
+// Reverses reports whether a reading is about the other direction of the link that was typed.
+func (q Query) Reverses(typed Query) bool { return typed.Near.IsValid() && q.Far == typed.Near }
+
+// OtherWay is what the health of one direction of a link says of the other. Its probes vouch for nothing there.
+func (h Health) OtherWay() Health {
+	if h == Faulty || h == Unconfirmed {
+		return h
+	}
+	return Unknown
+}

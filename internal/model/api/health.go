@@ -14,6 +14,10 @@ const (
 	WatchedFor = 60 * time.Second
 	// healthyLoss is above the usual loss of a round trip, and below any that users notice.
 	healthyLoss = 0.01
+	// placeLoss is that of a link or an AS. Its probes may be lost anywhere on their way, and many hosts drop a few.
+	placeLoss = 0.2
+	// sameCut allows for the microsecond by which each close moves the watermark on.
+	sameCut = 10 * time.Millisecond
 )
 
 // Health sums up whatever a read asked about. Only Healthy is an all clear.
@@ -39,13 +43,14 @@ const (
 // Facts are all that decides the health of something.
 type Facts struct {
 	// Heard is the time of the newest evidence about it, or 0.
-	Now, Heard clock.Time
+	Now, Watermark, Heard clock.Time
 	// Verdicts lie on it, in either direction. Those that have ended count for nothing.
 	Verdicts []verdict.Verdict
 	// MayCross counts the other open verdicts that it may meet.
 	MayCross int
-	// Sent and Lost count its recent probes, where the read has them.
+	// Sent and Lost count its recent probes. IsPlace is set if they only pass through it.
 	Sent, Lost uint64
+	IsPlace    bool
 	// Unseen counts its parts that have no fresh evidence: sites, prefixes or links.
 	Unseen int
 }
@@ -53,12 +58,14 @@ type Facts struct {
 // Health is the one rule, for the API, the commands and the pages: Healthy needs fresh evidence for the whole
 // of what was asked, and no open or unconfirmed verdict on it, in either direction.
 func (f Facts) Health() Health {
-	open, inSight := 0, 0
+	open, inSight, unjudged := 0, 0, false
 	for i := range f.Verdicts {
 		if v := &f.Verdicts[i]; v.Open() {
 			if open++; !v.OutOfSight() && !v.Unconfirmed {
 				inSight++
 			}
+		} else if v.ReasonCode == verdict.ClosedByHand && v.Closed != nil && f.Watermark.Sub(v.Closed.At) < sameCut {
+			unjudged = true // The solver has yet to say whether the harm goes on.
 		}
 	}
 	switch {
@@ -66,17 +73,25 @@ func (f Facts) Health() Health {
 		return Faulty
 	case open > 0:
 		return Unconfirmed
-	case f.Heard == 0 || f.Now.Sub(f.Heard) > SilentAfter:
+	case unjudged || f.Heard == 0 || f.Now.Sub(f.Heard) > SilentAfter:
 		return Unknown
 	case f.MayCross > 0:
 		return AtRisk
-	// One lost probe among a few proves nothing.
-	case float64(f.Lost) > max(healthyLoss*float64(f.Sent), 1):
+	case f.Lossy():
 		return Lossy
 	case f.Unseen > 0:
 		return Partial
 	}
 	return Healthy
+}
+
+// Lossy reports whether more is lost than usual. One lost probe among a few proves nothing.
+func (f Facts) Lossy() bool {
+	usual := healthyLoss
+	if f.IsPlace {
+		usual = placeLoss
+	}
+	return float64(f.Lost) > max(usual*float64(f.Sent), 1)
 }
 
 // IsHost reports whether a verdict is about single destinations, which is no fault of the network. A large fleet always has some.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -19,7 +20,11 @@ const (
 	HeaderPlan      = "Hopscope-Plan"
 	HeaderBacklog   = "Hopscope-Backlog"
 	HeaderNotBefore = "Hopscope-Not-Before"
+	HeaderVersion   = "Hopscope-Version"
 )
+
+// Any other version is taken for none, since to refuse the batch would lose evidence.
+var plainVersion = regexp.MustCompile(`^[\w.+~:-]{1,64}$`)
 
 // NotYetHeard is the NotBefore of an agent that has had no answer yet.
 const NotYetHeard clock.Time = 1
@@ -36,6 +41,8 @@ type Sender struct {
 	Have *plan.Versions
 	// Backlog marks a batch that newer ones have overtaken. It is throttled first.
 	Backlog bool
+	// Version is that of the agent's program.
+	Version string
 }
 
 // SetHeaders writes s into a request's headers.
@@ -49,6 +56,9 @@ func (s Sender) SetHeaders(h http.Header) {
 	}
 	if s.Backlog {
 		h.Set(HeaderBacklog, "1")
+	}
+	if s.Version != "" {
+		h.Set(HeaderVersion, s.Version)
 	}
 }
 
@@ -66,7 +76,7 @@ func TimeOf(h http.Header, name string) (clock.Time, error) {
 
 // ParseSender reads what SetHeaders wrote. Every header is optional.
 func ParseSender(h http.Header) (s Sender, err error) {
-	s.Backlog = h.Get(HeaderBacklog) != ""
+	s.Backlog, s.Version = h.Get(HeaderBacklog) != "", plainVersion.FindString(h.Get(HeaderVersion))
 	if s.Clock, err = TimeOf(h, HeaderClock); err != nil {
 		return s, err
 	}
@@ -86,6 +96,27 @@ func ParseSender(h http.Header) (s Sender, err error) {
 		}
 	}
 	return s, nil
+}
+
+// HeaderThin comes with an Ack from an overloaded node. It holds the share of its steady probes that the agent should leave unsent.
+const HeaderThin = "Hopscope-Thin"
+
+// MaxThin leaves enough probes to see a fault on a busy link.
+const MaxThin = 0.9
+
+// SetThin writes HeaderThin, unless the share is 0.
+func SetThin(h http.Header, share float64) {
+	if share > 0 {
+		h.Set(HeaderThin, strconv.FormatFloat(share, 'f', 3, 64))
+	}
+}
+
+// ThinOf reads what SetThin wrote. Anything else is 0.
+func ThinOf(h http.Header) float64 {
+	if share, err := strconv.ParseFloat(cmp.Or(h.Get(HeaderThin), "0"), 64); err == nil && share > 0 {
+		return min(share, MaxThin)
+	}
+	return 0
 }
 
 // Ack says that a batch is on a majority of disks and is counted once.

@@ -119,9 +119,10 @@ type Standing struct {
 	MayCross []string `json:"may_cross,omitempty"`
 	// SilentSince is set if the agents that probe it have all sent nothing for some seconds.
 	SilentSince clock.Time `json:"silent_since,omitzero"`
-	// SitesUnseen and PrefixesUnseen are its parts that have no fresh evidence.
+	// SitesUnseen, PrefixesUnseen and LinksUnseen are its parts that have no fresh evidence.
 	SitesUnseen    []string `json:"sites_unseen,omitempty"`
 	PrefixesUnseen int      `json:"prefixes_unseen,omitempty"`
+	LinksUnseen    int      `json:"unwatched,omitempty"`
 }
 
 // Surroundings is what the map adds to an open verdict's own evidence.
@@ -145,7 +146,9 @@ type LinkPage struct {
 	// Incidents lie on any link that matched, in either direction. For an AS they are at its routers, or hurt its prefixes.
 	Incidents []verdict.Verdict `json:"incidents,omitempty"`
 	Health    Health            `json:"health"`
-	// Unwatched counts the links that matched and carry flows, but are not watched.
+	// MayCross names the other open verdicts that may lie on them, where no trace shows.
+	MayCross []string `json:"may_cross,omitempty"`
+	// Unwatched counts the links that matched and carry flows, but have no fresh replies.
 	Unwatched int `json:"unwatched"`
 }
 
@@ -193,20 +196,4 @@ func (s *Survey) Find(q Query) ([]MapLink, Page) {
 		links[i] = s.Links[at]
 	}
 	return links, page
-}
-
-// Watching counts the links that the query selects and that carry flows. As in Coverage, a router's addresses make one link.
-func (s *Survey) Watching(q Query) (watched, unwatched int) {
-	seen := map[uint32]bool{}
-	for i := range s.Links {
-		if l := &s.Links[i]; l.Flows > 0 && q.selects(l) {
-			seen[l.Key] = seen[l.Key] || l.Watched
-		}
-	}
-	for _, is := range seen {
-		if is {
-			watched++
-		}
-	}
-	return watched, len(seen) - watched
 }

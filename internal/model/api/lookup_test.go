@@ -114,7 +114,7 @@ func TestUnansweredGoesByTheLongestListedPrefix(t *testing.T) {
 		},
 		Answered: []netip.Addr{a("10.0.1.1"), a("192.0.2.1"), a("192.0.2.2")},
 	}).Unanswered()
-	if want := []Unanswered{{p("10.2.0.0/24"), 0.5}, {p("10.0.0.0/16"), 0.125}}; !slices.Equal(got, want) {
+	if want := []Unanswered{{p("10.2.0.0/24"), 0.5, false}, {p("10.0.0.0/16"), 0.125, true}}; !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/names"
 	"hopscope/internal/model/verdict"
 )
 
@@ -60,6 +61,8 @@ type Node struct {
 type Agent struct {
 	Name string `json:"name"`
 	Site string `json:"site"`
+	// Version is empty for a release that states none.
+	Version string `json:"version"`
 	// Newest is the time of the newest result in its latest batch, on the cluster's clock.
 	Newest clock.Time `json:"newest,omitzero"`
 	// Batches and Results count all that was acknowledged, over all its starts.
@@ -93,6 +96,8 @@ type Found struct {
 	Dropped bool `json:"dropped,omitempty"`
 	// Affected counts all that it has hurt, once the map has been surveyed for that.
 	Affected *Reach `json:"affected,omitempty"`
+	// Names has those of its addresses that the operator has listed.
+	Names names.Table `json:"names,omitempty"`
 }
 
 // Reach counts what an incident has hurt.
@@ -107,7 +112,7 @@ type AffectedPage struct {
 	Watermark clock.Time `json:"watermark"`
 	Page
 	Reach
-	Rows []affected.Row `json:"rows"`
+	Rows []affected.Advice `json:"rows"`
 }
 
 // HeaderAfter gives the Status.Commands that a command's sender last saw.

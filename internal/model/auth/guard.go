@@ -106,6 +106,16 @@ func (g *Guard) Check(p Principal) error {
 	return nil
 }
 
+// Expired reports whether a credential that is in use at this node has expired.
+func (g *Guard) Expired(id string) bool {
+	last, used := g.inUse.Load(id)
+	if !used {
+		return false
+	}
+	now, _ := g.Now()
+	return last.(use).ExpiredBy(now)
+}
+
 // A credential counts as in use for inUseFor after it was last shown.
 const inUseFor = time.Hour
 

@@ -96,7 +96,7 @@ func (d *decoder) head(b *Batch) byte {
 		d.Fail(fmt.Errorf("its format is version %d, but this program reads versions %d to %d", version, firstVersion, formatVersion))
 	}
 	flags := d.Byte()
-	if flags&^(batchRecorded|batchHello|batchWeights|batchAliasTests|batchImpaired|batchPins) != 0 || flags&batchHello == 0 && flags&(batchWeights|batchPins) != 0 {
+	if version < formatVersion && flags&(batchLending|batchLoans) != 0 || flags&batchHello == 0 && flags&(batchWeights|batchPins|batchLending) != 0 {
 		d.Fail(fmt.Errorf("unknown flags %#x", flags))
 	}
 	b.Recorded = flags&batchRecorded != 0
@@ -109,6 +109,9 @@ func (d *decoder) head(b *Batch) byte {
 		b.Hello.Pins = flags&batchPins != 0
 		if version >= shunsVersion {
 			b.Hello.Shuns = d.addrs()
+		}
+		if flags&batchLending != 0 {
+			b.Hello.Listens, b.Hello.Borrows = d.Byte() != 0, d.prefixes()
 		}
 	}
 	d.flows(b, version)
@@ -132,6 +135,9 @@ func (d *decoder) batch(b *Batch) {
 	}
 	if b.Impaired = 0; flags&batchImpaired != 0 {
 		b.Impaired = Impairment(d.Byte())
+	}
+	if b.Loans = nil; flags&batchLoans != 0 {
+		b.Loans = d.loans()
 	}
 }
 
@@ -178,7 +184,7 @@ func (d *decoder) flows(b *Batch, version byte) {
 		if flags&flowClassAndLabel != 0 {
 			f.Class, f.Label = d.Byte(), d.uint32()
 		}
-		if flags&flowSized != 0 && version >= formatVersion {
+		if flags&flowSized != 0 && version >= sizesVersion {
 			f.Size = d.Uint16()
 		}
 		b.Flows[i] = def
@@ -267,7 +273,7 @@ func (d *decoder) answered(records []Probes, rtts []time.Duration) (n int) {
 		rtts[n] = rttOf(uint16(word >> (headBits + stepBits)))
 		p := &records[n]
 		p.Flow, p.Time, p.RTTs = ref, clock.Time(tick*int64(TimeStep)), rtts[n:n+1]
-		p.Sent, p.Arrived, p.OneWay, p.TTL = 1, 0, false, 0
+		p.Sent, p.Arrived, p.OneWay, p.TTL, p.LostOut, p.LostBack = 1, 0, false, 0, 0, 0
 	}
 	d.Take(at)
 	d.lastRef, d.lastTick = ref, tick
@@ -285,7 +291,7 @@ func shortUvarint(word uint64) (value, bits uint64) {
 
 // outcome fills in p's counts, and returns how many RTTs follow.
 func (d *decoder) outcome(shape uint64, p *Probes) int {
-	p.Sent, p.Arrived, p.OneWay, p.TTL = 1, 0, false, 0
+	p.Sent, p.Arrived, p.OneWay, p.TTL, p.LostOut, p.LostBack = 1, 0, false, 0, 0, 0
 	switch shape {
 	case shapeAnswered:
 		return 1
@@ -299,7 +305,9 @@ func (d *decoder) outcome(shape uint64, p *Probes) int {
 	p.Sent, p.OneWay = uint32(min(head>>2, math.MaxUint32)), head&1 != 0
 	replies := d.UpTo(MaxSent, "a record's number of replies")
 	if head&2 != 0 {
-		p.TTL = d.Byte()
+		if p.TTL = d.Byte(); p.TTL == 0 {
+			p.LostOut, p.LostBack = d.Byte(), d.Byte()
+		}
 	}
 	if p.OneWay {
 		p.Arrived = d.uint32()

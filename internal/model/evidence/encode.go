@@ -22,14 +22,18 @@ const (
 	firstVersion = 1
 	// shunsVersion ends a hello in shunned addresses.
 	shunsVersion = 2
-	// formatVersion lets a flow state its size, and a batch have the flags from batchImpaired on.
-	formatVersion = 3
+	// sizesVersion lets a flow state its size, and a batch have the flags batchImpaired and batchPins.
+	sizesVersion = 3
+	// formatVersion adds loans, and the direction of lost probes.
+	formatVersion = 4
 )
 
 func versionFor(b *Batch) byte {
 	switch {
-	case b.Impaired != 0, b.takesPins(), slices.ContainsFunc(b.Flows, func(def FlowDef) bool { return def.Flow.Size != 0 }):
+	case b.takesLoans(), len(b.Loans) > 0, slices.ContainsFunc(b.Probes, func(p Probes) bool { return p.LostOut|p.LostBack != 0 }):
 		return formatVersion
+	case b.Impaired != 0, b.takesPins(), slices.ContainsFunc(b.Flows, func(def FlowDef) bool { return def.Flow.Size != 0 }):
+		return sizesVersion
 	case b.Hello != nil && len(b.Hello.Shuns) > 0:
 		return shunsVersion
 	}
@@ -37,6 +41,10 @@ func versionFor(b *Batch) byte {
 }
 
 func (b *Batch) takesPins() bool { return b.Hello != nil && b.Hello.Pins }
+
+func (b *Batch) takesLoans() bool {
+	return b.Hello != nil && (b.Hello.Listens || len(b.Hello.Borrows) > 0)
+}
 
 // TimeStep is the resolution of encoded times.
 const TimeStep = time.Millisecond
@@ -49,9 +57,12 @@ const (
 	batchWeights
 	// batchAliasTests says that such tests follow the retired refs.
 	batchAliasTests
-	// batchImpaired says that the last byte is an Impairment.
+	// batchImpaired says that an Impairment follows those.
 	batchImpaired
 	batchPins
+	// batchLending ends a hello in Listens and Borrows, and batchLoans a batch in its loans.
+	batchLending
+	batchLoans
 )
 
 // Flow flags.
@@ -86,7 +97,8 @@ func Append(dst []byte, b *Batch) []byte {
 	e := encoder{buf: dst}
 	version, weighted := versionFor(b), b.Hello != nil && len(b.Hello.Weights) > 0
 	e.bytes(version, flag(b.Recorded, batchRecorded)|flag(b.Hello != nil, batchHello)|flag(weighted, batchWeights)|
-		flag(len(b.AliasTests) > 0, batchAliasTests)|flag(b.Impaired != 0, batchImpaired)|flag(b.takesPins(), batchPins))
+		flag(len(b.AliasTests) > 0, batchAliasTests)|flag(b.Impaired != 0, batchImpaired)|flag(b.takesPins(), batchPins)|
+		flag(b.takesLoans(), batchLending)|flag(len(b.Loans) > 0, batchLoans))
 	e.string(b.ID.Agent)
 	e.buf = binary.LittleEndian.AppendUint64(e.buf, b.ID.Incarnation)
 	e.uint(b.ID.Seq)
@@ -98,6 +110,10 @@ func Append(dst []byte, b *Batch) []byte {
 	}
 	if b.Hello != nil && version >= shunsVersion {
 		e.addrs(b.Hello.Shuns)
+	}
+	if b.takesLoans() {
+		e.bytes(flag(b.Hello.Listens, 1))
+		e.prefixes(b.Hello.Borrows)
 	}
 	e.flows(b.Flows)
 	e.traces(b.Traces)
@@ -117,6 +133,9 @@ func Append(dst []byte, b *Batch) []byte {
 	}
 	if b.Impaired != 0 {
 		e.bytes(byte(b.Impaired))
+	}
+	if len(b.Loans) > 0 {
+		e.loans(b.Loans)
 	}
 	return e.buf
 }
@@ -264,10 +283,13 @@ func (e *encoder) probes(records []Probes) {
 		e.uint(e.refStep(p.Flow)<<shapeBits | shape)
 		e.time(p.Time)
 		if shape == shapeGeneral {
-			e.uint(uint64(p.Sent)<<2 | uint64(flag(p.TTL != 0, 2)|flag(p.OneWay, 1)))
+			split := p.TTL == 0 && p.LostOut|p.LostBack != 0
+			e.uint(uint64(p.Sent)<<2 | uint64(flag(p.TTL != 0 || split, 2)|flag(p.OneWay, 1)))
 			e.count(len(p.RTTs))
 			if p.TTL != 0 {
 				e.bytes(p.TTL)
+			} else if split {
+				e.bytes(0, p.LostOut, p.LostBack)
 			}
 			if p.OneWay {
 				e.uint(uint64(p.Arrived))
@@ -281,7 +303,7 @@ func (e *encoder) probes(records []Probes) {
 
 func shapeOf(p *Probes) uint64 {
 	switch {
-	case p.Sent != 1 || p.TTL != 0:
+	case p.Sent != 1 || p.TTL|p.LostOut|p.LostBack != 0:
 		return shapeGeneral
 	case !p.OneWay && len(p.RTTs) == 1:
 		return shapeAnswered

@@ -9,9 +9,9 @@ import (
 	"github.com/google/go-cmp/cmp"
 )
 
-// The files were written by a0bae613. Logs and spools hold such bytes, and duplicates are known by them.
+// The files were written by a0bae613, and the third by b632c0dd. Logs and spools hold such bytes, and duplicates are known by them.
 func TestReleasedBatchesDecodeAndKeepTheirBytes(t *testing.T) {
-	for file, shuns := range map[string]bool{"testdata/version1.hex": false, "testdata/version2.hex": true} {
+	for file, version := range map[string]int{"testdata/version1.hex": 1, "testdata/version2.hex": 2, "testdata/version3.hex": 3} {
 		text, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)
@@ -21,7 +21,10 @@ func TestReleasedBatchesDecodeAndKeepTheirBytes(t *testing.T) {
 			t.Fatal(err)
 		}
 		want, got := everyField(), everyField()
-		if want.Flows[1].Flow.Size, want.Impaired, want.Hello.Pins = 0, 0, false; !shuns {
+		if version < sizesVersion {
+			want.Flows[1].Flow.Size, want.Impaired, want.Hello.Pins = 0, 0, false
+		}
+		if version < shunsVersion {
 			want.Hello.Shuns = nil
 		}
 		if err := Decode(data, got); err != nil {

@@ -110,6 +110,8 @@ type Probes struct {
 	OneWay  bool
 	// TTL is the hop aimed at, or 0 for the destination.
 	TTL uint8
+	// Of the lost probes to a TCP listener, LostOut were shown never to have arrived, and LostBack to have.
+	LostOut, LostBack uint8
 }
 
 // Ask is the load that an agent put on one router address since its last
@@ -131,8 +133,12 @@ type Hello struct {
 	Weights []Weight
 	// Shuns are the addresses of other agents that it has been told to answer, and that its own list forbids.
 	Shuns []netip.Addr
-	// Pins says that the agent takes pinned flows in its plan. An older one would refuse such a plan.
+	// Pins says that the agent takes pinned flows and loans in its plan. An older one would refuse such a plan.
 	Pins bool
+	// Listens says that it agrees to hear the replies to probes that others send with its address.
+	Listens bool
+	// Borrows holds the addresses that its operator lets it send with.
+	Borrows []netip.Prefix
 }
 
 // Weight gives the addresses in a prefix a share, from 0 to 1, of an agent's traffic.
@@ -166,6 +172,8 @@ type Batch struct {
 	Retired []Ref
 	// AliasTests answer the cluster's notes. They are no results.
 	AliasTests []AliasTest
+	// Loans are its parts in borrowed flows.
+	Loans []LoanRecord
 	// Impaired says why the agent cannot measure, if it cannot.
 	Impaired Impairment
 }

@@ -78,9 +78,9 @@ func (b *Batch) Validate() error {
 		}
 	}
 	if b.Recorded {
-		return cmp.Or(b.validateAliasTests(), b.validateRefs())
+		return cmp.Or(b.validateAliasTests(), b.validateLoans(), b.validateRefs())
 	}
-	return b.validateAliasTests()
+	return cmp.Or(b.validateAliasTests(), b.validateLoans())
 }
 
 func (b *Batch) validateSender() error {
@@ -118,7 +118,7 @@ func (b *Batch) validateSender() error {
 			return fmt.Errorf("a target's weight gives %v a share of %v", w.Prefix, w.Share)
 		}
 	}
-	return ValidateName("site", b.Hello.Site)
+	return cmp.Or(b.Hello.validateBorrows(), ValidateName("site", b.Hello.Site))
 }
 
 // An agent may leave its own names out of a flow, but may not use another's.
@@ -239,6 +239,8 @@ func (p *Probes) Validate() error {
 		return fmt.Errorf("sent is %d; it must be from 1 to %d", p.Sent, MaxSent)
 	case len(p.RTTs) > int(p.Sent):
 		return fmt.Errorf("rtt_ms holds %d replies, but sent is %d", len(p.RTTs), p.Sent)
+	case int(p.LostOut)+int(p.LostBack) > int(p.Sent)-len(p.RTTs):
+		return fmt.Errorf("%d probes were lost on the way out and %d on the way back, but only %d in all", p.LostOut, p.LostBack, int(p.Sent)-len(p.RTTs))
 	case p.OneWay && p.Arrived > p.Sent:
 		return fmt.Errorf("arrived is %d, but sent is %d", p.Arrived, p.Sent)
 	case p.OneWay && len(p.RTTs) > int(p.Arrived):

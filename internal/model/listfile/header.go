@@ -39,6 +39,7 @@ const (
 	weightColumn
 	asnColumn
 	nameColumn
+	siteColumn
 	columns
 	unknownColumn = columns
 )
@@ -57,6 +58,7 @@ var columnNames = [columns][]*regexp.Regexp{
 	asnColumn:    patterns(`(origin|bgp)?(asn?|autonomoussystem)(number|num|no|nr|id)?|autnum`, `origins?`),
 	nameColumn: patterns(`(asn?|autonomoussystem)(name|org.*|desc.*)|name|org.*|owner|provider|holder|isp|carrier`,
 		`.*name|desc.*`),
+	siteColumn: patterns(`site(name|id)?`),
 }
 
 // boundNamed matches the names that converters give to one end of a range, such as network_last_ip or startIpNum.
@@ -143,7 +145,7 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 	table.findMask(first)
 	misplaced := table.findAddress(first) && namesAnAddress(header)
 	comment := strings.HasPrefix(heading, "#")
-	table.remarked, doubt = comment && table.usual(), cmp.Or(doubt, table.missesExtent(first))
+	table.remarked, doubt = comment && table.usual(), cmp.Or(doubt, table.missesExtent(first, map[int]bool{}))
 	if table.has(l.value) && (table.has(prefixColumn) || table.has(addressColumn)) && (!comment || l.describes(table, first)) {
 		return table, doubt
 	}
@@ -158,18 +160,6 @@ func (l *list) layoutOf(heading, entry string, line int) (table layout, doubt er
 		return table, err
 	}
 	return table, doubt
-}
-
-// missesExtent refuses a header that passes over the cell which makes the first entry more than one address.
-func (t layout) missesExtent(first row) error {
-	f, _ := t.fieldsOf(first)
-	addr, err := parseAddr(cmp.Or(f[prefixColumn], f[addressColumn]))
-	for i, cell := range first.cells[:min(len(first.cells), len(t.meaning))] {
-		if span := extent(addr, cell); err == nil && f[lengthColumn]+f[endColumn] == "" && t.meaning[i] == unknownColumn && isBlock(span, addr) {
-			return fmt.Errorf(`the column %.40q may make %s stand for %s; call it "length", "mask" or "end" if so, and else remove it`, t.header.cells[i], addr, spell(span))
-		}
-	}
-	return nil
 }
 
 // describes reports whether a comment is the header of the first entry, and does not just share its words.
@@ -265,7 +255,9 @@ func (t layout) holdsText(cell int, separator rune) bool {
 }
 
 // usual reports whether reading by position would give what the header says.
-func (t layout) usual() bool { return slices.IsSorted(t.meaning) && !t.has(unknownColumn) }
+func (t layout) usual() bool {
+	return slices.IsSorted(t.meaning) && !t.has(unknownColumn) && !t.has(siteColumn)
+}
 
 // fieldsOf reads a row by its header, and reports whether the two fit.
 func (t layout) fieldsOf(r row) (f fields, fits bool) {

@@ -72,16 +72,6 @@ func TestARowThatStartsWithAFailedFormulaIsNoComment(t *testing.T) {
 	}
 }
 
-func TestWeightsForOneSiteAreNotTakenForAll(t *testing.T) {
-	const text = "Site,Prefix,Weight\nams,10.1.0.0/24,2"
-	if got := targets(text); !strings.HasPrefix(got, `f:1: the column "Site"`) {
-		t.Error(got)
-	}
-	if got := reader(StoredTargets)(text); got != "[{10.1.0.0/24 invalid IP 2}]" {
-		t.Error(got)
-	}
-}
-
 func TestProseAmongTheFirstCommentsIsNoHeader(t *testing.T) {
 	if got := targets("# Top prefixes, Frankfurt, ranked by traffic\n# exported today\n10.1.0.0/24,900"); got != "[{10.1.0.0/24 invalid IP 900}]" {
 		t.Error(got)

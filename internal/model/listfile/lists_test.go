@@ -5,6 +5,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"hopscope/internal/model/plan"
 )
 
 func reader[T any](read func(string, io.Reader) ([]T, error)) func(string) string {
@@ -12,6 +14,9 @@ func reader[T any](read func(string, io.Reader) ([]T, error)) func(string) strin
 		list, err := read("f", strings.NewReader(text))
 		if err != nil {
 			return err.Error()
+		}
+		if _, mayHaveSites := any(list).([]plan.Target); mayHaveSites {
+			return strings.ReplaceAll(fmt.Sprint(list), " }", "}")
 		}
 		return fmt.Sprint(list)
 	}

@@ -45,6 +45,9 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 		if text := cmp.Or(f[prefixColumn], f[addressColumn]); strings.HasPrefix(text, "255.") && isMask(text) && f[lengthColumn]+f[endColumn] == "" && !l.stored {
 			return fmt.Errorf(`%s is a mask, and no network; call its column "mask"`, text)
 		}
+		if err := l.refuse(doubtComma(r, f)); err != nil {
+			return err
+		}
 		prefixes, asn, err := parseNetwork(f)
 		for _, prefix := range prefixes {
 			span := netipx.IPRangeFrom(prefixes[0].Addr(), netipx.PrefixLastIP(prefixes[len(prefixes)-1]))
@@ -171,11 +174,12 @@ func lacksAS(f fields) error {
 }
 
 var (
-	prefixLength = regexp.MustCompile(`^/?\d{1,3}$`)
-	origins      = regexp.MustCompile(`^(?i:ASN?)? ?\{?(\d+)(?:\.(\d+))?([_, ][\d._, ]+)?\}?$`)
-	noAS         = regexp.MustCompile(`^(|-|NA)$`)
-	whole        = regexp.MustCompile(`^\d+$`)
-	country      = regexp.MustCompile(`^([A-Z]{2}|None|Unknown)$`)
+	prefixLength   = regexp.MustCompile(`^/?\d{1,3}$`)
+	origins        = regexp.MustCompile(`^(?i:ASN?)? ?\{?(\d+)(?:\.(\d+))?([_, ][\d._, ]+)?\}?$`)
+	thousandsComma = regexp.MustCompile(`^(?i:ASN?)? ?\d{1,3}(,\d{2,3})*,\d{3}(\.0+)?$`)
+	noAS           = regexp.MustCompile(`^(|-|NA)$`)
+	whole          = regexp.MustCompile(`^\d+$`)
+	country        = regexp.MustCompile(`^([A-Z]{2}|None|Unknown)$`)
 )
 
 // networkFields reads a line that has no header. If it may mean something else, so much is said beside the best reading.
@@ -241,6 +245,19 @@ func doubtAS(r row, f fields, after []string) error {
 	return nil
 }
 
+// doubtComma refuses an AS number such as 64,500. Only in CAIDA's layout, three bare cells between tabs, is that two origins.
+func doubtComma(r row, f fields) error {
+	if !thousandsComma.MatchString(f[asnColumn]) ||
+		whole.MatchString(f[lengthColumn]) && strings.TrimSpace(r.text) == f[prefixColumn]+"\t"+f[lengthColumn]+"\t"+f[asnColumn] {
+		return nil
+	}
+	return holdsComma(f[asnColumn])
+}
+
+func holdsComma(asn string) error {
+	return fmt.Errorf("AS number %.80q holds a comma; write one number, and use one separator on a line", asn)
+}
+
 // parseNetwork returns no prefixes for a range that is said not to be routed.
 func parseNetwork(f fields) ([]netip.Prefix, uint32, error) {
 	text, end := cmp.Or(f[prefixColumn], f[addressColumn]), f[endColumn]
@@ -254,9 +271,8 @@ func parseNetwork(f fields) ([]netip.Prefix, uint32, error) {
 	switch asn := f[asnColumn]; {
 	case err != nil:
 		return nil, 0, err
-	// In CAIDA's layout a comma parts two origins. Elsewhere it may mark thousands.
 	case f[lengthColumn] == "" && strings.Contains(asn, ",") && !strings.HasPrefix(asn, "{"):
-		return nil, 0, fmt.Errorf("AS number %.80q holds a comma; write one number, and use one separator on a line", asn)
+		return nil, 0, holdsComma(asn)
 	}
 	asn, err := parseASN(f[asnColumn])
 	if err != nil || end == "" || !prefix.IsSingleIP() || strings.Contains(text, "/") && whole.MatchString(end) {

@@ -65,6 +65,8 @@ func (r row) join(cells []string) string {
 
 // list says how one kind of list is read.
 type list struct {
+	// decimalPoints reads 1.500 as 1.5, whatever the other numbers show.
+	decimalPoints bool
 	// columns are those that a header may name, in any order. value is the one that holds numbers.
 	columns                []column
 	value                  column
@@ -101,6 +103,8 @@ type reading struct {
 	above             []row
 	headingLine, rows int
 	table             layout
+	// noExtent has the unknown columns that an entry has shown to hold no lengths.
+	noExtent map[int]bool
 }
 
 // read calls byPosition or byName for each entry.
@@ -112,7 +116,7 @@ func (l *list) read(name string, r io.Reader) error {
 	scanner := bufio.NewScanner(text)
 	scanner.Buffer(nil, maxLineBytes)
 	scanner.Split(scanLines)
-	file, line := reading{list: l}, 0
+	file, line := reading{list: l, noExtent: map[int]bool{}}, 0
 	for scanner.Scan() {
 		line++
 		if at, err := file.take(scanner.Text(), line); l.refuse(err) != nil {
@@ -144,8 +148,10 @@ func (f *reading) take(text string, line int) (int, error) {
 		return line, err
 	case f.mayBeNumbered(text) && !f.stored:
 		return line, errors.New("this line may be an entry or a comment; remove the # from its first cell, or put a space after it")
-	case failedCell.MatchString(text) && !f.stored:
+	case strings.Contains(text, "#") && failedCell.MatchString(text) && !f.stored:
 		return line, notValue(failedCell.FindStringSubmatch(text)[1])
+	case f.startsNarrow(text) && !f.stored:
+		return line, errNarrow
 	case len(entry.cells) == 0:
 		if text = strings.TrimFunc(text, isBlank); f.rows == 0 && f.headings == nil && strings.HasPrefix(text, "#") && !addressLike.MatchString(text) {
 			f.heading, f.headingLine = text, line
@@ -193,7 +199,7 @@ func (f *reading) settleLayout(first row) (line int, err error) {
 	return f.doubt(f.table, f.above, first)
 }
 
-// mayBeNumbered reports whether a line starts with a cell such as #101, in a table whose first column is not the address.
+// mayBeNumbered reports whether a line starts with a cell such as #101 or #INC4411, in a table whose first column is not the address.
 func (f *reading) mayBeNumbered(text string) bool {
 	if len(f.headings) == 0 || !numbered.MatchString(text) || !addressLike.MatchString(text) {
 		return false
@@ -201,7 +207,13 @@ func (f *reading) mayBeNumbered(text string) bool {
 	header := f.headings[len(f.headings)-1]
 	separator := sharedSeparator(header.text, text)
 	cell, _, _ := strings.Cut(text, string(separator))
-	return separator != ' ' && !addressLike.MatchString(cell) && namesAnAddress(header) &&
+	if separator == ' ' {
+		// A title may look like such a header, so the address must stand right under its name.
+		words := strings.Fields(text)
+		at := slices.IndexFunc(words, addressLike.MatchString)
+		return at > 0 && at < len(header.cells) && at == slices.IndexFunc(header.cells, func(name string) bool { return namesAColumn(name, prefixColumn, addressColumn) })
+	}
+	return !addressLike.MatchString(cell) && namesAnAddress(header) &&
 		!namesAColumn(header.cells[0], prefixColumn, addressColumn, weightColumn, asnColumn)
 }
 
@@ -233,6 +245,9 @@ func (f *reading) use(entry row) error {
 	}
 	named, fits := f.table.fieldsOf(entry)
 	if fits && named[prefixColumn]+named[addressColumn] != "" {
+		if err := f.refuse(f.table.missesExtent(entry, f.noExtent)); err != nil {
+			return err
+		}
 		err := f.byName(entry, named)
 		// A comment may describe only some of the lines. c4e8eda read the named cells by their order, and took no comment for a header.
 		if err != nil && (f.stored && f.byPosition(entry.inOrder(named)) == nil || (f.stored || f.table.remarked) && f.byPosition(entry.compact()) == nil) {
@@ -247,7 +262,7 @@ func (f *reading) use(entry row) error {
 }
 
 func (r row) inOrder(f fields) row {
-	r.cells = slices.DeleteFunc(f[:], func(cell string) bool { return cell == "" })
+	r.cells = slices.DeleteFunc(f[:siteColumn], func(cell string) bool { return cell == "" })
 	return r
 }
 
@@ -255,7 +270,7 @@ var (
 	errTooLong = fmt.Errorf("a list holds at most %d entries", maxRows)
 	// ruled matches a line drawn under a header.
 	ruled    = regexp.MustCompile(`^[\s|+]*[-=]{2}[-=\s|+]*$`)
-	numbered = regexp.MustCompile(`^"?#\d`)
+	numbered = regexp.MustCompile(`^\s*"?#[^\s#]`)
 )
 
 // scanLines is bufio.ScanLines, but a CR on its own also ends a line.

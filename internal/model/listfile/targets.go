@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"go4.org/netipx"
@@ -16,6 +17,7 @@ import (
 // A prefix written with host bits, such as 192.0.2.9/24, names the address to
 // probe in it; so does an address between the prefix and the weight, which may
 // lie outside it, as a router that serves the prefix does.
+// Under a header with a site column, a prefix has a line for each site that serves it.
 func Targets(name string, r io.Reader) ([]plan.Target, error) { return readTargets(name, r, &list{}) }
 
 // StoredTargets reads a list that a cluster has taken. It never fails.
@@ -23,20 +25,29 @@ func StoredTargets(name string, r io.Reader) ([]plan.Target, error) {
 	return readTargets(name, r, &list{stored: true})
 }
 
+// FirstReleaseTargets is StoredTargets for a list that c4e8eda took. To that release a point was always the decimal mark.
+func FirstReleaseTargets(name string, r io.Reader) ([]plan.Target, error) {
+	return readTargets(name, r, &list{stored: true, decimalPoints: true})
+}
+
+const maxSites = 4096
+
 // listed is a target whose weight waits for the whole file to show how it writes numbers.
 type listed struct {
 	plan.Target
-	weight string
-	line   int
+	weight, site string
+	line         int
+	// A prefix's first entry has its place among the targets, and counts its sites.
+	at, sites int
 }
 
 func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
 	stored := l.stored
-	var entries []listed
-	style := numberStyle{stored: stored}
-	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn}
+	// Pointers, since a slice of millions is copied five times over as it grows.
+	var entries []*listed
+	style := numberStyle{stored: stored, points: l.decimalPoints}
+	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn, siteColumn}
 	l.value, l.valueName, l.valueHeader = weightColumn, "the weight", "weight"
-	l.doubt = refuseSites
 	l.byName = func(r row, f fields) error {
 		target, err := parseTarget(f)
 		if err != nil && stored { // Earlier releases passed over these columns.
@@ -53,7 +64,16 @@ func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
 			l.noteChange(r.line, "the end of the range is now read")
 		}
 		style.learn(f[weightColumn], r.separator)
-		entries = append(entries, listed{target, f[weightColumn], r.line})
+		// A site beside no weight is only a remark.
+		if f[weightColumn] == "" {
+			if !stored && strings.Contains(r.text, "###") && narrowCell.MatchString(r.text) {
+				return errNarrow
+			}
+			f[siteColumn] = ""
+		} else if f[siteColumn] != "" {
+			l.noteChange(r.line, "the weight now holds only at the site beside it")
+		}
+		entries = append(entries, &listed{Target: target, weight: f[weightColumn], site: f[siteColumn], line: r.line})
 		return nil
 	}
 	// sized counts the first lines, while each has a number that may be its address's length.
@@ -77,34 +97,49 @@ func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
 		e := entries[0]
 		return nil, fmt.Errorf("%s:%d: %s may be a length or a weight; write %s/%[3]s, or else %[5]s %[3]s", name, e.line, e.weight, e.Addr, e.Prefix)
 	}
-	var targets []plan.Target
-	first := make(map[netip.Prefix]*listed, len(entries))
-	for i := range entries {
-		e := &entries[i]
-		var err error
+	return l.weigh(name, entries, &style)
+}
+
+// weigh reads the entries' weights, and joins those that give one prefix a weight at several sites.
+func (l *list) weigh(name string, entries []*listed, style *numberStyle) (targets []plan.Target, err error) {
+	type served struct {
+		prefix netip.Prefix
+		site   string
+	}
+	first, atSite := make(map[netip.Prefix]*listed, len(entries)), map[served]*listed{}
+	targets = slices.Grow(targets, len(entries))
+	for _, e := range entries {
 		if e.Weight, err = style.weight(e.weight); err != nil {
 			e.Weight = 1
 		}
-		switch earlier := first[e.Prefix]; {
+		earlier := first[e.Prefix]
+		if e.site != "" {
+			earlier = cmp.Or(atSite[served{e.Prefix, e.site}], earlier)
+			atSite[served{e.Prefix, e.site}] = e
+		}
+		switch {
 		case l.refuse(err) != nil:
 			return nil, fmt.Errorf("%s:%d: %w", name, e.line, err)
 		case earlier == nil:
-			first[e.Prefix], targets = e, append(targets, e.Target)
-		case earlier.Target != e.Target && !stored:
+			e.at, first[e.Prefix], targets = len(targets), e, append(targets, plan.Target{Prefix: e.Prefix, Addr: e.Addr})
+		case earlier.site != e.site && earlier.site != "" && e.site != "" && earlier.Addr == e.Addr:
+		case l.stored || earlier.site == e.site && earlier.Target == e.Target:
+			continue
+		case (earlier.site == "") != (e.site == ""):
+			return nil, fmt.Errorf("%s:%d: %s is also on line %d, and only one of the two has a site and a weight; give them to both", name, e.line, e.Prefix, earlier.line)
+		default:
 			return nil, fmt.Errorf("%s:%d: %s has another weight or address on line %d; keep one of them", name, e.line, e.Prefix, earlier.line)
+		}
+		t := &targets[first[e.Prefix].at]
+		if t.Weight += e.Weight; e.site != "" {
+			if first[e.Prefix].sites++; first[e.Prefix].sites <= maxSites {
+				t.Sites = t.Sites.With(e.site, e.Weight)
+			} else if !l.stored {
+				return nil, fmt.Errorf("%s:%d: a prefix has weights at %d sites at most", name, e.line, maxSites)
+			}
 		}
 	}
 	return targets, nil
-}
-
-// refuseSites keeps weights that are meant for one site from being taken for the whole fleet's.
-func refuseSites(table layout, _ []row, _ row) (int, error) {
-	for _, cell := range table.header.cells {
-		if letters(cell) == "site" && table.has(weightColumn) {
-			return table.header.line, fmt.Errorf("the column %.40q cannot be obeyed, since a weight holds at every site; remove it, and list each prefix once", cell)
-		}
-	}
-	return 0, nil
 }
 
 func targetFields(cells []string) (f fields, err error) {
@@ -163,11 +198,13 @@ func parseTarget(f fields) (plan.Target, error) {
 	if err != nil {
 		return plan.Target{}, err
 	}
-	if last, err := parseAddr(f[endColumn]); err == nil && prefix.IsSingleIP() {
-		span := netipx.IPRangeFrom(prefix.Addr(), last)
-		var exact bool
-		if prefix, exact = span.Prefix(); !exact {
-			return plan.Target{}, fmt.Errorf("%s to %s is not one prefix; give each prefix a line", span.From(), last)
+	if f[endColumn] != "" {
+		if last, err := parseAddr(f[endColumn]); err == nil && prefix.IsSingleIP() {
+			span := netipx.IPRangeFrom(prefix.Addr(), last)
+			var exact bool
+			if prefix, exact = span.Prefix(); !exact {
+				return plan.Target{}, fmt.Errorf("%s to %s is not one prefix; give each prefix a line", span.From(), last)
+			}
 		}
 	}
 	target := plan.Target{Prefix: prefix.Masked()}

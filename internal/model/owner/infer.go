@@ -80,11 +80,53 @@ func Infer(views []*alias.View, routers map[netip.Addr]seam.Router, list List) M
 		asn, or, shown := g.holder(r)
 		for _, addr := range r.addrs {
 			if n, _ := list(addr); asn != 0 && (n.ASN != asn || !shown) && !n.Prefix.IsSingleIP() {
-				m[addr] = Holder{verdict.Owner{ASN: asn, Name: g.names[asn]}, verdict.Owner{ASN: or, Name: g.names[or]}, !shown}
+				m[addr] = Holder{Owner: verdict.Owner{ASN: asn, Name: g.names[asn]}, Or: verdict.Owner{ASN: or, Name: g.names[or]}, Unsure: !shown}
 			}
 		}
 	}
+	g.addNeighbours(m)
 	return m
+}
+
+// addNeighbours notes a network's neighbours at each address by which traces may enter it.
+func (g *graph) addNeighbours(m Map) {
+	type network struct {
+		entries          []netip.Addr
+		upstream, hidden votes
+	}
+	networks := map[uint32]network{}
+	for addr, a := range g.addrs {
+		asn, enters := m.Of(addr, g.list).ASN, len(a.prev) == 0
+		n := networks[asn]
+		for _, prev := range a.prev {
+			if other := m.Of(prev.addr, g.list).ASN; other != asn {
+				n.upstream.add(other)
+				enters = true
+			}
+		}
+		if other := g.list.otherEnd(addr); other.ASN != 0 && other.ASN != asn && g.size[other.ASN] == 0 && !exchangeName.MatchString(other.Name) {
+			n.hidden.add(other.ASN)
+			g.names[other.ASN] = max(g.names[other.ASN], other.Name)
+		}
+		if enters {
+			n.entries = append(n.entries, addr)
+		}
+		networks[asn] = n
+	}
+	for asn, n := range networks {
+		if asn == 0 || len(n.upstream)+len(n.hidden) == 0 {
+			continue
+		}
+		upstream, hidden := slices.Sorted(maps.Keys(n.upstream)), []verdict.Owner(nil)
+		for _, other := range slices.Sorted(maps.Keys(n.hidden)) {
+			hidden = append(hidden, verdict.Owner{ASN: other, Name: g.names[other]})
+		}
+		for _, addr := range n.entries {
+			h := m.Of(addr, g.list)
+			h.Upstream, h.Hidden = upstream, hidden
+			m[addr] = h
+		}
+	}
 }
 
 // network returns who numbered an address, and whether the list gives that address alone.

@@ -23,6 +23,10 @@ type Holder struct {
 	// Or is the likeliest other network, if it is Unsure and one is in sight.
 	Or     verdict.Owner
 	Unsure bool
+	// These are set where traces may enter the network. Upstream lists the networks that any trace shows right before it.
+	// Hidden lists those that no trace shows at all, though the list gives them the other end of one of its links.
+	Upstream []uint32
+	Hidden   []verdict.Owner
 }
 
 // Map holds the addresses of which there is more to say than the list does. It is never changed.
@@ -37,28 +41,9 @@ func (m Map) Of(addr netip.Addr, list List) Holder {
 	return Holder{Owner: verdict.Owner{ASN: n.ASN, Name: n.Name}}
 }
 
-// Name fills in the networks of the routers that a verdict names, or named last.
-// An undetermined one has them itself only if it has lost its name for want of fresh proof.
-func (m Map) Name(v *verdict.Verdict, list List) {
-	if m.name(v, list); v.LastNamed == nil {
-		return
-	}
-	last := verdict.Verdict{Place: v.LastNamed.Place, Evidence: v.Evidence}
-	m.name(&last, list)
-	if v.LastNamed = (&verdict.LastNamed{Place: last.Place, ASNs: last.ASNs, At: v.LastNamed.At}); v.KeepsPlace() {
-		v.ASNs, v.Bystanders, v.Networks, v.Owners, v.Doubts = last.ASNs, last.Bystanders, last.Networks, last.Owners, last.Doubts
-	}
-}
-
+// name fills in the networks of the routers at a verdict's place.
 func (m Map) name(v *verdict.Verdict, list List) {
-	addrs := v.Routers
-	if len(addrs) == 0 {
-		for _, l := range v.Links {
-			addrs = append(addrs, l.Near, l.Far)
-		}
-	}
-	v.ASNs, v.Bystanders, v.Networks, v.Owners, v.Doubts = nil, nil, nil, nil, nil
-	for _, addr := range addrs {
+	for _, addr := range addresses(v.Links, v.Routers) {
 		h := m.Of(addr, list)
 		if at := slices.Index(v.ASNs, h.ASN); at >= 0 {
 			v.Owners[at].Name = cmp.Or(v.Owners[at].Name, h.Name)
@@ -67,6 +52,12 @@ func (m Map) name(v *verdict.Verdict, list List) {
 		}
 		if doubt := (verdict.Doubt{Router: addr, Owner: h.Or}); h.Unsure && !slices.Contains(v.Doubts, doubt) {
 			v.Doubts = append(v.Doubts, doubt)
+		}
+	}
+	m.doubtBorders(v, list)
+	for _, o := range m.hiddenNetworks(v, list) {
+		if !slices.Contains(v.ASNs, o.ASN) {
+			v.ASNs, v.Owners = append(v.ASNs, o.ASN), append(v.Owners, o)
 		}
 	}
 	for _, o := range v.Owners {
@@ -82,6 +73,64 @@ func (m Map) name(v *verdict.Verdict, list List) {
 	if at := slices.IndexFunc(v.Owners, func(o verdict.Owner) bool { return isHome(o.ASN, v, list) }); at >= 0 {
 		v.Owners = slices.Concat(v.Owners[:at], v.Owners[at+1:], v.Owners[at:at+1])
 	}
+	// Those on either side are still the ones to ask, but the fault is not shown to be theirs.
+	if m.mayHideANetwork(v, list) {
+		v.ASNs, v.Networks, v.Bystanders = nil, nil, v.ASNs
+	}
+}
+
+// otherEnd returns the list's entry for the other end of an address's /31, or else of its /30.
+func (list List) otherEnd(addr netip.Addr) listfile.Network {
+	for _, mate := range verdict.Mates(addr) {
+		if n, ok := list(mate); ok {
+			return n
+		}
+	}
+	return listfile.Network{}
+}
+
+// hiddenNetworks returns those that a verdict's links may cross as tunnels, where they seem to be borders.
+func (m Map) hiddenNetworks(v *verdict.Verdict, list List) (hidden []verdict.Owner) {
+	for _, l := range v.Links {
+		near, far := m.Of(l.Near, list).ASN, m.Of(l.Far, list)
+		if len(v.Routers) == 0 && near != far.ASN && list.otherEnd(l.Far).ASN != near {
+			hidden = append(hidden, far.Hidden...)
+		}
+	}
+	return hidden
+}
+
+// doubtBorders marks each border that may be a whole network, hidden in a tunnel. A link is shown to be one only if the near network
+// numbered its far end, an exchange did, or the operator has listed one of its addresses alone.
+func (m Map) doubtBorders(v *verdict.Verdict, list List) {
+	for _, l := range v.Links {
+		near, far := m.Of(l.Near, list).ASN, m.Of(l.Far, list).ASN
+		numbered, _ := list(l.Far)
+		before, _ := list(l.Near)
+		other := list.otherEnd(l.Far)
+		backward := slices.Index(v.Links, verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops})
+		switch {
+		case len(v.Routers) > 0, near == far, near == 0, far == 0, backward >= 0 && backward < slices.Index(v.Links, l):
+		case numbered.ASN == near, other.ASN == near, other.Prefix.IsSingleIP(), numbered.Prefix.IsSingleIP(), before.Prefix.IsSingleIP(), exchangeName.MatchString(numbered.Name):
+		case slices.ContainsFunc(v.Doubts, func(d verdict.Doubt) bool { return d.Router == l.Far }):
+		case numbered.ASN == far:
+			v.Doubts = append(v.Doubts, verdict.Doubt{Router: l.Far})
+		default:
+			v.Doubts = append(v.Doubts, verdict.Doubt{Router: l.Far, Owner: verdict.Owner{ASN: numbered.ASN, Name: numbered.Name}})
+		}
+	}
+}
+
+// mayHideANetwork reports whether a segment crosses a border by routers that no trace shows. They may be a third network's,
+// unless there is only one and the list says whose it is, or the two networks are seen to be neighbours.
+func (m Map) mayHideANetwork(v *verdict.Verdict, list List) bool {
+	return len(v.Routers) == 0 && slices.ContainsFunc(v.Links, func(l verdict.Link) bool {
+		near, far := m.Of(l.Near, list).ASN, m.Of(l.Far, list)
+		last := list.otherEnd(l.Far)
+		known := last.ASN == near || last.Prefix.IsSingleIP() && last.ASN == far.ASN || slices.Contains(far.Upstream, near)
+		shown := func(o verdict.Link) bool { return o.HiddenHops < l.HiddenHops && (o.Near == l.Near || o.Far == l.Far) }
+		return near != far.ASN && (l.HiddenHops > 1 || l.HiddenHops == 1 && !known) && !slices.ContainsFunc(v.Links, shown)
+	})
 }
 
 // isHome reports whether the probes that suffer leave from a network.

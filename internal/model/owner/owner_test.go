@@ -71,7 +71,7 @@ var paths = []string{
 func TestABorderRouterIsKnownByWhatLiesBehindIt(t *testing.T) {
 	list := testList()
 	m := mapped(list, paths, "2.5 3.3")
-	expect(t, m, list, "1.9", "2.1", "[{1 } {2 Two}] []")
+	expect(t, m, list, "1.9", "2.1", "[{1 } {2 Two}] [{10.0.2.1 {0 }}]")
 	expect(t, m, list, "2.1", "2.3", "[{2 Two}] []")
 	// Two transits lead to AS 4's border, so it is likely neither's.
 	expect(t, m, list, "2.3", "2.5", "[{2 Two} {4 }] [{10.0.2.5 {3 }}]")
@@ -104,7 +104,8 @@ func TestAGuessAtARoutersNetworkIsMarked(t *testing.T) {
 		// AS 4 leads on to another network, so it may be this router's provider.
 		"{{4 } {2 Two} true}": {[]string{"1.1 1.9 2.1 2.3 4.1 4.3 5.1 5.3 5.200", "1.1 1.9 3.1 3.3 4.1 4.3 5.1 5.3 5.200"}, "2.3 3.3"},
 	} {
-		if got := fmt.Sprint(mapped(list, c.paths, c.router).Of(addr("2.3"), list)); got != want {
+		h := mapped(list, c.paths, c.router).Of(addr("2.3"), list)
+		if got := fmt.Sprintf("{%v %v %v}", h.Owner, h.Or, h.Unsure); got != want {
 			t.Errorf("%v: got %s, want %s", c.paths, got, want)
 		}
 	}
@@ -144,6 +145,39 @@ func TestANetworkThatSomeLinksAvoidMayBeABystander(t *testing.T) {
 		}
 		if (Map{}).Name(&v, testList()); fmt.Sprint(v.Bystanders) != want {
 			t.Errorf("%s: got %v, want %s", hops, v.Bystanders, want)
+		}
+	}
+}
+
+func TestHiddenRoutersAtABorderMayBeAThirdNetworks(t *testing.T) {
+	for far, want := range map[string]string{"2.3": "[2] 1", "4.1": "[] 2"} {
+		v := verdict.Verdict{Place: verdict.Place{Links: []verdict.Link{{Near: addr("2.1"), Far: addr(far), HiddenHops: 2}}}}
+		if (Map{}).Name(&v, testList()); fmt.Sprint(v.ASNs, len(v.Owners)) != want {
+			t.Errorf("to %s: got the networks %v and the owners %v, want %s", far, v.ASNs, v.Owners, want)
+		}
+	}
+}
+
+// One hidden hop may be a third network's router, or the only sign of its tunnel.
+func TestOneHiddenHopKeepsOnlyNetworksThatAreSeenToBeNeighbours(t *testing.T) {
+	for path, want := range map[string]string{"": "[]", "1.1 2.1 3.1 3.3 4.3 4.200": "[]", "1.1 2.1 2.3 4.3 4.200": "[2 4]"} {
+		m := Map{}
+		if path != "" {
+			m = mapped(testList(), []string{path, "4.100 4.1 4.200"})
+		}
+		v := verdict.Verdict{Place: verdict.Place{Links: []verdict.Link{{Near: addr("2.1"), Far: addr("4.1"), HiddenHops: 1}}}}
+		if m.Name(&v, testList()); fmt.Sprint(v.ASNs) != want || len(v.Owners) != 2 {
+			t.Errorf("beside the path %q: got the networks %v and the owners %v, want %s", path, v.ASNs, v.Owners, want)
+		}
+	}
+}
+
+func TestANetworkThatIsWhollyATunnelIsKnownByTheOtherEndOfALink(t *testing.T) {
+	for holder, want := range map[uint32]string{2: "[2 4] []", 3: "[2 4 3] [3]"} {
+		list := testList(listfile.Network{Prefix: netip.PrefixFrom(addr("4.0"), 32), ASN: holder})
+		v := verdict.Verdict{Place: verdict.Place{Links: []verdict.Link{{Near: addr("2.3"), Far: addr("4.1")}}}}
+		if mapped(list, []string{"1.1 2.1 2.3 4.1 4.200", "1.1 2.1 2.3 2.5 2.200"}).Name(&v, list); fmt.Sprint(v.ASNs, v.Bystanders) != want {
+			t.Errorf("if AS %d holds the other end: got the networks %v and the bystanders %v, want %s", holder, v.ASNs, v.Bystanders, want)
 		}
 	}
 }

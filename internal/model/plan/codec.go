@@ -22,8 +22,9 @@ const (
 	hasAssignment = 1 << iota
 	hasCoverage
 	hasFocus
-	// Pins follow their focus.
+	// Pins follow their focus, and loans follow those.
 	hasPins
+	hasLoans
 )
 
 // Round returns the rate that survives encoding: r less at most 0.8%.
@@ -47,6 +48,10 @@ func Append(dst []byte, u Update) []byte {
 	if u.Focus != nil && len(u.Focus.Pins) > 0 {
 		w[len(dst)+1] |= hasPins
 		writeList(&w, u.Focus.Pins, w.pin)
+	}
+	if u.Focus != nil && len(u.Focus.Loans) > 0 {
+		w[len(dst)+1] |= hasLoans
+		writeList(&w, u.Focus.Loans, w.loan)
 	}
 	return w
 }
@@ -167,6 +172,9 @@ func Decode(data []byte) (Update, error) {
 	if parts&hasFocus != 0 {
 		if u.Focus = r.focus(); parts&hasPins != 0 {
 			u.Focus.Pins = readList(&r, r.pin)
+		}
+		if parts&hasLoans != 0 {
+			u.Focus.Loans = readList(&r, r.loan)
 		}
 	}
 	if err := r.End(); err != nil {

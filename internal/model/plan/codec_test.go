@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"reflect"
 	"testing"
+
+	"hopscope/internal/model/evidence"
 )
 
 func sample() Update {
@@ -11,7 +13,7 @@ func sample() Update {
 	return Update{
 		Assignment: &Assignment{
 			Version:   1,
-			Targets:   []Target{{netip.PrefixFrom(v4, 32), v4, 0.3}, {Prefix: netip.PrefixFrom(v6, 128)}},
+			Targets:   []Target{{Prefix: netip.PrefixFrom(v4, 32), Addr: v4, Weight: 0.3}, {Prefix: netip.PrefixFrom(v6, 128)}},
 			Peers:     []netip.AddrPort{netip.AddrPortFrom(v6, 862)},
 			Fleet:     []netip.Addr{v4},
 			Forbidden: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
@@ -22,7 +24,10 @@ func sample() Update {
 			Leases: []Lease{{v6, 20}},
 			Notes:  []Note{{Flow: 3, TTL: 4, Addr: v4, AnchorTTL: 2, Anchor: v6, Next: v4}, {TTL: 1, Kind: Verify, Addr: v6, Stamp: 1e18, Span: 2}},
 		},
-		Focus: &Focus{Version: 3, Restate: 77, Orders: []Order{{4, 16, 5, 1e18, 8}, {Flow: 7}}, Extra: []Lease{{v4, 16}}},
+		Focus: &Focus{Version: 3, Restate: 77, Orders: []Order{{4, 16, 5, 1e18, 8}, {Flow: 7}}, Extra: []Lease{{v4, 16}}, Loans: []Loan{
+			{ID: 1 << 50, Flow: evidence.Flow{Src: v6, Dst: v6, Label: 9}, Sends: true, Port: 8620, Rate: 40, Hops: 1<<32 | 2, Round: 3, Slotted: true, Epoch: 1e18},
+			{Test: true},
+		}},
 	}
 }
 

@@ -16,6 +16,8 @@ type Target struct {
 	Addr netip.Addr `json:"addr,omitzero"`
 	// Weight is the prefix's share of traffic, on any scale.
 	Weight float64 `json:"weight"`
+	// Sites divides the weight among the sites that serve the prefix.
+	Sites SiteWeights `json:"-"`
 }
 
 // Versions names the parts of a plan that an agent holds. A version is equal
@@ -120,6 +122,8 @@ type Focus struct {
 	// Pins are the flows that the agent must hold, answered or not, if its hello says that it can. It makes and traces any that it lacks.
 	// They hold until the next Focus, and the orders on them last as long as Coverage does.
 	Pins []Pin `json:"pins,omitempty"`
+	// Loans are its parts in borrowed flows, if it takes pins.
+	Loans []Loan `json:"loans,omitempty"`
 	// Restate asks for every live flow's definition and path again, because the
 	// cluster has results for refs that it does not know. Each new value asks once.
 	Restate clock.Time `json:"restate,omitempty"`

@@ -44,6 +44,8 @@ type Flow struct {
 	// Traced is the time of its last trace, and Moved is set if it had another path before.
 	Since, Traced clock.Time
 	Moved         bool
+	// MayHaveMoved is set if a hop was withdrawn, or a hole filled with a link that others had just moved onto, and no timely reply has come since.
+	MayHaveMoved bool
 	// Usual is its round trip in good times, or 0 if not yet known. Jitter is the mean deviation.
 	Usual, Jitter time.Duration
 }

@@ -18,6 +18,8 @@ type Orders struct {
 	Trials []Order
 	// Pins lists every pinned flow, most urgent first. A shard lets go of any other.
 	Pins []Pin
+	// Borrows lists every borrow that is wanted, most urgent first. Any other stops.
+	Borrows []Borrow
 	// Policed lists every place that was found to forward only so many probes. Steady plans keep under it.
 	Policed []Policed
 	// Detour bounds the lasting delay that a flow may take for its usual round trip, where no trace shows a new route. 0 stands for SlightDetour.

@@ -93,6 +93,8 @@ type Count struct {
 	Sent, Lost uint32
 	// OneWay is set if Lost holds only those lost on the flow's own path, and no lost reply.
 	OneWay bool
+	// Of the Lost to a TCP listener, LostOut were shown never to have arrived, and LostBack to have. Either is as likely to be shown.
+	LostOut, LostBack uint8
 	// Past is set if it answers Pin.Past, or Draw.Past, which only a flow that is new to the trial does.
 	// It then sums 1 s or, further back, 8 s. At is the start of those, and RTT is 0.
 	Past bool

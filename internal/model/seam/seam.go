@@ -23,11 +23,19 @@ type Solver interface {
 // Cut is all that the solver learns at one time.
 type Cut struct {
 	Now clock.Time
+	// Obeyed is the latest cut whose orders every report reflects, or 0 if that is not known. On a busy cluster it is several cuts ago.
+	Obeyed clock.Time
 	// Reports rise by shard.
 	Reports []Report
 	Globals *Globals
+	// Borrowed has an entry for each borrow with news, and Borrowers says where one could be ordered.
+	Borrowed  []Borrowed
+	Borrowers Borrowers
 	// Silent lists, in order, the sites that have stopped reporting and are expected back.
 	Silent []string
+	// Retired reports whether the log says that a site is not. SiteAt returns that of the agent with an address, or "". Either may be nil.
+	Retired func(site string) bool
+	SiteAt  func(netip.Addr) string
 	// Afresh has the solver go on from the Inherited verdicts, which were published before, in place of those that it has.
 	Afresh    bool
 	Inherited []verdict.Verdict

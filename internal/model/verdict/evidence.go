@@ -34,6 +34,8 @@ type Evidence struct {
 	BetweenSites bool `json:"between_sites,omitempty"`
 	// Echoed is set if replies suffer with it between ends whose own flows do not cross it. Sites and Prefixes have those that were seen.
 	Echoed bool `json:"echoed,omitempty"`
+	// IntoSilence is set if only some flows across hidden hops suffer. The fault may then lie on the link into one of several silent routers, and hurt its other ways out.
+	IntoSilence bool `json:"into_silence,omitempty"`
 }
 
 // HurtsReplies reports whether the verdict is open, and may hurt flows of the sites that no trace leads across it.
@@ -91,6 +93,11 @@ type Direction struct {
 	Pairs    [][2]FlowEvidence `json:"pairs,omitempty"`
 	// OneWay sums the crossing flows between agents. Its bad probes never arrived.
 	OneWay Counts `json:"one_way"`
+	// Of the crossing flows' lost probes, TCP listeners showed that LostOut never arrived, and that LostBack did.
+	LostOut  uint64 `json:"lost_out,omitzero"`
+	LostBack uint64 `json:"lost_back,omitzero"`
+	// Borrowed lists some crossing flows, each with the same tuple as another site or egress sent it. Both have one way back.
+	Borrowed [][2]FlowEvidence `json:"borrowed,omitempty"`
 }
 
 // Sample is the probes of one stretch of time.

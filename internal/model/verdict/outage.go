@@ -22,10 +22,15 @@ func (v *Verdict) beganWith(o *Verdict) bool {
 	return o.Symptom == v.Symptom && o.Since.Sub(v.Since).Abs() <= together
 }
 
+// muted reports whether a verdict pages nobody, whatever its severity. The page of a merged one goes on.
+func (v *Verdict) muted() bool {
+	return v.Unconfirmed || v.Maintenance != "" || v.Closed != nil && v.MergedInto == ""
+}
+
 // hurtsHosts reports whether the harm is at a destination, or may be. The more hosts fail, the fewer are left to show that the way to them is well.
 func (v *Verdict) hurtsHosts() bool {
 	switch {
-	case v.Impact == nil, v.Closed != nil, v.Unconfirmed:
+	case v.Impact == nil, v.Closed != nil, v.muted():
 		return false
 	case v.State != Undetermined:
 		return v.State == Named && v.Scope == ScopeDestination
@@ -63,7 +68,7 @@ func (v *Verdict) needsPage(all []Verdict) bool {
 	}
 	for i := range all {
 		o := &all[i]
-		if o.Severity != Critical || !v.beganWith(o) || o.State == Cleared && v.Watermark.Sub(o.Ended) >= clearTogether {
+		if o.Severity != Critical || o.muted() || !v.beganWith(o) || o.State == Cleared && v.Watermark.Sub(o.Ended) >= clearTogether {
 			continue
 		}
 		if o.standsForHosts() {

@@ -50,6 +50,7 @@ const (
 	ClosedByHand ReasonCode = "closed_by_hand"
 	Expired      ReasonCode = "expired"
 	NoFault      ReasonCode = "no_fault"
+	LongerRoute  ReasonCode = "longer_route"
 )
 
 // texts are clauses, to follow a colon.
@@ -73,7 +74,7 @@ var texts = map[ReasonCode]string{
 	Drained:      "no traffic crosses the place any more, so nothing shows whether it has been repaired",
 	Unwatched:    "the agents that watched the place have stopped reporting, so nothing shows whether it has been repaired",
 	Unprobed:     "nothing probes the place any more, so nothing shows whether it has been repaired",
-	Unproven:     "too few probes have crossed the place lately to show whether it has been repaired",
+	Unproven:     "too few probes have crossed the place lately, or none did before a delay began, to show whether it has been repaired",
 	Refuted:      "the flows still suffer, but the place that was named no longer explains it",
 	Rerouted:     "round trips rose as routes changed, so this may only be a longer way",
 	MayBeEcho:    "it began with faults that are named, and may be only the replies that cross them",
@@ -85,7 +86,8 @@ var texts = map[ReasonCode]string{
 	Merged:       "it is part of the fault of another verdict",
 	ClosedByHand: "an operator closed it, with no proof of repair",
 	Expired:      "nothing has shown whether it was repaired, for a day or since its sites were retired",
-	NoFault:      "it proved to be a limit on probes, a sick agent or a longer route, and no fault in the network",
+	NoFault:      "it proved to be a limit on probes or a sick host, and no fault in the network",
+	LongerRoute:  "its flows changed routes as it began, and no probe tells a longer route from a delay on it, so their round trips are now taken as usual",
 }
 
 // Text returns the reason in words.

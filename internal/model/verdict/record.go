@@ -38,8 +38,12 @@ type Group struct {
 	// Share is the part of the flows across the stretch that it hurt.
 	Share float64 `json:"share"`
 	// AddedMs is the size of a delay.
-	AddedMs   float64   `json:"added_ms,omitempty"`
-	Witnesses []Witness `json:"witnesses"`
+	AddedMs float64 `json:"added_ms,omitempty"`
+	// Unmoved is set once a delay has been seen on flows that kept their ways.
+	Unmoved bool `json:"unmoved,omitempty"`
+	// Strong is when the harm was last at about its full size, as of the record.
+	Strong    clock.Time `json:"strong,omitzero"`
+	Witnesses []Witness  `json:"witnesses"`
 }
 
 // A Witness is a flow that shows how a fault's place is. One with no Agent only gives a stretch on which to find others.
@@ -56,13 +60,25 @@ type Witness struct {
 	To        int        `json:"to"`
 	// Suffered is set if the flow itself was shown to suffer. The others only cross the same stretch.
 	Suffered bool `json:"suffered,omitempty"`
-	// RTTMs is its round trip without the delay, and HopRTTMs that to the hop at To. Both hold while replies travel Back hops.
-	RTTMs    float64 `json:"rtt_ms,omitempty"`
-	HopRTTMs float64 `json:"hop_rtt_ms,omitempty"`
-	JitterMs float64 `json:"jitter_ms,omitempty"`
-	Back     uint8   `json:"back,omitempty"`
+	// RTTMs is its round trip without the delay, which holds while replies travel Back hops. HopRTTsMs are those to the hops of Path, or 0.
+	RTTMs     float64   `json:"rtt_ms,omitempty"`
+	HopRTTsMs []float64 `json:"hop_rtts_ms,omitempty"`
+	JitterMs  float64   `json:"jitter_ms,omitempty"`
+	Back      uint8     `json:"back,omitempty"`
 	// Estimated is set if RTTMs was not measured before the fault. Only a fall to it then shows anything.
-	Estimated bool `json:"estimated,omitempty"`
+	Estimated bool  `json:"estimated,omitempty"`
+	Moves     Moves `json:"moves,omitzero"`
+}
+
+// Moves is what tells a drain from a repair, where a witness's trace does not.
+type Moves struct {
+	// UsualMs is its round trip on the ways on which it suffered, and JitterMs the mean deviation.
+	UsualMs  float64 `json:"usual_ms,omitempty"`
+	JitterMs float64 `json:"jitter_ms,omitempty"`
+	// Left is when it was found to have left those, while it is away.
+	Left clock.Time `json:"left,omitzero"`
+	// Home is the witness as it was before it took other ways for its own.
+	Home *Witness `json:"home,omitempty"`
 }
 
 // Tuple is an evidence.Flow as a record holds it. Proto is the IP protocol's number.

@@ -130,7 +130,7 @@ type Verdict struct {
 	Candidates []Place    `json:"candidates,omitempty"`
 	Impact     *Impact    `json:"impact,omitempty"`
 	Since      clock.Time `json:"since"`
-	// SinceUnknown is set if the fault's flows were not seen well just before Since. It began then or earlier.
+	// SinceUnknown is set if Since is only an estimate, as when the fault's flows were not seen well just before it.
 	SinceUnknown bool `json:"since_unknown,omitempty"`
 	// Measured is when the loss or delay was last measured.
 	Measured clock.Time `json:"measured,omitzero"`
@@ -143,6 +143,8 @@ type Verdict struct {
 	Shown    clock.Time `json:"shown,omitzero"`
 	// Site is set if one site alone sees the harm, and its place is not in transit.
 	Site string `json:"site,omitempty"`
+	// Maintenance is the id of a window of planned work that holds its whole claim. It then does not page.
+	Maintenance string `json:"maintenance,omitempty"`
 	// Recurrences counts the times that it came back after clearing. Spells then has the first spell, and the latest.
 	Recurrences int     `json:"recurrences,omitempty"`
 	Spells      []Spell `json:"spells,omitempty"`

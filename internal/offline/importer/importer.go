@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,7 @@ func Run(ctx context.Context, c *client.Client, paths []string, patience time.Du
 		return nil, fmt.Errorf("%w; nothing was imported", err)
 	}
 	defer records.Close()
-	s := sender{client: c, patience: patience, meter: meter}
+	s := sender{client: c, patience: patience, meter: meter, run: fmt.Sprint(rand.Uint32())}
 	result := &Result{Files: records.Files}
 	if err = s.sendAll(ctx, records); err == nil {
 		err = s.call(ctx, api.PathSettle, nil, &result.Status)
@@ -61,6 +62,7 @@ type sender struct {
 	client   *client.Client
 	patience time.Duration
 	meter    *progress.Meter
+	run      string
 	added    atomic.Uint64
 	// taken counts the requests that succeeded.
 	taken atomic.Uint64
@@ -122,7 +124,9 @@ func (s *sender) send(ctx context.Context, o *offer) error {
 func (s *sender) call(ctx context.Context, path string, body []byte, out any) error {
 	lastHope, lastGain, taken := time.Now(), time.Now(), s.taken.Load()
 	for failure := 1; ; failure++ {
-		err := s.client.Do(ctx, http.MethodPost, path, body, out)
+		err := s.client.Call(ctx, client.Request{
+			Method: http.MethodPost, Path: path, Body: body, Header: func(h http.Header) { h.Set(api.HeaderImport, s.run) },
+		}, out)
 		refused, isRefusal := errors.AsType[*api.Error](err)
 		if now := s.taken.Load(); now != taken {
 			lastGain, taken = time.Now(), now

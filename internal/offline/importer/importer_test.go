@@ -303,7 +303,7 @@ func TestAnMtrReportThatTheFirstReleaseMisreadCountsOnce(t *testing.T) {
 	if counted := result.Status.ResultsCounted; counted != 0 {
 		err = fmt.Errorf("%d results count again", counted)
 	}
-	knownbug.Shows(t, err)
+	knownbug.Shows(t, `12 results count again`, err)
 }
 
 // Each file is byte for byte a renamed copy of the other, which must count once. No rule can tell the two cases apart.
@@ -317,5 +317,5 @@ func TestEqualMeasurementsInTwoFilesBothCount(t *testing.T) {
 	if counted := result.Status.ResultsCounted; counted != 2 {
 		err = fmt.Errorf("two measurements count as %d", counted)
 	}
-	knownbug.Shows(t, err)
+	knownbug.Shows(t, `two measurements count as 1$`, err)
 }

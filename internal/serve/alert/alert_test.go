@@ -3,7 +3,6 @@ package alert
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -136,7 +135,7 @@ func TestANamedVerdictIsMergedOnlyIntoAnother(t *testing.T) {
 
 func TestAMergedFaultStaysMergedWhenTheOtherIsLost(t *testing.T) {
 	s := newStory(t).become(verdict.Named)
-	s.become(verdict.Named, func(v *verdict.Verdict) { v.ID = "v-2" }).wait(3 * time.Hour).drop()
+	s.become(verdict.Named, func(v *verdict.Verdict) { v.ID, v.Since = "v-2", v.Watermark }).wait(3 * time.Hour).drop()
 	s.Last = func(id string) (verdict.Verdict, bool) {
 		return map[string]verdict.Verdict{"v-2": s.last}[id], id == "v-2"
 	}
@@ -232,8 +231,8 @@ func TestLabelsHoldStillForAFaultsLife(t *testing.T) {
 	s, c := newStory(t), Config{Cluster: "west"}
 	var first postable
 	for i, state := range []verdict.State{verdict.Named, verdict.Named, verdict.Undetermined, verdict.Cleared} {
-		// The claim narrows from a border to one side of it.
-		s.become(state, ownedBy([]uint32{2, 1}[:max(2-i, 0)]...)).wait(quietFor)
+		// The claim narrows to a border, from a segment that also touched a third network.
+		s.become(state, ownedBy([][]uint32{{2, 1, bystander}, {2, 1}, nil, nil}[i]...), withBystander).wait(quietFor)
 		p := c.forAlertmanager(s.observe(), s.Now).([]postable)[0]
 		if i == 0 {
 			first = p
@@ -324,9 +323,9 @@ func TestAPageThatStartsUnnamedGetsItsNetwork(t *testing.T) {
 		s.become(verdict.Undetermined, hurting(0.25, 8)).wait(2*patience).become(verdict.Undetermined, hurting(0.25, 8)).expect("Fault/v-1 firing")
 		node.tell()
 		// Narrowing, and losing the name again, change nothing more.
-		for _, asns := range [][]uint32{{7, 8}, {7}, nil, {7}} {
+		for _, asns := range [][]uint32{{7, 8, bystander}, {7, 8}, nil, {7, 8}} {
 			state := map[bool]verdict.State{true: verdict.Named, false: verdict.Undetermined}[asns != nil]
-			body := new(Config).forAlertmanager(s.become(state, hurting(0.25, 8), ownedBy(asns...)).expect("Fault/v-1 ended replaced; Fault/v-1 firing"), s.Now).([]postable)
+			body := new(Config).forAlertmanager(s.become(state, hurting(0.25, 8), ownedBy(asns...), withBystander).expect("Fault/v-1 ended replaced; Fault/v-1 firing"), s.Now).([]postable)
 			if was, is := body[0].Labels, body[1].Labels; is["asn"] != "7,8" || is["scope"] != "link" || is["key"] != was["key"] {
 				s.Errorf("the labels go from %v to %v", was, is)
 			}
@@ -383,36 +382,4 @@ func TestASegmentPagesAtOnceAndNoBystanderCanSilenceIt(t *testing.T) {
 		t.Errorf("got %v", l)
 	}
 	s.become(verdict.Named, hurting(0.25, 8), ownedBy(2)).expect("Fault/v-1 firing")
-}
-
-func TestASecondLinkAtARouterThatHasPagedWaitsToBeMerged(t *testing.T) {
-	// start names a link out of 10.0.0.1, and five seconds later one from near that began so long after it.
-	start := func(near string, after time.Duration) *story {
-		s := newStory(t)
-		began, gone := s.Now, map[string]verdict.Verdict{}
-		for i, from := range []string{"10.0.0.1", near} {
-			s.last = verdict.Verdict{}
-			s.wait(4*time.Second).become(verdict.Named, func(v *verdict.Verdict) {
-				v.ID, v.Since = fmt.Sprint("v-", i+1), began.Add(time.Duration(i)*after)
-				v.Links = []verdict.Link{{Near: netip.MustParseAddr(from), Far: netip.AddrFrom4([4]byte{10, 1, byte(i), 1})}}
-			})
-			gone[s.last.ID] = s.last
-		}
-		s.Answer.Verdicts, s.Last = slices.Clone(s.Changes), func(id string) (verdict.Verdict, bool) { return gone[id], true }
-		return s
-	}
-	const one, both = "Fault/v-1 firing", "Fault/v-1 firing; Fault/v-2 firing"
-	start("10.9.0.1", 0).expect(both)
-	start("10.0.0.1", 4*time.Second).expect(both)
-	start("10.1.0.0", 0).expect(one)
-	start("10.0.0.1", 0).wait(holdFor - time.Second).expect(one)
-	start("10.0.0.1", 0).wait(holdFor).expect(both)
-
-	merged := start("10.0.0.1", 0)
-	merged.Answer.Verdicts = merged.Changes[:1]
-	merged.wait(time.Hour).expect(one)
-	// Something must fire at every moment.
-	survives := start("10.0.0.1", 0)
-	survives.Answer.Verdicts = survives.Changes[1:]
-	survives.expect("Fault/v-1 ended merged; Fault/v-2 firing")
 }

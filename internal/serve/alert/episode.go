@@ -19,7 +19,7 @@ const quietFor, quietAgainFor = time.Minute, 90 * time.Second
 type episode struct {
 	// stages are the versions that gave the alert its labels. Alertmanager knows an alert by
 	// those, so new ones page again: that is right only if the fault has grown, or has come to be some other network's.
-	stages []*verdict.Verdict
+	stages []stage
 	// claim is the last named version, or else the last open one.
 	claim, latest *verdict.Verdict
 	// lost is when it stopped paging for want of evidence, or 0.
@@ -30,18 +30,28 @@ type episode struct {
 	listed  bool
 	// earlier counts the verdict's episodes before this one.
 	earlier int
-	// behind is an episode that covered it when it began.
-	behind *episode
+	// event is set once it is critical, and rest holds the other faults that its page stands for.
+	event *event
+	rest  []*episode
+}
+
+// A stage that is under another's page alerts only as a warning.
+type stage struct {
+	*verdict.Verdict
+	under *episode
 }
 
 // closings gives the outcome for each way in which a verdict is closed.
 var closings = map[verdict.ReasonCode]string{
 	verdict.Merged: outcomeMerged, verdict.ClosedByHand: outcomeClosed, verdict.NoFault: outcomeNoFault, verdict.Expired: outcomeUnconfirmed,
+	verdict.LongerRoute: outcomeLongerRoute,
 }
 
 func (e *episode) starts() clock.Time { return e.stages[0].Watermark }
 
-func (e *episode) labelled() *verdict.Verdict { return e.stages[len(e.stages)-1] }
+func (e *episode) labelled() *verdict.Verdict { return e.stages[len(e.stages)-1].Verdict }
+
+func (e *episode) fires(at clock.Time) bool { return e.lost == 0 && (e.ends == 0 || e.ends > at) }
 
 // gone is when it stopped paging with no proof of repair, or 0.
 func (e *episode) gone() clock.Time {
@@ -54,7 +64,7 @@ func (e *episode) gone() clock.Time {
 // takes reports whether a version belongs to this episode, and does not begin another.
 func (e *episode) takes(v *verdict.Verdict) bool {
 	switch {
-	case !v.Open():
+	case !v.Open(), v.Maintenance != "":
 		return true
 	case e.ends != 0:
 		return e.gone() == 0 && v.Watermark < e.ends
@@ -76,11 +86,15 @@ func (e *episode) follow(v *verdict.Verdict, logged bool) {
 		e.end(v.Watermark.Add(quietAgainFor), outcomeCleared)
 	case v.State == verdict.Cleared:
 		e.end(v.Watermark.Add(quietFor), outcomeCleared)
+	case v.Maintenance != "":
+		e.end(v.Watermark, outcomeMaintenance)
 	case v.Unconfirmed:
 		e.lost, e.ends, e.outcome = cmp.Or(e.lost, v.Watermark), 0, ""
 	default:
-		if last := e.labelled(); v.Graded().Above(last.Graded()) || otherParty(last, v) || logged && (firstParty(last, v) || leftSite(last, v)) {
-			e.stages = append(e.stages, v)
+		// A storm's page has no labels to silence it by, so the pages before it need no new ones.
+		frozen := e.event != nil && e.event.storm != nil && slices.Contains(e.event.pages, e)
+		if last := e.labelled(); !frozen && (v.Graded().Above(last.Graded()) || otherParty(last, v) || logged && (firstParty(last, v) || leftSite(last, v))) {
+			e.stages = append(e.stages, stage{Verdict: v})
 		}
 		if v.State == verdict.Named || e.claim.State != verdict.Named {
 			e.claim = v
@@ -96,13 +110,17 @@ func (e *episode) end(at clock.Time, outcome string) {
 	}
 }
 
-// otherParty reports whether a network that was first named has given way to another. A silence on the first must not hide it.
+// otherParty reports whether a network that was first named has no part after all, or one that was not even suspected has.
+// A silence on the first must not hide the fault, and the other's route must hear of it. A lost name says neither.
 func otherParty(first, now *verdict.Verdict) bool {
-	lacks := func(these, those []uint32) bool {
-		return slices.ContainsFunc(those, func(asn uint32) bool { return !slices.Contains(these, asn) })
+	if len(first.ASNs) == 0 || len(now.ASNs) == 0 && now.State != verdict.Named {
+		return false
 	}
-	named := parties(first)
-	return lacks(now.ASNs, named) && lacks(named, now.ASNs)
+	return lacks(now.ASNs, parties(first)) || lacks(first.ASNs, parties(now))
+}
+
+func lacks(these, those []uint32) bool {
+	return slices.ContainsFunc(those, func(asn uint32) bool { return !slices.Contains(these, asn) })
 }
 
 // leftSite reports whether harm that was one site's alone is no longer. A silence on that site must not hide it.

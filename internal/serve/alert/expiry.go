@@ -13,8 +13,13 @@ import (
 // A cluster's credentials are mostly issued on one day, so it would go blind all at once. A warning may go unread, so the last week pages.
 const expiryPage = 7 * 24 * time.Hour
 
-// expiry warns of the first credential to expire. An alert that an earlier run of the node sent lapses with its lease.
+// callersReturn is how long a restarted node gives the holders of credentials to call again.
+const callersReturn = 2 * time.Minute
+
+// expiry warns of the first credential to expire.
 type expiry struct {
+	// since is when this run of the node could first judge a credential.
+	since clock.Time
 	// last holds the latest warning, and the latest page.
 	last [2]Alert
 }
@@ -24,6 +29,14 @@ func (e *expiry) observe(node string, r Reading) (alerts []Alert) {
 	left := time.Duration(math.MaxInt64)
 	if !p.Expires.IsZero() {
 		left = p.Expires.Sub(r.Now.Std())
+	}
+	if e.since == 0 && p != (auth.Principal{}) {
+		e.since = r.Now
+	}
+	// An earlier run may have warned, and renewing a node's credential takes a restart.
+	if e.since != 0 && r.Now.Sub(e.since) >= callersReturn && left >= auth.RenewWithin && e.last[0].Starts == 0 && e.last[1].Starts == 0 {
+		e.last[0] = Alert{Name: Expiring, Subject: node, Starts: r.Now, Ends: r.Now, Outcome: outcomeCleared, presumed: true,
+			Summary: "No credential in use at " + node + " is about to expire."}
 	}
 	for i := range e.last {
 		a, urgent := &e.last[i], i == 1

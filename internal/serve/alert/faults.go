@@ -12,9 +12,15 @@ import (
 
 // faults returns the alerts about verdicts, firing or lately ended.
 func faults(r Reading) (alerts []Alert) {
-	for _, e := range readHistory(r) {
-		if ends := e.ended(r); (ends == 0 || r.Now.Sub(ends) <= remember) && (!e.held(r) || e.lost != 0) {
+	h := readHistory(r)
+	for _, e := range h.episodes {
+		if ends := e.ended(r); ends == 0 || r.Now.Sub(ends) <= remember || len(e.rest) > 0 {
 			alerts = append(alerts, e.alerts(r)...)
+		}
+	}
+	for _, ev := range h.events {
+		if ev.storm != nil {
+			alerts = append(alerts, ev.alert(r))
 		}
 	}
 	return slices.DeleteFunc(alerts, func(a Alert) bool { return a.doubt == nil && a.Ends != 0 && r.Now.Sub(a.Ends) > remember })
@@ -31,20 +37,18 @@ func (e *episode) ended(r Reading) clock.Time {
 func (e *episode) alerts(r Reading) (alerts []Alert) {
 	a := Alert{Name: Fault, Subject: e.claim.ID, Verdict: e.latest, Ends: e.ended(r)}
 	for i, stage := range e.stages {
-		if a.Labelled, a.Starts = stage, stage.Watermark; i+1 < len(e.stages) {
+		if a.Labelled, a.Starts, a.Under = stage.Verdict, stage.Watermark, ""; stage.under != nil {
+			a.Labelled, a.Under = new(*stage.Verdict), stage.under.key()
+			a.Labelled.Severity = verdict.Warning
+		}
+		if i+1 < len(e.stages) {
 			old := a
 			old.Ends, old.Outcome, old.Summary = e.stages[i+1].Watermark, outcomeReplaced, "Goes on under other labels: "+report.Trouble(e.claim)
 			alerts = append(alerts, old)
 		}
 	}
-	if a.Summary = e.summary(a.Ends != 0); a.Ends != 0 {
-		a.Outcome = e.outcome
-	}
-	if e.lost != 0 {
-		warning := a
-		warning.Name, warning.Starts = Unconfirmed, e.lost
-		a.Ends, a.Outcome, a.Summary, a.doubt = e.lost, outcomeUnconfirmed, lostFromSight+report.Trouble(e.claim), &warning
-		return append(alerts, warning, a)
+	if a.Summary = e.summary(a.Ends != 0); e.lost != 0 {
+		return append(alerts, e.standFor(a, r)...)
 	}
 	if group, hurt := e.latest.FailedWith(r.Answer.Verdicts); e.listed && len(group) > 1 {
 		a.Summary += fmt.Sprintf(" In all, %d prefixes with %.1f%% of traffic failed together.", hurt.Prefixes, 100*hurt.TrafficShare)
@@ -52,7 +56,16 @@ func (e *episode) alerts(r Reading) (alerts []Alert) {
 	if a.Ends == 0 {
 		a.news = fmt.Sprint(e.earlier, len(e.stages), e.claim.Place, e.claim.ASNs, e.latest.State == verdict.Undetermined && e.claim.State == verdict.Named)
 	}
-	return append(alerts, a)
+	return append(alerts, e.standFor(a, r)...)
+}
+
+// key is that of the page of an episode, or of a storm.
+func (e *episode) key() string {
+	page := Alert{Name: Fault, Subject: e.labelled().ID}
+	if e == e.event.storm {
+		page.Name = Storm
+	}
+	return page.key()
 }
 
 const lostFromSight = "Lost from sight with no proof of repair: "
@@ -69,6 +82,10 @@ func (e *episode) summary(ended bool) string {
 		return fmt.Sprintf("Closed by %s, with no proof of repair (%s): %s", v.Closed.By, v.Closed.Note, what)
 	case e.outcome == outcomeNoFault:
 		return "No fault in the network after all: " + what
+	case e.outcome == outcomeLongerRoute:
+		return "Still slower, and taken for a longer route: " + what
+	case e.outcome == outcomeMaintenance:
+		return "Within planned work: " + what
 	case e.outcome == outcomeReplaced:
 		return "Seen again: " + what
 	case e.outcome == outcomeUnconfirmed, e.lost != 0:

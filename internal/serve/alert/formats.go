@@ -13,7 +13,7 @@ import (
 	"hopscope/internal/serve/report"
 )
 
-// A firing alert lapses unless it is renewed within its lease. A fault's is long,
+// A firing alert lapses unless it is renewed within its lease. That of one about a verdict is long,
 // so that an outage of Hopscope does not read as a repair of the network.
 const (
 	faultLease     = 24 * time.Hour
@@ -21,7 +21,7 @@ const (
 )
 
 func (a *Alert) expires(now clock.Time) clock.Time {
-	if a.Name == Fault {
+	if a.Verdict != nil {
 		return now.Add(faultLease)
 	}
 	return now.Add(conditionLease)
@@ -32,7 +32,17 @@ func (c *Config) link(a *Alert) string {
 	if a.Verdict == nil {
 		return base + "/health"
 	}
+	if a.Name == Storm {
+		return base + "/"
+	}
 	return base + "/incidents/" + url.PathEscape(a.Subject)
+}
+
+func (c *Config) summary(a *Alert) string {
+	if c.names == nil {
+		return a.Summary
+	}
+	return c.names().Annotate(a.Summary)
 }
 
 // postable is an alert in version 2 of Alertmanager's API. Labels identify it,
@@ -50,7 +60,7 @@ func (c *Config) forAlertmanager(alerts []Alert, now clock.Time) any {
 	for i, a := range alerts {
 		p := postable{
 			Labels:      c.labels(&a),
-			Annotations: map[string]string{"summary": a.Summary},
+			Annotations: map[string]string{"summary": c.summary(&a)},
 			StartsAt:    a.Starts, EndsAt: cmp.Or(a.Ends, a.expires(now)), GeneratorURL: c.link(&a),
 		}
 		if a.presumed {
@@ -73,7 +83,7 @@ func (c *Config) forAlertmanager(alerts []Alert, now clock.Time) any {
 }
 
 func (c *Config) labels(a *Alert) map[string]string {
-	labels := map[string]string{"alertname": a.Name, "cluster": c.Cluster, "severity": string(a.severity()), "key": c.key(a)}
+	labels := map[string]string{"alertname": a.Name, "cluster": c.Cluster, "severity": string(a.Severity()), "key": c.key(a)}
 	if a.isOwn() {
 		labels["node"] = a.Subject
 	}
@@ -81,7 +91,10 @@ func (c *Config) labels(a *Alert) map[string]string {
 		// By this a route can hold open the pager's incident for the fault.
 		labels["fault_severity"] = string(a.Labelled.Graded())
 	}
-	if v := a.Labelled; v != nil {
+	if a.Under != "" {
+		labels["under"] = c.under(a)
+	}
+	if v := a.Labelled; v != nil && a.Name != Storm {
 		labels["verdict"], labels["symptom"] = v.ID, string(v.Symptom)
 		addPlaceLabels(labels, v)
 	}
@@ -104,6 +117,13 @@ func addPlaceLabels(labels map[string]string, v *verdict.Verdict) {
 }
 
 func (c *Config) key(a *Alert) string { return c.Cluster + "/" + a.key() }
+
+func (c *Config) under(a *Alert) string {
+	if a.Under == "" {
+		return ""
+	}
+	return c.Cluster + "/" + a.Under
+}
 
 // Message is the body of a webhook call.
 type Message struct {
@@ -130,6 +150,7 @@ type Item struct {
 	Summary  string `json:"summary"`
 	Outcome  string `json:"outcome,omitempty"`
 	URL      string `json:"url"`
+	Under    string `json:"under,omitempty"`
 
 	StartsAt  clock.Time `json:"starts_at"`
 	EndsAt    clock.Time `json:"ends_at,omitzero"`
@@ -142,8 +163,8 @@ func (c *Config) forWebhook(alerts []Alert, now clock.Time) any {
 	body := Message{Version: 1, Cluster: c.Cluster}
 	for _, a := range alerts {
 		item := Item{
-			Key: c.key(&a), Name: a.Name, Status: "resolved", Severity: string(a.severity()), Summary: a.Summary,
-			Outcome: a.Outcome, URL: c.link(&a), StartsAt: a.Starts, EndsAt: a.Ends,
+			Key: c.key(&a), Name: a.Name, Status: "resolved", Severity: string(a.Severity()), Summary: c.summary(&a),
+			Outcome: a.Outcome, URL: c.link(&a), Under: c.under(&a), StartsAt: a.Starts, EndsAt: a.Ends,
 		}
 		if a.Ends == 0 {
 			item.Status, item.ExpiresAt = "firing", a.expires(now)

@@ -17,10 +17,12 @@ type history struct {
 	// riders lists, by id, the last versions of the verdicts that ride on one.
 	riders map[string][]*verdict.Verdict
 	merged map[string]bool
+	// live holds those of the events that may still take in a fault.
+	events, live []*event
 }
 
-func readHistory(r Reading) []*episode {
-	h := history{latest: map[string]*episode{}, riders: map[string][]*verdict.Verdict{}, merged: map[string]bool{}}
+func readHistory(r Reading) *history {
+	h := &history{latest: map[string]*episode{}, riders: map[string][]*verdict.Verdict{}, merged: map[string]bool{}}
 	for i := range r.Changes {
 		h.take(&r.Changes[i], false)
 	}
@@ -33,7 +35,7 @@ func readHistory(r Reading) []*episode {
 		h.take(&r.Answer.Verdicts[i], true)
 	}
 	h.endVanished(r)
-	return h.episodes
+	return h
 }
 
 // take reads a version from the answer, if listed, or else from the log of changes.
@@ -85,18 +87,35 @@ func (h *history) step(v *verdict.Verdict, listed bool) {
 	e := h.latest[v.ID]
 	if e == nil || !e.takes(v) {
 		// An episode begins with its end if the history has lost its start.
-		if v.Graded() == verdict.Info || listed && !v.Open() {
+		if v.Graded() == verdict.Info || v.Maintenance != "" || listed && !v.Open() {
 			return
 		}
-		next := &episode{stages: []*verdict.Verdict{v}, claim: v}
+		next := &episode{stages: []stage{{Verdict: v}}, claim: v}
 		if e != nil {
 			e.end(v.Watermark, outcomeReplaced)
 			next.earlier = e.earlier + 1
-		} else if !listed {
-			next.behind = covering(h.episodes, v)
 		}
 		e, h.episodes, h.latest[v.ID] = next, append(h.episodes, next), next
 	}
 	e.follow(v, !listed)
 	e.listed = listed
+	if last := &e.stages[len(e.stages)-1]; last.Verdict == v && v.Graded() == verdict.Critical && e.ends == 0 && e.lost == 0 {
+		last.under = h.file(e, v)
+		h.refile(e, v)
+	}
+}
+
+// refile finds other pages for the faults that a page no longer stands for, now that it has the labels of v.
+func (h *history) refile(page *episode, v *verdict.Verdict) {
+	rest := page.rest
+	page.rest = nil
+	for _, e := range rest {
+		if e.ends != 0 || e.lost != 0 || e.stages[len(e.stages)-1].under != page || page.covers(e.labelled()) {
+			page.rest = append(page.rest, e)
+			continue
+		}
+		again := *e.labelled()
+		again.Watermark = v.Watermark
+		e.stages = append(e.stages, stage{&again, h.file(e, &again)})
+	}
 }

@@ -86,7 +86,7 @@ func TestAFaultLostFromSightIsNotShownAsResolved(t *testing.T) {
 }
 
 func TestEachWayOfEndingHasItsOutcome(t *testing.T) {
-	for code, outcome := range map[verdict.ReasonCode]string{"": "cleared", verdict.ClosedByHand: "closed_by_hand", verdict.NoFault: "no_fault", verdict.Expired: "unconfirmed"} {
+	for code, outcome := range map[verdict.ReasonCode]string{"": "cleared", verdict.ClosedByHand: "closed_by_hand", verdict.NoFault: "no_fault", verdict.LongerRoute: "longer_route", verdict.Expired: "unconfirmed"} {
 		for _, lost := range []bool{false, true} {
 			h, want := newHook(newStory(t).become(verdict.Named)), "Fault/v-1 ended "+outcome
 			if lost {
@@ -164,7 +164,7 @@ func TestAFaultThatHasPagedFiresUntilItEnds(t *testing.T) {
 					open, paged[other] = slices.Delete(open, i, i+1), paged[other] || paged[id]
 				}
 			}
-			firing := slices.ContainsFunc(s.wait(holdFor).observe(), func(a Alert) bool { return a.Ends == 0 })
+			firing := slices.ContainsFunc(s.wait(20*time.Second).observe(), func(a Alert) bool { return a.Ends == 0 })
 			if want := slices.ContainsFunc(open, func(id string) bool { return paged[id] }); firing != want {
 				t.Fatalf("seed %d: with %v open and %v paged: %s", seed, open, paged, describe(s.observe()))
 			}
@@ -192,7 +192,7 @@ func TestACredentialWarnsAndThenPagesBeforeItExpires(t *testing.T) {
 			node.tell()
 			var got verdict.Severity
 			for _, a := range l.firing {
-				got += a.severity()
+				got += a.Severity()
 			}
 			if got != want {
 				s.Errorf("with %v left it shows %q", s.FirstToExpire.Expires.Sub(s.Now.Std()), got)

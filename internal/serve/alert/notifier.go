@@ -16,6 +16,7 @@ import (
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/names"
 	"hopscope/internal/serve/server"
 )
 
@@ -29,6 +30,8 @@ type Config struct {
 	// PageURL is the address of the web view.
 	PageURL string
 	Log     *slog.Logger
+	// Run sets names.
+	names func() names.Table
 }
 
 // Validate checks the addresses. It does not quote them, since they may hold secrets.
@@ -51,6 +54,7 @@ func isWebAddress(text string) bool {
 
 // Run sends a node's alerts until ctx ends. The config must be valid.
 func Run(ctx context.Context, node *server.Node, config Config) {
+	config.names = node.Names
 	var deliveries sync.WaitGroup
 	for _, r := range config.receivers(node.Metrics()) {
 		r.tracker.Node = node.Addr()

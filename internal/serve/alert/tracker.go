@@ -19,6 +19,7 @@ import (
 // The names of the alerts.
 const (
 	Fault       = "HopscopeFault"
+	Storm       = "HopscopeStorm"
 	Unconfirmed = "HopscopeRepairUnconfirmed"
 	Blind       = "HopscopeBlind"
 	NoQuorum    = "HopscopeNoQuorum"
@@ -33,6 +34,8 @@ const (
 	outcomeMerged      = "merged"
 	outcomeClosed      = "closed_by_hand"
 	outcomeNoFault     = "no_fault"
+	outcomeLongerRoute = "longer_route"
+	outcomeMaintenance = "maintenance"
 	outcomeReplaced    = "replaced"
 )
 
@@ -52,6 +55,8 @@ type Alert struct {
 	Verdict *verdict.Verdict
 	// Labelled is the version of the verdict that gives the labels.
 	Labelled *verdict.Verdict
+	// Under is the key of the page that stands for this alert, which is then only a warning.
+	Under string
 	// doubt is the warning that follows a fault which was lost from sight.
 	doubt *Alert
 	// news changes when a receiver should hear of it again, which a new loss figure or another burst does not warrant.
@@ -69,11 +74,12 @@ func (a *Alert) key() string {
 	return a.Name + "/" + a.Subject
 }
 
-func (a *Alert) severity() verdict.Severity {
+// Severity is critical for an alert that pages.
+func (a *Alert) Severity() verdict.Severity {
 	switch {
 	case a.Name == Fault && (a.Ends != 0 || a.Outcome != outcomeUnconfirmed):
 		return a.Labelled.Graded()
-	case a.Name == Blind, a.Name == NoQuorum, a.urgent:
+	case a.Name == Storm, a.Name == Blind, a.Name == NoQuorum, a.urgent:
 		return verdict.Critical
 	}
 	return verdict.Warning

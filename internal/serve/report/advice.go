@@ -36,6 +36,7 @@ var advice = map[verdict.ReasonCode]string{
 	verdict.ClosedByHand: "Nothing is left to do. If the fault is still there and traffic meets it, it gets a new verdict.",
 	verdict.Expired:      "Have the place's operator confirm a repair before traffic goes back to it.",
 	verdict.NoFault:      "Close any ticket that you opened for it.",
+	verdict.LongerRoute:  "If the new route should not be this slow, ask its operator. Hopscope will not report this delay again.",
 	verdict.Retesting:    "Leave it a minute, and keep any ticket open. Until then take the fault to be where it was last named.",
 	verdict.LinksAlike:   "Waiting will not name it. Ask the operator of the suspected link to check it and each link beside it, member by member.",
 	verdict.Restarted:    "Check on Health that the agents that saw it are running. It is named again or cleared within a few minutes.",

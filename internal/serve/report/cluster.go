@@ -48,7 +48,9 @@ func Answer(a api.Answer) string {
 		w.line("No harm is seen now, but a repair is unconfirmed. This is not an all clear.")
 	case api.Unknown:
 		w.line("There is no fresh evidence. This is not an all clear.")
-	case api.Faulty, api.Lossy:
+	case api.Lossy:
+		w.line("No fault is open on it, but probes were lost in the last two minutes. This is not an all clear.")
+	case api.Faulty:
 	}
 	return w.String()
 }
@@ -76,8 +78,14 @@ func History(h api.History) string {
 	return w.String()
 }
 
+// Overview is all that the status command shows.
+type Overview struct {
+	api.Status
+	api.Vantages
+}
+
 // Status gives the cluster's progress, and a table of its nodes.
-func Status(s api.Status) string {
+func Status(s Overview) string {
 	var w sheet
 	reads := "served"
 	if s.Stale != "" {
@@ -95,6 +103,10 @@ func Status(s api.Status) string {
 	w.line("Sites behind\t%s", cmp.Or(strings.Join(s.SitesBehind, ", "), "none"))
 	for _, site := range s.SitesBlind {
 		w.line("Cannot measure\t%s: %s", site.Site, site.Why)
+	}
+	w.borrowing(s.Borrowing)
+	for _, e := range s.EgressesAstray {
+		w.line("Egress astray\t%s", StrayEgress(e))
 	}
 	w.line("Raw evidence since\t%s, on %s", Stamp(s.RawSince), s.Node)
 	if s.Expiring != "" {
@@ -119,9 +131,10 @@ func Status(s api.Status) string {
 // Agents is a table of agents.
 func Agents(agents []api.Agent) string {
 	var w sheet
-	w.line("AGENT\tSITE\tNEWEST RESULT\tRESULTS\tCLOCK\tLOSS\tSTATE")
+	w.line("AGENT\tSITE\tNEWEST RESULT\tRESULTS\tCLOCK\tLOSS\tSTATE\tVERSION")
 	for _, a := range agents {
-		w.line("%s\t%s\t%s\t%d\t%+.0f ms\t%s\t%s", a.Name, a.Site, Stamp(a.Newest), a.Results, a.ClockOffsetMs, AgentLoss(a), AgentState(a))
+		w.line("%s\t%s\t%s\t%d\t%+.0f ms\t%s\t%s\t%s", a.Name, a.Site, Stamp(a.Newest), a.Results, a.ClockOffsetMs, AgentLoss(a), AgentState(a),
+			cmp.Or(a.Version, "unknown"))
 	}
 	return w.aligned()
 }

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/names"
 	"hopscope/internal/model/verdict"
 )
 
@@ -36,7 +37,7 @@ func (s *sheet) aligned() string {
 
 // Ticket is Explain with all that the verdict has hurt, after a warning if it no longer stands.
 func Ticket(found *api.Found) string {
-	text := explain(&found.Verdict, found.Affected)
+	text := explain(&found.Verdict, found.Affected, found.Names)
 	if !found.Dropped {
 		return text
 	}
@@ -45,13 +46,16 @@ func Ticket(found *api.Found) string {
 }
 
 // Explain sets out a verdict's evidence for a reader who has never heard of Hopscope.
-func Explain(v *verdict.Verdict) string { return explain(v, nil) }
+func Explain(v *verdict.Verdict) string { return explain(v, nil, nil) }
 
-func explain(v *verdict.Verdict, reach *api.Reach) string {
+func explain(v *verdict.Verdict, reach *api.Reach, table names.Table) string {
 	var s sheet
 	s.summary(v)
 	if reach != nil {
 		s.line("In all:\t%s", Reach(reach))
+		if len(reach.Sites) > 0 {
+			s.line("All sites:\t%s", List(reach.Sites))
+		}
 	}
 	v = Kept(v)
 	if v.Evidence == nil {
@@ -63,7 +67,9 @@ func explain(v *verdict.Verdict, reach *api.Reach) string {
 		s.series(v)
 		s.rivals(Rivals(v))
 	}
-	return s.aligned()
+	var named sheet
+	named.WriteString(table.Annotate(s.String()))
+	return named.aligned()
 }
 
 func (s *sheet) summary(v *verdict.Verdict) {
@@ -96,8 +102,9 @@ func (s *sheet) summary(v *verdict.Verdict) {
 	for _, addr := range kept.Routers {
 		s.line("Router:\t%s", addr)
 	}
-	for _, link := range kept.Links {
-		s.line("Link:\t%s", Link(link))
+	// A router's links only show where its harm was seen, and some are other networks'.
+	for i := 0; i < len(kept.Links) && kept.Scope != verdict.ScopeRouter; i++ {
+		s.line("Link:\t%s", Link(kept.Links[i]))
 	}
 	if kept == v {
 		for _, place := range v.Candidates {
@@ -227,6 +234,10 @@ func (s *sheet) rivals(rivals []verdict.Rival) {
 		for _, pair := range pairs[:min(len(pairs), ticketFlows)] {
 			s.line("      across it: %s\t%s", Flow(pair[0]), Share(pair[0].Bad, pair[0].Sent))
 			s.line("      beside it: %s\t%s", Flow(pair[1]), Share(pair[1].Bad, pair[1].Sent))
+		}
+		for _, pair := range r.Direction.Borrowed[:min(len(r.Direction.Borrowed), ticketFlows)] {
+			s.line("      from %s: %s\t%s", pair[0].Agent, Flow(pair[0]), Share(pair[0].Bad, pair[0].Sent))
+			s.line("      the same packets from %s\t%s", pair[1].Agent, Share(pair[1].Bad, pair[1].Sent))
 		}
 	}
 }

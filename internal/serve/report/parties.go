@@ -33,7 +33,7 @@ func Doubts(v *verdict.Verdict) string {
 	if texts == nil {
 		return ""
 	}
-	return "Ownership is unsure, as either side may number a border link: router " + List(texts) + "."
+	return "Ownership is unsure, as either side may number a border link, and a tunnel may hide a network there: router " + List(texts) + "."
 }
 
 // Unsure is the clause that follows a verdict's networks if they are in doubt, or "".
@@ -69,7 +69,7 @@ func Contact(v *verdict.Verdict) string {
 		return "the networks that carry the replies"
 	case v.Scope == verdict.ScopeDestination:
 		return "the destination's operator"
-	case len(v.ASNs) == 0:
+	case len(Owners(v)) == 0:
 		return "the owner of these addresses"
 	}
 	return networks(v)

@@ -105,6 +105,9 @@ func unseen(p *api.Paths) string {
 	if p.PrefixesUnseen > 0 {
 		parts = append(parts, "for "+Plural(p.PrefixesUnseen, "listed prefix", "listed prefixes"))
 	}
+	if p.LinksUnseen > 0 {
+		parts = append(parts, "for "+Plural(p.LinksUnseen, "link", "links"))
+	}
 	return strings.Join(parts, ", or ")
 }
 
@@ -119,14 +122,18 @@ func LinksHealth(page *api.LinkPage) string {
 		return "An open incident lies here."
 	case api.Unconfirmed:
 		return "Not confirmed: nothing shows that a fault here has been repaired."
-	case api.Unknown, api.AtRisk, api.Lossy:
+	case api.AtRisk:
+		return "No open incident is known to lie on these links, but " + List(page.MayCross) + " may, where no trace shows."
+	case api.Lossy:
+		return "No open incident lies on these links, but probes that cross them are lost somewhere on their round trip."
+	case api.Unknown:
 	}
 	return "Unknown: nothing fresh watches these links."
 }
 
 // Reversed says that a link is shown in the other direction than was typed, or returns "".
 func Reversed(typed, shown api.Query) string {
-	if !typed.Near.IsValid() || shown.Far != typed.Near {
+	if !shown.Reverses(typed) {
 		return ""
 	}
 	return fmt.Sprintf("No trace goes from %s to %s, so this is the other direction.\n", typed.Near, typed.Far)

@@ -16,16 +16,23 @@ func Verdict(v *verdict.Verdict) string {
 	} else if v.LastNamed != nil {
 		text += ", last named " + Place(v.LastNamed.Place)
 	}
-	if len(kept.ASNs) > 0 {
+	if len(Owners(kept)) > 0 {
 		text += "; " + networks(kept)
 	}
 	text += Unsure(v)
-	for _, part := range []string{Reason(v), Impact(v), course(v)} {
+	for _, part := range []string{Reason(v), Impact(v), course(v), maintenance(v)} {
 		if part != "" {
 			text += "; " + part
 		}
 	}
 	return text
+}
+
+func maintenance(v *verdict.Verdict) string {
+	if v.Maintenance == "" {
+		return ""
+	}
+	return "in maintenance window " + v.Maintenance + ", so it does not page"
 }
 
 // course says what a reader of the figures must know about their time.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -73,7 +74,7 @@ func Reach(r *api.Reach) string {
 // Began gives the time at which a verdict's fault began.
 func Began(v *verdict.Verdict) string {
 	if v.SinceUnknown && v.Began() == v.Since {
-		return Time(v.Since) + " or earlier"
+		return "about " + Time(v.Since) + " or earlier"
 	}
 	return Time(v.Began())
 }
@@ -94,12 +95,16 @@ func Spell(s verdict.Spell) string {
 	return Time(s.From) + ", for " + Duration(s.To.Sub(s.From))
 }
 
-// Bounds gives the range in which the loss or delay lies.
+// Bounds gives the range in which the loss or delay lies. It is measured on round trips, which may pass a router twice.
 func Bounds(v *verdict.Verdict) string {
-	if v.Symptom == verdict.Delay {
-		return fmt.Sprintf("%.1f to %.1f ms", v.Evidence.Low, v.Evidence.High)
+	passes := 1.0
+	if Kept(v).Scope == verdict.ScopeRouter {
+		passes = 2
 	}
-	return fmt.Sprintf("%.1f%% to %.1f%%", 100*v.Evidence.Low, 100*v.Evidence.High)
+	if v.Symptom == verdict.Delay {
+		return fmt.Sprintf("%.1f to %.1f ms", v.Evidence.Low/passes, v.Evidence.High)
+	}
+	return fmt.Sprintf("%.1f%% to %.1f%%", 100*(1-math.Pow(1-v.Evidence.Low, 1/passes)), 100*v.Evidence.High)
 }
 
 // Harm is what befalls a bad probe.

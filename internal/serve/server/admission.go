@@ -36,6 +36,7 @@ const (
 type admission struct {
 	mu             sync.Mutex
 	fresh, backlog usages
+	thinning       thinning
 }
 
 // usages holds what each agent has lately sent of one kind of batch.
@@ -73,20 +74,32 @@ func (a *admission) admit(agent string, size int, backlog bool, pressure float64
 	defer a.mu.Unlock()
 	lane := a.lane(backlog)
 	u := lane.of(agent, now)
+	a.thinning.advance(len(a.fresh.agents), now)
 	switch {
 	case u.bytes > maxAgentRate*usageMemory.Seconds() || u.requests >= maxAgentRequests:
 		return throttled(0, "agent %q is sending too fast", agent)
-	case pressure >= fullPressure:
-		return throttled(pressure, "the cluster is overloaded")
 	case backlog && pressure >= backlogPressure:
+		a.thinning.refuse(agent)
 		return throttled(pressure, "fresh evidence goes first")
+	case pressure >= fullPressure:
+		a.thinning.refuse(agent)
+		return throttled(pressure, "the cluster is overloaded")
 	case pressure >= sharePressure && u.bytes > shareOfMean(pressure)*lane.total.bytes/float64(len(lane.agents)):
+		a.thinning.refuse(agent)
 		return throttled(pressure, "the cluster is busy, and agent %q has had its share", agent)
 	}
 	u.requests++
 	u.bytes += float64(size + requestCost)
 	lane.total.bytes += float64(size + requestCost)
 	return nil
+}
+
+// thin is the share of their steady probes that agents should leave unsent.
+func (a *admission) thin(now clock.Time) float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.thinning.advance(len(a.fresh.agents), now)
+	return a.thinning.share
 }
 
 // shareOfMean falls from twice the mean use to none as the pressure rises.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -13,14 +14,17 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
 
 const (
 	// An open verdict is surveyed again after surveyEvery, since routes change and flows come and go.
-	// A wide one waits for surveyShare times as long as its last survey took, if that is longer.
-	surveyEvery = 10 * time.Second
-	surveyShare = 200
+	// A wide one waits surveyPerPrefix for each of its prefixes, up to surveyWideEvery.
+	surveyEvery, surveyWideEvery = 10 * time.Second, 30 * time.Second
+	surveyPerPrefix              = time.Millisecond
+	// A record is no longer whole once its survey is overdue by lateAfter.
+	lateAfter = 15 * time.Second
 	// resurveyAfter spaces the surveys of a verdict whose suspects keep changing, and the tries of one that fails.
 	resurveyAfter = time.Second
 	surveyPoll    = 100 * time.Millisecond
@@ -30,35 +34,65 @@ const (
 	hostsPerEntry = 200
 )
 
-// surveyed is when a verdict was last surveyed, and how long that took.
+// surveyed is when a verdict's survey was last tried, and since when one has been owed.
 type surveyed struct {
-	at   time.Time
-	took time.Duration
+	at, since time.Time
+	// cut is that of the last one that was logged.
+	cut clock.Time
+	// guesses are unknown to a new leader, which keeps their rows unless the record is young.
+	guesses affected.Guesses
 }
 
 // surveyIncidents has the leader keep the log's records of what each incident hurts. It reads the shards as a look-up
-// does, so inference neither waits for it nor depends on it. A new leader goes on from the records.
+// does, so inference does not depend on it. A new leader goes on from the records.
 func (n *Node) surveyIncidents(ctx context.Context) {
 	last := map[string]surveyed{}
 	for wait.Sleep(ctx, surveyPoll) {
 		if !n.IsLeader() {
+			clear(last)
 			continue
 		}
 		for due := true; due && ctx.Err() == nil; {
 			var latest state.Solved
 			var records map[string]*affected.Record
 			n.inspect(func(s *state.State) { latest, records = s.Latest(), s.AffectedRecords() })
+			n.logAffected(ctx, lateRecords(latest.Verdicts, records, last, time.Now()), hostsPerEntry)
 			verdicts := dueForSurvey(latest.Verdicts, records, last, time.Now())
 			if due = len(verdicts) > 0; due {
 				began := time.Now()
-				took := n.survey(ctx, &latest, verdicts, records)
-				for _, v := range verdicts {
-					last[v.ID] = surveyed{began, took}
+				took, hurting := n.survey(ctx, &latest, verdicts, records, last)
+				for i, v := range verdicts {
+					tried := last[v.ID]
+					if tried.at = began; hurting != nil {
+						tried.since, tried.cut, tried.guesses = began, latest.Time, tried.guesses.After(hurting[i], latest.Time)
+					}
+					last[v.ID] = tried
 				}
 				wait.Sleep(ctx, min(took, maxRest))
+				n.admission.yieldToEvidence(ctx, took)
 			}
 		}
 	}
+}
+
+// surveyPeriod goes by a record's size. The time that a survey took is mostly that of waiting for the shards.
+func surveyPeriod(r *affected.Record) time.Duration {
+	return min(max(surveyEvery, time.Duration(r.Prefixes)*surveyPerPrefix), surveyWideEvery)
+}
+
+// lateRecords returns an update for each whole record whose survey is long overdue.
+func lateRecords(verdicts []verdict.Verdict, records map[string]*affected.Record, last map[string]surveyed, now time.Time) (late []affected.Update) {
+	for i := range verdicts {
+		v := &verdicts[i]
+		switch tried, record := last[v.ID], records[v.ID]; {
+		case tried.since.IsZero(), !v.Open(), v.OutOfSight(), !record.Whole():
+			tried.since = now
+			last[v.ID] = tried
+		case now.Sub(tried.since) > surveyPeriod(record)+lateAfter && !affected.AtHosts(v):
+			late = append(late, affected.Late(v.ID, record))
+		}
+	}
+	return late
 }
 
 // dueForSurvey returns the verdict that has waited longest, those with a new place first, or else some on hosts. It forgets those that have gone.
@@ -68,10 +102,11 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 	for i := range verdicts {
 		v := &verdicts[i]
 		listed[v.ID] = true
-		covered, waited := records[v.ID].Covers(v), now.Sub(last[v.ID].at)
+		// A suspect that gets its name keeps its place, but not the rows that stood in for a name.
+		covered, waited := records[v.ID].Covers(v) && (records[v.ID].Named || v.State != verdict.Named), now.Sub(last[v.ID].at)
 		switch {
 		case waited < resurveyAfter, !v.Open() && records[v.ID] != nil:
-		case covered && (v.OutOfSight() || waited < max(surveyEvery, surveyShare*last[v.ID].took)):
+		case covered && (v.OutOfSight() || waited < surveyPeriod(records[v.ID])):
 		case affected.AtHosts(v):
 			hosts = append(hosts, v)
 		case covered:
@@ -93,28 +128,49 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 	return nil
 }
 
-// survey logs what is new of the verdicts, and returns how long it took to find. One that fails is due again.
-func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*verdict.Verdict, records map[string]*affected.Record) time.Duration {
-	began, found := time.Now(), make([]*affected.Set, len(verdicts))
+// survey logs what is new of the verdicts, and returns how long it took to find.
+// It also returns them with only the links that gave rows, or nil if it failed. It is then due again.
+func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*verdict.Verdict, records map[string]*affected.Record, last map[string]surveyed) (time.Duration, []*verdict.Verdict) {
+	hurting := make([]*verdict.Verdict, len(verdicts))
+	began, found, outdone := time.Now(), make([]*affected.Set, len(verdicts)), make([]*affected.Set, len(verdicts))
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	err := n.host.Look(ctx, latest.Time, true, func(e engine.Lookup) {
 		for i, v := range verdicts {
-			found[i] = e.Affected(v)
+			hurting[i] = e.Hurting(v)
+			found[i] = e.Affected(hurting[i])
+			if cut := last[v.ID].cut; cut != 0 && min(found[i].Joined, found[i].Left) > cut {
+				found[i].Partial = true // A route may have come and gone since the last survey.
+			}
+			if wider := last[v.ID].guesses.Outdone(hurting[i], latest.Time); wider != nil && records[v.ID] != nil && records[v.ID].Named {
+				outdone[i] = e.Affected(wider)
+			}
 		}
 	})
 	if err != nil {
 		n.log.Debug("could not survey what an incident hurts", "verdict", verdicts[0].ID, "cause", err)
-		return 0
+		return 0, nil
 	}
 	var updates []affected.Update
 	for i, v := range verdicts {
-		updates = append(updates, affected.Updates(records[v.ID], v, found[i], latest.Time)...)
+		if outdone[i] != nil {
+			updates = append(updates, affected.Narrowed(records[v.ID], v, found[i], outdone[i], latest.Time)...)
+		} else {
+			updates = append(updates, affected.Updates(records[v.ID], v, found[i], latest.Time)...)
+		}
 	}
 	took, perEntry := time.Since(began), 1
 	if len(verdicts) > 1 {
 		perEntry = hostsPerEntry
 	}
+	if !n.logAffected(ctx, updates, perEntry) {
+		return took, nil
+	}
+	return took, hurting
+}
+
+// logAffected reports whether all the updates were committed.
+func (n *Node) logAffected(ctx context.Context, updates []affected.Update, perEntry int) bool {
 	for some := range slices.Chunk(updates, perEntry) {
 		ticket := newTicket()
 		entry, err := state.AffectedEntry(ticket, some)
@@ -123,10 +179,10 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 		}
 		if err != nil {
 			n.log.Debug("could not log what an incident hurts", "verdict", some[0].ID, "cause", err)
-			break
+			return false
 		}
 	}
-	return took
+	return true
 }
 
 // Reach counts what an incident has hurt, or returns nil if no record of that is kept.
@@ -141,7 +197,7 @@ func (v *View) Reach(found *verdict.Verdict) *api.Reach {
 }
 
 // AffectedBy returns a page of the rows that the query's site and prefix select. With no record it has the verdict's own sample.
-func (v *View) AffectedBy(found *verdict.Verdict, q api.Query) api.AffectedPage {
+func (v *View) AffectedBy(ctx context.Context, found *verdict.Verdict, q api.Query) (_ api.AffectedPage, err error) {
 	page := api.AffectedPage{Watermark: v.Time}
 	var table *affected.Table
 	if reach := v.Reach(found); reach != nil {
@@ -153,11 +209,13 @@ func (v *View) AffectedBy(found *verdict.Verdict, q api.Query) api.AffectedPage 
 		}
 		page.Summary, table = sample.Summary(), sample.Table()
 	}
-	page.Rows, page.Total = table.Page(q.Site, q.Prefix, q.Offset, q.Limit)
+	var rows []affected.Row
+	rows, page.Total = table.Page(q.Site, q.Prefix, q.Offset, q.Limit)
 	if next := q.Offset + q.Limit; next < page.Total {
 		page.Next = next
 	}
-	return page
+	page.Rows, err = v.advise(ctx, found, fmt.Sprint(q), rows)
+	return page, err
 }
 
 // pagedRecord is the record that was last paged through, decoded.
@@ -186,5 +244,5 @@ func (n *Node) getAffected(r *http.Request, v *View) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.AffectedBy(&found, q), nil
+	return v.AffectedBy(r.Context(), &found, q)
 }

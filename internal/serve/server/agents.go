@@ -38,7 +38,7 @@ func (v *View) Agents(ctx context.Context) []api.Agent {
 	if v.Fresh() == nil {
 		ctx, cancel := context.WithTimeout(ctx, agentLossPatience)
 		defer cancel()
-		loss, _, _ = glance(ctx, v, "agents", engine.Lookup.AgentLoss) // Without it, no agent has a Loss.
+		loss, _, _ = glance(ctx, v, "agents", func(e engine.Lookup) map[string]float64 { return e.AgentLoss(v.Verdicts) }) // Without it, no agent has a Loss.
 	}
 	for i := range agents {
 		if share, measured := loss[agents[i].Name]; measured {

@@ -3,11 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"sync"
 
-	"hopscope/internal/engine"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
@@ -17,12 +14,8 @@ import (
 // Network returns the current verdicts, with their evidence, and the health of the whole network. It does not check that they may be served.
 func (v *View) Network() api.Answer {
 	a := api.Answer{Answer: v.Answer(v.Now), SitesBlind: v.Blind}
-	for _, site := range v.Lagging {
-		if v.Now.Sub(site.Newest) > api.SilentAfter && !slices.Contains(a.SitesBehind, site.Site) {
-			a.SitesQuiet = append(a.SitesQuiet, site.Site)
-		}
-	}
-	facts := api.Facts{Now: v.Now, Heard: a.EvidenceThrough, Unseen: len(a.SitesBehind) + len(a.SitesQuiet)}
+	a.SitesQuiet = v.sitesQuiet(a.SitesBehind)
+	facts := api.Facts{Now: v.Now, Watermark: v.Time, Heard: a.EvidenceThrough, Unseen: len(a.SitesBehind) + len(a.SitesQuiet)}
 	for i := range a.Verdicts {
 		if !api.IsHost(&a.Verdicts[i]) {
 			facts.Verdicts = append(facts.Verdicts, a.Verdicts[i])
@@ -32,6 +25,21 @@ func (v *View) Network() api.Answer {
 		a.Health = api.Unknown
 	}
 	return a
+}
+
+func (v *View) sitesQuiet(behind []string) (quiet []string) {
+	for _, site := range v.Lagging {
+		if v.Now.Sub(site.Newest) > api.SilentAfter && !slices.Contains(behind, site.Site) {
+			quiet = append(quiet, site.Site)
+		}
+	}
+	return quiet
+}
+
+// sitesUnseen lists those that vouch for nothing, as they are silent or blind.
+func (v *View) sitesUnseen() []string {
+	behind := v.Answer(v.Now).SitesBehind
+	return slices.Concat(behind, v.sitesQuiet(behind))
 }
 
 // silentSince returns the newest evidence from the sites, or 0 if one of them does not lag.
@@ -60,30 +68,17 @@ func (v *View) Filtered(ctx context.Context, q api.Query) (api.Answer, error) {
 	if err := v.Fresh(); err != nil || q == (api.Query{Limit: q.Limit}) {
 		return a, err
 	}
-	// With no verdicts there is nothing to match, and so no need of the atlas.
-	m, unmatched := Matcher{view: v}, error(nil)
-	if len(v.Verdicts) > 0 {
-		m, unmatched = v.Matcher(ctx, q)
+	found, err := v.assessUnlessFaulty(ctx, subjectOf(q))
+	if err == nil && !v.stands(found.Incidents) {
+		err = v.watched(ctx, q, found.exposure)
 	}
-	a.Verdicts = nil
-	for i := range v.Verdicts {
-		switch found := &v.Verdicts[i]; {
-		case !m.At(found, q):
-		case m.Hurts(found, q.Site, q.Prefix):
-			a.Verdicts = append(a.Verdicts, *found)
-		case m.mayHurtNow(found, sitesOf(q)):
-			a.MayCross = append(a.MayCross, found.ID)
-		}
-	}
-	facts := api.Facts{Now: v.Now, Heard: v.heardFrom(sitesOf(q)), Verdicts: a.Verdicts, MayCross: len(a.MayCross)}
-	if !v.stands(a.Verdicts) {
-		var err error
-		if facts.Unseen, err = v.watched(ctx, q, &a); errors.Join(unmatched, err) != nil {
-			return a, unthrottled(cmp.Or(unmatched, err))
-		}
-	}
-	a.Health = facts.Health()
-	return a, nil
+	a.Verdicts, a.MayCross, a.Health = found.Incidents, found.mayCross(), found.Health
+	return a, err
+}
+
+// subjectOf takes a site or a prefix for its traffic, and a link or an AS for the place alone.
+func subjectOf(q api.Query) api.Subject {
+	return api.Subject{Query: q, Traffic: q.Site != "" || q.Prefix.IsValid()}
 }
 
 // stands reports whether any of the verdicts is open, and was seen by a site that is not behind.
@@ -96,51 +91,27 @@ func (v *View) stands(verdicts []verdict.Verdict) bool {
 	})
 }
 
-// watched refuses a query of which nothing is watched, and counts the parts that are not.
-func (v *View) watched(ctx context.Context, q api.Query, a *api.Answer) (unseen int, err error) {
-	if q.Near.IsValid() || q.Far.IsValid() {
-		if err := v.FreshFor(ctx, q.Near, q.Far); err != nil {
-			return 0, err
-		}
-	}
+// watched refuses a query if nothing watches its site, its link, its prefix or its AS. If each is watched but not all together, it is only unknown.
+func (v *View) watched(ctx context.Context, q api.Query, whole *api.Exposure) error {
 	if q.Site != "" {
 		var active bool
 		if v.node.inspect(func(s *state.State) { active = s.HasSite(q.Site) }); !active {
-			return 0, api.Errorf(api.Invalid, "no active site is called %q", q.Site)
-		} else if slices.Contains(a.SitesBehind, q.Site) {
-			return 0, api.Errorf(api.Stale, "the site %q is behind", q.Site)
+			return api.Errorf(api.Invalid, "no active site is called %q", q.Site)
+		} else if v.allBehind(sitesOf(q)) {
+			return api.Errorf(api.Stale, "the site %q is behind", q.Site)
 		}
 	}
-	if q.Prefix.IsValid() {
-		// All readers share one glance, whatever their prefixes.
-		sight, _, err := glance(ctx, v, "sight", func(e engine.Lookup) func() *engine.Sight { return sync.OnceValue(e.Sight()) })
-		if err != nil {
-			return 0, err
+	if v.unwatched(subjectOf(q), whole) == nil {
+		return nil
+	}
+	for _, part := range []api.Query{{Near: q.Near, Far: q.Far}, {Prefix: q.Prefix}, {ASN: q.ASN}} {
+		if part == (api.Query{}) {
+			continue
 		}
-		var seen int
-		if seen, unseen = sight().Count(q.Prefix); seen == 0 {
-			return 0, api.Errorf(api.Stale, "%v is not watched: nothing in it has answered in the last %v", q.Prefix, api.WatchedFor)
-		} else if q.Site == "" {
-			unseen += len(a.SitesBehind) + len(a.SitesQuiet)
+		a, err := v.assess(ctx, subjectOf(part))
+		if err = cmp.Or(err, v.unwatched(subjectOf(part), a.exposure)); err != nil {
+			return err
 		}
 	}
-	if q.ASN != 0 {
-		s, _, err := v.survey(ctx)
-		if err != nil {
-			return 0, err
-		}
-		seen, unwatched := s.Watching(api.Query{ASN: q.ASN})
-		if unseen += unwatched; seen == 0 {
-			return 0, api.Errorf(api.Stale, "AS%d is not watched: no probe was seen to cross it in the last %v", q.ASN, api.WatchedFor)
-		}
-	}
-	return unseen, nil
-}
-
-// unthrottled sends the reader to another node, since a read of verdicts is either served or refused with 503.
-func unthrottled(err error) error {
-	if refusal := asRefusal(err); refusal.Code == api.Throttled {
-		return api.Errorf(api.NoQuorum, "%s", refusal.Message)
-	}
-	return err
+	return nil
 }

@@ -99,11 +99,18 @@ func (n *Node) recount(ctx context.Context, report *api.Audit, progress func()) 
 
 // auditFiles checks every stored byte, also of evidence that is too old to replay.
 func (n *Node) auditFiles(ctx context.Context, report *api.Audit, progress func()) {
-	found := n.scrub(ctx, func(bytes int64) {
+	checked := func(bytes int64) {
 		report.Checked += bytes
 		progress()
-	})
-	for _, damage := range found {
+	}
+	repaired, left := n.archive.Check(ctx, checked)
+	for _, damage := range repaired {
+		report.Repaired = append(report.Repaired, fmt.Sprintf("%s: %v", n.archive.Path, damage))
+	}
+	for _, damage := range left {
+		report.Problems = append(report.Problems, fmt.Sprintf("%s: %v, and has not been copied from another node", n.archive.Path, damage))
+	}
+	for _, damage := range n.scrub(ctx, checked) {
 		if damage.Unrepaired == nil {
 			report.Repaired = append(report.Repaired, damage.Cause.Error())
 		} else {

@@ -192,17 +192,22 @@ func (n *Node) loggedOffsets() (offsets map[string]time.Duration) {
 	return offsets
 }
 
-// A shard holds each result until the next cut. So however far behind the solver is, a cut is due at maxUncut results on the busiest host.
-const (
-	maxUncut = 2 << 20
-	// crowdedCutInterval gives the last cut time to commit.
-	crowdedCutInterval = 50 * time.Millisecond
-)
+// crowdedCutInterval gives the last cut time to commit.
+const crowdedCutInterval = 50 * time.Millisecond
+
+// maxUncut is how many results the busiest host may hold for the next cut, however far behind the solver is.
+// It grows with the fleet, whose usual rate must not force cuts on a solver that has no time for them.
+func maxUncut(agents int) float64 {
+	const least, perAgent, most = 2 << 20, 2500, 8 << 20
+	return float64(min(max(least, perAgent*agents), most))
+}
 
 func (n *Node) crowded() bool {
-	var results uint64
-	n.inspect(func(s *state.State) { results = s.Totals.Results - min(n.cutResults.Load(), s.Totals.Results) })
-	return results >= maxUncut && float64(results)*n.host.Busiest() >= maxUncut
+	var results, limit float64
+	n.inspect(func(s *state.State) {
+		results, limit = float64(s.Totals.Results-min(n.cutResults.Load(), s.Totals.Results)), maxUncut(len(s.Agents))
+	})
+	return results >= limit && results*n.host.Busiest() >= limit
 }
 
 // cut proposes a cut if one is due, and the voters' clock offsets if they have moved.

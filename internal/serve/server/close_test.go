@@ -64,3 +64,23 @@ func TestAnAdminClosesAVerdictByHand(t *testing.T) {
 		t.Errorf("the history is %+v", changes)
 	}
 }
+
+// Inference stands, so only the closings can move the watermark.
+func TestAFollowerOfTheHistoryHearsOfEachCloseOnce(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c[0].stall()
+	c.do(post(testBatch("ams", 1, 0)), nil)
+	c[0].announce(verdict.Verdict{ID: "v-1", State: verdict.Named, Symptom: verdict.Loss})
+	var before, next, last api.History
+	after := func(h api.History) client.Request {
+		return get(api.PathHistory + "?after=" + string(must(h.Watermark.MarshalText())))
+	}
+	c.do(get(api.PathHistory), &before)
+	c.do(closing("v-1", `{"note": "over"}`), nil)
+	if c.do(after(before), &next); len(next.Changes) != 1 || next.Changes[0].ReasonCode != verdict.ClosedByHand {
+		t.Errorf("the follower gets %+v", next.Changes)
+	}
+	if c.do(after(next), &last); len(last.Changes) != 0 {
+		t.Errorf("it then gets %+v", last.Changes)
+	}
+}

@@ -63,8 +63,9 @@ func (n *Node) commitCommand(ctx context.Context, command state.Command, ticket 
 		return err
 	}
 	// The command holds without this. Only a salvage past damage needs it, and otherwise leaves the command to the operator.
-	note := newTicket()
-	if entry, err := state.ChangeEntry(note, command.Confirmation(ticket)); err == nil {
+	note, confirmation := newTicket(), command.Confirmation(ticket)
+	confirmation.Given, _ = n.clocks.now()
+	if entry, err := state.ChangeEntry(note, confirmation); err == nil {
 		_, _ = n.commit(ctx, evidencePatience, note, entry)
 	}
 	return nil

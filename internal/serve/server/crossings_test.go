@@ -22,7 +22,7 @@ func TestReadsOfManyLinksNeitherWaitForLookUpsNorGetThrottled(t *testing.T) {
 				want = ""
 			}
 			far := netip.AddrFrom4([4]byte{100, 64, byte(i >> 8), byte(i)})
-			if err := view.FreshFor(t.Context(), netip.MustParseAddr("100.64.0.1"), far); i != 1 && codeOf(err) != want {
+			if _, err := view.Filtered(t.Context(), api.Query{Near: netip.MustParseAddr("100.64.0.1"), Far: far}); i != 1 && codeOf(err) != want {
 				t.Errorf("%v: %v", far, err)
 			}
 		})

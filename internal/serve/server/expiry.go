@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"hopscope/internal/base/wait"
+	"hopscope/internal/ledger/state"
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 )
@@ -17,6 +19,57 @@ func (c *clocks) median() (time.Time, bool) {
 	defer c.mu.Unlock()
 	now, known := c.keeper.Median(c.steady(clock.Now()))
 	return now.Std(), known
+}
+
+// lapsed reports whether a command that is under way has lost its authority.
+func (n *Node) lapsed(id string) bool { return n.revoked(id) || n.guard != nil && n.guard.Expired(id) }
+
+func errUnjudged(caller auth.Principal) error {
+	return api.Errorf(api.NoQuorum, "the credential of %s may have expired, and this node cannot tell until a majority of the voters is up, with clocks that agree", caller)
+}
+
+// doubtExpiry stands in for the voters' clocks until they are heard. This node's own and its log's must both clear the caller.
+func (n *Node) doubtExpiry(caller auth.Principal) error {
+	if _, known := n.clocks.median(); known {
+		return nil
+	}
+	latest := clock.Now().Add(n.config.Ledger.ClockSkew)
+	n.inspect(func(s *state.State) { latest = max(latest, s.Time()) })
+	if caller.ExpiredBy(latest.Std()) {
+		return errUnjudged(caller)
+	}
+	return nil
+}
+
+// judgeExpiry waits for the voters' clocks. It is for a command that can lose data, and needs no quorum.
+func (n *Node) judgeExpiry(ctx context.Context, caller auth.Principal) error {
+	ctx, done := n.awaitQuorum(ctx)
+	defer done()
+	for {
+		if _, known := n.clocks.median(); known || caller.Expires.IsZero() || n.mostClocksClear(caller) {
+			return n.recheck(caller)
+		}
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
+			return errUnjudged(caller)
+		}
+	}
+}
+
+// mostClocksClear is for clocks that disagree, which have no median until there is a quorum.
+func (n *Node) mostClocksClear(caller auth.Principal) bool {
+	var voters, heard, clearing int
+	for _, m := range n.ledger.Status().Members {
+		if !m.Voter {
+			continue
+		}
+		if voters++; !m.ClockKnown {
+			continue
+		}
+		if heard++; !caller.ExpiredBy(time.Now().Add(m.ClockOffset)) {
+			clearing++
+		}
+	}
+	return 2*heard > voters && 2*clearing > heard
 }
 
 // FirstToExpire returns the credential with the least time left, of those in use at this node.

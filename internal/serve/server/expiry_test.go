@@ -2,6 +2,8 @@ package server
 
 import (
 	"bytes"
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -52,5 +54,68 @@ func TestANodeWhoseCredentialHasExpiredIsShunned(t *testing.T) {
 	}
 	if _, err := c[2].Read(t.Context()); err == nil {
 		t.Error("it has a quorum")
+	}
+}
+
+// The credential expires while the cluster is down, and the first node back has a slow clock. So nothing at that node shows it.
+func TestOnlyACredentialThatTheVotersClearRecoversACluster(t *testing.T) {
+	secret := must(auth.Parse(bytes.Repeat([]byte{1}, 32)))
+	c := startCluster(t, 3, Config{Credential: secret})
+	for _, m := range c {
+		m.stop()
+	}
+	gone, good := must(secret.IssueAt(auth.Admin, "gone", "", time.Now().Add(time.Second))), must(secret.IssueAt(auth.Admin, "good", "", time.Now().Add(time.Hour)))
+	eventually(t, "the expiry", func() bool { return gone.ExpiredBy(time.Now().Add(-time.Second)) })
+	as := func(credential *auth.Credential, request client.Request) error {
+		one := must(client.New(c[:1].addrs(), credential))
+		defer one.Close()
+		return one.Call(t.Context(), request, nil)
+	}
+	order := client.Request{Method: http.MethodPost, Path: api.PathRecover, Timeout: time.Minute}
+	c[0].start()
+	for _, path := range []string{"/metrics", "/debug/pprof/", api.PathReplica} {
+		if refused, served := as(gone, get(path)), as(good, get(path)); refused == nil || served != nil {
+			t.Errorf("%s gives the expired credential %v, and the good one %v", path, refused, served)
+		}
+	}
+	c[0].stop()
+	c[0].settings.Ledger.ClockSkew = -time.Hour
+	c[0].start()
+	ended := make(chan error)
+	go func() { ended <- as(gone, order) }()
+	time.Sleep(300 * time.Millisecond)
+	c[1].start()
+	if err := <-ended; err == nil {
+		t.Fatal("an expired credential accepted the loss")
+	}
+	if _, err := c[0].Read(t.Context()); err == nil {
+		t.Fatal("two voters of three serve")
+	}
+	eventually(t, "a good credential to recover", func() bool { return as(good, order) == nil })
+}
+
+func TestACommandThatWaitsEndsAsItsCredentialExpires(t *testing.T) {
+	secret := must(auth.Parse(bytes.Repeat([]byte{1}, 32)))
+	c := newCluster(t, 3, Config{Credential: secret})
+	c[:2].start()
+	one := must(client.New(c[:1].addrs(), must(secret.IssueAt(auth.Admin, "soon", "", time.Now().Add(2*time.Second)))))
+	defer one.Close()
+	add := client.Request{Method: http.MethodPost, Path: api.PathNodes, Body: fmt.Appendf(nil, `{"addr": %q}`, c[2].addr), Timeout: 20 * time.Second}
+	eventually(t, "the command to be refused", func() bool {
+		err := one.Call(t.Context(), add, nil)
+		if code := codeOf(err); code != api.Unauthorized && code != api.NoQuorum {
+			t.Fatalf("it ends in %v", err)
+		}
+		return codeOf(err) == api.Unauthorized
+	})
+}
+
+func TestAClientWithOneServerShunsAnExpiredNode(t *testing.T) {
+	secret := must(auth.Parse(bytes.Repeat([]byte{1}, 32)))
+	c := newCluster(t, 1, Config{Credential: secret})
+	c[0].settings.Credential = must(secret.IssueAt(auth.Node, "localhost", "", time.Now().Add(-time.Minute)))
+	c[0].start()
+	if err := c.readAs(must(secret.Issue(auth.Admin, "ops"))); err == nil || !strings.Contains(err.Error(), "by this host's clock") {
+		t.Errorf("a client gets %v", err)
 	}
 }

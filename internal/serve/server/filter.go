@@ -64,7 +64,14 @@ func (router routerOf) joins(l verdict.Link, near, far netip.Addr) bool {
 	case !far.IsValid():
 		return l.Far == near || fromNear(near)
 	}
-	return l.Far == far && fromNear(near) || l.Far == near && fromNear(far) || router(l.Far) == router(near) && router.numberedFrom(l, far)
+	return l.Far == far && fromNear(near) || l.Far == near && fromNear(far) || router.reverses(l, near, far)
+}
+
+// reverses reports whether a step from near to far may be the link's other direction. Across an exchange its ends share no /31,
+// so any step between its two routers is, unless a subnet shows that to be a parallel link.
+func (router routerOf) reverses(l verdict.Link, near, far netip.Addr) bool {
+	parallel := router.among(verdict.Mates(l.Far), l.Near) || router.among(verdict.Mates(far), l.Far)
+	return router(l.Far) == router(near) && (router.numberedFrom(l, far) || router(l.Near) == router(far) && !parallel)
 }
 
 // anyPlace reports whether a place that the verdict names, suspects or last named fits.
@@ -86,15 +93,6 @@ func (router routerOf) atAddr(v *verdict.Verdict, addr netip.Addr) bool {
 	return anyPlace(v, func(p *verdict.Place) bool {
 		return router.among(p.Routers, addr) ||
 			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return l.Near == addr || l.Far == addr || router.numberedFrom(l, addr) })
-	})
-}
-
-// inSubnet reports whether the verdict is on a router or link that has an address in the prefix.
-func inSubnet(v *verdict.Verdict, subnet netip.Prefix) bool {
-	return anyPlace(v, func(p *verdict.Place) bool {
-		return slices.ContainsFunc(p.Routers, subnet.Contains) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool {
-			return subnet.Contains(l.Near) || subnet.Contains(l.Far) || subnet.Contains(verdict.Mates(l.Far)[0])
-		})
 	})
 }
 
@@ -128,7 +126,18 @@ func (m Matcher) At(v *verdict.Verdict, q api.Query) bool {
 	case q.ASN == 0, slices.Contains(v.ASNs, q.ASN), v.LastNamed != nil && slices.Contains(v.LastNamed.ASNs, q.ASN):
 		return true
 	}
-	return m.atlas != nil && m.atlas.Concerns(v, m.view.Affected[v.ID], q.ASN)
+	return m.atlas != nil && (m.atlas.Concerns(v, q.ASN) || m.view.networksHurt(m.atlas, v.ID)(q.ASN))
+}
+
+// inSubnet reports whether the verdict is on a router or link that has an address in the subnet. Any is in one that is unset.
+func (m Matcher) inSubnet(v *verdict.Verdict, subnet netip.Prefix) bool {
+	return !subnet.IsValid() || anyPlace(v, func(p *verdict.Place) bool {
+		return slices.ContainsFunc(p.Routers, func(addr netip.Addr) bool {
+			return subnet.Contains(addr) || m.atlas != nil && m.atlas.HasAddrIn(addr, subnet)
+		}) || slices.ContainsFunc(p.Links, func(l verdict.Link) bool {
+			return subnet.Contains(l.Near) || subnet.Contains(l.Far) || subnet.Contains(verdict.Mates(l.Far)[0])
+		})
+	})
 }
 
 // Hurts reports whether the verdict is known to have hurt the site's traffic to the prefix. Either may be unset, for any.
@@ -144,11 +153,26 @@ func (m Matcher) MayHurt(v *verdict.Verdict, sites []string) bool {
 		return false
 	case !record.Covers(v) && v.Open(), record == nil:
 		return true
-	case record.Whole() && !affected.Untraceable(v):
-		return false
+	case !affected.Untraceable(v):
+		// What a late survey has missed, or replies that cross, may be any site's.
+		return !record.Whole()
 	}
 	return len(sites) == 0 || e == nil || v.HurtsReplies(sites) ||
 		slices.ContainsFunc(sites, func(site string) bool { return slices.Contains(e.Sites, site) || slices.Contains(record.Sites, site) })
+}
+
+// failsIn reports whether the verdict is on a host in the prefix. One that fails for some sites may fail for all.
+func (m Matcher) failsIn(v *verdict.Verdict, prefix netip.Prefix) bool {
+	return prefix.IsValid() && affected.AtHosts(v) && m.Hurts(v, "", prefix)
+}
+
+// mayHaveMet reports whether a past verdict that the query does not select cannot be ruled out either.
+// No record says which networks the hurt traffic crossed, so an AS beside a site or a prefix rules out nothing.
+func (m Matcher) mayHaveMet(v *verdict.Verdict, q api.Query) bool {
+	if q.Site == "" && !q.Prefix.IsValid() {
+		return false
+	}
+	return m.Hurts(v, q.Site, q.Prefix) || m.failsIn(v, q.Prefix) || m.MayHurt(v, sitesOf(q))
 }
 
 // mayHurtNow leaves out a verdict that no probe shows to go on: harm beyond what it is known for would get a verdict of its own.

@@ -41,6 +41,7 @@ type glances struct {
 	kept map[string]glimpse
 
 	paged pagedRecord
+	hurt  hurtNetworks
 }
 
 type glimpse struct {

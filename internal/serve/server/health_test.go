@@ -29,6 +29,8 @@ type mesh struct {
 	// ages and losing say which sites' evidence is old, and which lose all but one probe.
 	ages   map[string]time.Duration
 	losing map[string]bool
+	// also sends whatever else goes with each report.
+	also func()
 }
 
 func hopAt(text string) netip.Addr { return netip.MustParseAddr("100.64." + text) }
@@ -68,6 +70,9 @@ func (m *mesh) report() {
 		}
 		m.do(post(b), nil)
 	}
+	if m.also != nil {
+		m.also()
+	}
 	m.settle()
 }
 
@@ -77,7 +82,7 @@ func (m *mesh) view(verdicts ...verdict.Verdict) *View {
 	node := m.cluster[0]
 	view := must(node.Read(node.t.Context()))
 	for i := range verdicts {
-		node.survey(node.t.Context(), &view.Solved, []*verdict.Verdict{&verdicts[i]}, view.Affected)
+		node.survey(node.t.Context(), &view.Solved, []*verdict.Verdict{&verdicts[i]}, view.Affected, nil)
 	}
 	node.inspect(func(s *state.State) { view.Affected = s.AffectedRecords() })
 	view.Verdicts = verdicts
@@ -144,8 +149,9 @@ func TestAFaultOnOneBranchShowsWhereverItsTrafficMayGo(t *testing.T) {
 	}, lossy())
 
 	view := m.view(lossy())
-	page := view.AffectedBy(&view.Verdicts[0], api.Query{Offset: 1, Limit: 1})
-	if want := []affected.Row{{Site: "ams", Prefix: netip.MustParsePrefix("10.0.2.0/24")}}; !slices.Equal(page.Rows, want) || page.Total != 3 || page.Next != 2 || !page.Whole {
+	page, err := view.AffectedBy(t.Context(), &view.Verdicts[0], api.Query{Offset: 1, Limit: 1})
+	if want := (affected.Row{Site: "ams", Prefix: netip.MustParsePrefix("10.0.2.0/24")}); err != nil || len(page.Rows) != 1 || page.Rows[0].Row != want ||
+		page.Total != 3 || page.Next != 2 || !page.Whole {
 		t.Errorf("got %+v", page)
 	}
 	// Until a verdict has been surveyed, any prefix may cross it.
@@ -247,11 +253,12 @@ func TestNewPlacesAreSurveyedFirstAndWideOnesSeldom(t *testing.T) {
 	records := map[string]*affected.Record{old.ID: record, over.ID: record}
 	for _, c := range []struct {
 		verdicts []verdict.Verdict
-		took     time.Duration
+		prefixes int
 		want     string
-	}{{[]verdict.Verdict{old, fresh, over}, 0, "v-2"}, {[]verdict.Verdict{old, over}, 0, "v-1"}, {[]verdict.Verdict{old, over}, time.Second, ""}} {
+	}{{[]verdict.Verdict{old, fresh, over}, 0, "v-2"}, {[]verdict.Verdict{old, over}, 0, "v-1"}, {[]verdict.Verdict{old, over}, 400_000, ""}} {
 		got := ""
-		for _, v := range dueForSurvey(c.verdicts, records, map[string]surveyed{old.ID: {now.Add(-time.Minute), c.took}}, now) {
+		record.Prefixes = c.prefixes
+		for _, v := range dueForSurvey(c.verdicts, records, map[string]surveyed{old.ID: {at: now.Add(-20 * time.Second)}}, now) {
 			got += v.ID
 		}
 		if got != c.want {

@@ -2,8 +2,10 @@ package server
 
 import (
 	"net/http"
+	"net/netip"
 	"slices"
 
+	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
@@ -37,7 +39,7 @@ func (n *Node) getHistory(r *http.Request, v *View) (any, error) {
 		if _, known := hurts[change.ID]; !known {
 			last := lasts[change.ID]
 			inNetwork := m.At(last, api.Query{ASN: q.ASN}) || m.At(change, api.Query{ASN: q.ASN})
-			if hurts[change.ID] = inNetwork && m.Hurts(last, q.Site, q.Prefix); inNetwork && !hurts[change.ID] && m.MayHurt(last, sitesOf(q)) {
+			if hurts[change.ID] = inNetwork && m.Hurts(last, q.Site, q.Prefix); !hurts[change.ID] && m.mayHaveMet(last, q) {
 				history.MayCross = append(history.MayCross, change.ID)
 			}
 		}
@@ -45,7 +47,20 @@ func (n *Node) getHistory(r *http.Request, v *View) (any, error) {
 			history.Changes = append(history.Changes, *change)
 		}
 	}
-	return history, nil
+	return history, v.knowsSite(q.Site, lasts)
+}
+
+// knowsSite refuses a site that is not active, and that no incident has hurt. Its empty history would read as an all clear.
+func (v *View) knowsSite(site string, lasts map[string]*verdict.Verdict) error {
+	known := site == ""
+	v.node.inspect(func(s *state.State) { known = known || s.HasSite(site) })
+	for _, last := range lasts {
+		known = known || Matcher{view: v}.Hurts(last, site, netip.Prefix{})
+	}
+	if !known {
+		return api.Errorf(api.Invalid, "no site is called %q, now or in any incident", site)
+	}
+	return nil
 }
 
 // LastVersions returns the last version of each incident in the history, with its evidence if that is still kept.

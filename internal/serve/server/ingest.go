@@ -53,7 +53,7 @@ func decodeBatch(encoded []byte, b *evidence.Batch, recorded bool) error {
 }
 
 func speaksFor(caller auth.Principal, agent string) error {
-	if caller.Role == auth.Agent && caller.Name != agent {
+	if host, _ := evidence.SplitVantage(agent); caller.Role == auth.Agent && caller.Name != agent && caller.Name != host {
 		return api.Errorf(api.Denied, "the credential is that of agent %q, not %q", caller.Name, agent)
 	}
 	return nil
@@ -128,6 +128,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	if out.Undated {
 		n.metrics.undated.Add(float64(receipt.Results))
 	}
+	n.traces.offer(w.Header(), receipt.ID.Agent)
 	n.writeAck(w, api.Ack{Duplicate: !out.Took, Plan: awaitPlan()}, from, out.Restate)
 	n.metrics.ackSeconds.Observe(clock.Now().Sub(began).Seconds())
 	return nil
@@ -141,6 +142,7 @@ func (n *Node) judge(r *state.Receipt, encoded []byte) (answered bool, err error
 	if repeat, err := n.state.Repeat(*r, encoded); repeat {
 		return true, err
 	}
+	r.NewVersion = r.Version != n.state.AgentVersion(r.ID.Agent)
 	if err = n.state.Check(r); err != nil && asRefusal(err).Code != api.Denied {
 		n.metrics.pastLimit.Inc()
 	}
@@ -181,6 +183,7 @@ func (n *Node) writeAck(w http.ResponseWriter, ack api.Ack, from api.Sender, res
 	if now, timed := n.clocks.now(); timed {
 		api.SetTime(w.Header(), api.HeaderClock, now)
 	}
+	api.SetThin(w.Header(), n.admission.thin(clock.Now()))
 	writeBody(w, contentBinary, ack.Append(nil))
 }
 
@@ -199,6 +202,7 @@ func (n *Node) getPlan(w http.ResponseWriter, r *http.Request, caller auth.Princ
 	if _, err := n.inTouch(r.Context(), caller); err != nil {
 		return err
 	}
+	n.traces.offer(w.Header(), id.Agent)
 	n.writeAck(w, api.Ack{Plan: n.findPlan(id, from)()}, from, 0)
 	return nil
 }
@@ -215,7 +219,12 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		ticket = newTicket()
 		out    state.Outcome
 		entry  []byte
+		ids    api.Chunk
 	)
+	run, unnamed := strconv.ParseUint(r.Header.Get(api.HeaderImport), 10, 32)
+	if unnamed == nil {
+		ticket = ticket.OfImport(uint32(run))
+	}
 	err = n.withScratch(w, r, chunkBody, func(body []byte, b *evidence.Batch) error {
 		chunk, err := api.ParseChunk(body)
 		if err != nil {
@@ -224,6 +233,7 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		if err := decodeBatch(chunk.Batch, b, true); err != nil {
 			return err
 		}
+		ids.IDs = chunk.IDs
 		n.inspect(func(s *state.State) {
 			out.Known, err = s.Known(&chunk), cmp.Or(s.RoomFor(&chunk), s.RoomForSitesOf(b, now))
 		})
@@ -241,5 +251,10 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	if err != nil {
 		return err
 	}
+	n.inspect(func(s *state.State) {
+		if unnamed == nil && s.SavedBy(ticket, &ids) {
+			out.Known = nil
+		}
+	})
 	return WriteJSON(w, api.ChunkAck{Known: out.Known})
 }

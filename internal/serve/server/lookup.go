@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
@@ -18,6 +19,7 @@ func (n *Node) routeLookups() {
 	handleLookup(n, api.PathLimits, (*View).Limits)
 	handleLookup(n, api.PathCoverage, (*View).Coverage)
 	n.HandleRead("GET "+api.PathVerdicts+"/{id}/affected", n.getAffected)
+	n.Handle("GET "+api.PathVerdicts+"/{id}/affected.csv", auth.Reader, n.getAffectedCSV)
 }
 
 func handleLookup[T any](n *Node, path string, find func(*View, context.Context, api.Query) (T, error), filters ...string) {
@@ -71,31 +73,16 @@ func (v *View) Links(ctx context.Context, q api.Query) (links api.LinkPage, err 
 	if err != nil {
 		return links, err
 	}
-	m, err := v.Matcher(ctx, q)
+	subject := api.Subject{Query: api.Query{Addr: q.Addr, Near: q.Near, Far: q.Far, ASN: q.ASN}, Subnet: q.Prefix}
+	a, err := v.assessUnlessFaulty(ctx, subject)
+	if err == nil && cmp.Or(q.Addr, q.Near, q.Far).IsValid() && !v.stands(a.Incidents) {
+		err = v.unwatched(subject, a.exposure)
+	}
 	if err != nil {
 		return links, err
 	}
-	for _, found := range v.Verdicts {
-		if m.At(&found, q) && (!q.Prefix.IsValid() || inSubnet(&found, q.Prefix)) {
-			links.Incidents = append(links.Incidents, found)
-		}
-	}
-	if near, far := cmp.Or(q.Addr, q.Near), cmp.Or(q.Addr, q.Far); cmp.Or(near, far).IsValid() && !v.stands(links.Incidents) {
-		if err := v.FreshFor(ctx, near, far); err != nil {
-			return api.LinkPage{}, err
-		}
-	}
-	for i := range links.Incidents {
-		links.Incidents[i].Evidence, links.Incidents[i].Record = nil, nil
-	}
-	links.Stamp = stamp
+	links = api.LinkPage{Stamp: stamp, Incidents: briefly(a.Incidents), Health: a.Health, MayCross: a.mayCross(), Unwatched: a.LinksUnseen}
 	links.Links, links.Page = s.Find(q)
-	watched, unwatched := s.Watching(q)
-	facts := api.Facts{Now: v.Now, Verdicts: links.Incidents, Unseen: unwatched}
-	if watched > 0 {
-		facts.Heard = v.EvidenceThrough()
-	}
-	links.Health, links.Unwatched = facts.Health(), unwatched
 	return links, nil
 }
 

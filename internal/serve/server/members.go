@@ -85,7 +85,9 @@ func (n *Node) addNode(w http.ResponseWriter, r *http.Request, caller auth.Princ
 }
 
 func (n *Node) removeNode(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	return n.changeRoles(w, r, caller, func(ctx context.Context) error { return n.ledger.Remove(ctx, caller.ID, r.PathValue("addr")) })
+	return n.changeRoles(w, r, caller, func(ctx context.Context) error {
+		return n.ledger.Remove(ctx, caller.ID, r.PathValue("addr"))
+	})
 }
 
 // changeRoles leaves the change to another node if this one is removed meanwhile.
@@ -115,7 +117,7 @@ func (n *Node) drain(w http.ResponseWriter, r *http.Request, caller auth.Princip
 // leave asks whether it is still allowed once the shards have moved.
 func (n *Node) leave(ctx context.Context, allowed func() error) error {
 	err := n.ledger.Leave(ctx, func() error {
-		if err := cmp.Or(n.host.Drain(ctx), allowed()); err != nil {
+		if err := cmp.Or(n.archive.AwaitSpare(ctx, n.Addr()), n.host.Drain(ctx), allowed()); err != nil {
 			return err
 		}
 		return n.ledger.Drain(ctx)
@@ -132,27 +134,35 @@ func (n *Node) forceRecover(w http.ResponseWriter, r *http.Request, caller auth.
 	if n.clocks.stalled(clock.Now()) {
 		return errHeld
 	}
+	if err := n.judgeExpiry(r.Context(), caller); err != nil {
+		return err
+	}
 	extend(w, time.Time{})
 	before := n.ledger.Status()
 	err := n.ledger.ForceRecover(r.Context(), caller.ID)
-	if err == nil && before.Leader != "" && before.Waiting == "" && before.Term == n.Term() {
+	served := before.Leader != "" && before.Waiting == "" && before.Term == n.Term()
+	if err == nil && served {
 		// There was nothing to recover, so no other voter has checked the caller, and this node may lack a revocation.
 		_, err = n.ReadAs(r.Context(), caller)
 	}
-	return n.confirm(w, r, caller, err)
+	return n.confirmWith(w, r, caller, api.Recovery{Needless: served}, err)
 }
 
 // confirm answers an operator's command, and logs who gave it.
 func (n *Node) confirm(w http.ResponseWriter, r *http.Request, caller auth.Principal, err error) error {
+	return n.confirmWith(w, r, caller, struct{}{}, err)
+}
+
+func (n *Node) confirmWith(w http.ResponseWriter, r *http.Request, caller auth.Principal, answer any, err error) error {
 	if _, refused := errors.AsType[*api.Error](err); refused || errors.Is(err, ledger.ErrNoQuorum) || errors.Is(err, ledger.ErrClosed) {
 		return err
 	} else if errors.Is(err, ledger.ErrRevoked) {
-		return api.Errorf(api.Unauthorized, "the credential of %s is revoked", caller)
+		return api.Errorf(api.Unauthorized, "the credential of %s is revoked, or has expired", caller)
 	} else if err != nil {
 		return api.Errorf(api.Conflict, "%v", err)
 	}
 	n.log.Info("obeyed a command", "request", r.Method+" "+r.URL.Path, "by", caller)
-	return WriteJSON(w, struct{}{})
+	return WriteJSON(w, answer)
 }
 
 // getReplica needs no quorum: it is how an operator learns why there is none.

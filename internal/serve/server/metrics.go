@@ -97,6 +97,8 @@ func (n *Node) addNodeMetrics(add promauto.Factory) {
 	gauge("has_leader", "1 if this node knows a leader.", func() float64 { return oneIf(n.ledger.Status().Leader != "") })
 	gauge("pressure", "How full this node's fullest queue is. Agents are throttled from 0.3, and all refused at 1.",
 		func() float64 { return n.pressure() })
+	gauge("steady_probes_thinned", "Share of their steady probes that this node tells agents to leave unsent, for want of room.",
+		func() float64 { return n.admission.thin(clock.Now()) })
 	gauge("checkpoint_seconds", "Time that the last checkpoint took.", func() float64 { return time.Duration(n.checkpoints.cost.Load()).Seconds() })
 	gauge("replay_seconds", "Inference that a restart would repeat.", func() float64 { return n.unsaved().Seconds() })
 	gauge("credential_expiry_seconds", "Time left to the first credential to expire, of those in use at this node.", n.secondsToExpiry)

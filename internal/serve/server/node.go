@@ -6,6 +6,7 @@
 //   - the ledger's applier, which runs the state machine, releases acknowledgements and feeds the shards;
 //   - the host's, which run this node's copies of shards;
 //   - the ticker, which follows the voters' clocks and, on the leader, proposes cuts;
+//   - the archive's, which write the history that outlives the log;
 //   - the checkpointer, and the scrubber, which finds and repairs rot.
 package server
 
@@ -31,6 +32,7 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/serve/archive"
 	"hopscope/internal/tier"
 	"hopscope/internal/tier/host"
 )
@@ -51,17 +53,22 @@ type Config struct {
 	Credential *auth.Credential
 	// Networks, unless nil, is an AS file that has passed state.CheckSetting.
 	Networks []byte
+	// Started is when the process started, if that was before Open.
+	Started time.Time
+	// RemoteWrite is used if it has a URL.
+	RemoteWrite archive.Remote
 
 	// The rest have defaults.
 	Engine             engine.Config
 	CheckpointInterval time.Duration
+	KeepHistory        time.Duration
 	Log                *slog.Logger
 	// Listener, if set, is used in place of listening on Ledger.Listen.
 	Listener net.Listener
 	// Uptime is for tests of a machine that restarts.
 	Uptime func() state.Uptime
-	// Tamper is for tests of the tier. See host.Config.
-	Tamper func(*tier.Copy, *tier.Item) *tier.Item
+	// These are for tests of the tier. See host.Config.
+	Tamper, TamperReplay func(*tier.Copy, *tier.Item) *tier.Item
 }
 
 // Node is one running member of a cluster.
@@ -100,12 +107,15 @@ type Node struct {
 	state *state.State
 
 	host        *host.Host
+	archive     *archive.Archive
 	checkpoints checkpoints
 	// cutResults is how many results the newest cut covers.
 	cutResults atomic.Uint64
 	glances    *glances
 	crossings  crossings
+	traces     traceDesk
 	unpacked   unpackedLists
+	names      parsedNames
 
 	answered, leaderChanged wait.Beacon
 	faults                  chan error
@@ -126,6 +136,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.checkpoints.last.Store(int64(clock.Now()))
 	n.recallTime()
+	n.archive = n.newArchive()
 	n.host = n.newHost()
 	n.metrics = newMetrics(n)
 	serverTLS, err := n.secure()
@@ -149,7 +160,8 @@ func Open(config Config) (*Node, error) {
 	n.web = n.newWebServer()
 	n.serving.Go(func() { n.fail(rounds.Serve(n.web, listener)) })
 	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers, serverTLS != nil, n.log
-	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.revoked, state.Revokes
+	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.lapsed, state.Revokes
+	ledgerConfig.AwaitSpare = func(ctx context.Context, addr string) error { return n.archive.AwaitSpare(ctx, addr) }
 	ledgerConfig.Clock = n.clocks.now
 	n.applying.Lock() // The host must miss no entry.
 	defer n.applying.Unlock()
@@ -157,6 +169,7 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.stopServing())
 	}
 	n.host.Attach(n.ledger)
+	n.Metrics().MustRegister(fleetMetrics{n})
 	n.route()
 	return n, nil
 }
@@ -222,7 +235,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// The jobs outlive ctx, to carry the node through handing over its leadership.
 	jobCtx, stopJobs := context.WithCancel(context.WithoutCancel(ctx))
 	var jobs sync.WaitGroup
-	for _, job := range []func(context.Context){n.hostShards, n.tick, n.noteTime, n.catchUp, n.saveCheckpoints, n.scrubSlowly, n.offerNetworks, n.doubtLists, n.surveyIncidents, n.warnOfExpiry, n.salvage} {
+	for _, job := range []func(context.Context){n.hostShards, n.tick, n.noteTime, n.catchUp, n.saveCheckpoints, n.scrubSlowly, n.offerNetworks, n.doubtLists, n.surveyIncidents, n.warnOfExpiry, n.salvage, n.archive.Run, n.archive.Share, n.exportSeries} {
 		jobs.Go(func() { job(jobCtx) })
 	}
 	n.log.Info("serving", "url", n.config.Credential.Scheme()+"://"+n.Addr(), "data", n.config.Ledger.Dir)

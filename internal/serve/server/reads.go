@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -72,7 +73,7 @@ func (n *Node) getVerdict(r *http.Request, v *View) (any, error) {
 
 // Found adds to a verdict what the view knows of it.
 func (v *View) Found(found verdict.Verdict) api.Found {
-	return api.Found{Verdict: found, Dropped: v.Dropped(&found), Affected: v.Reach(&found)}
+	return api.Found{Verdict: found, Dropped: v.Dropped(&found), Affected: v.Reach(&found), Names: v.namesIn(found)}
 }
 
 // FreshVerdict finds a verdict, current or past, unless the read must be refused.
@@ -80,11 +81,12 @@ func (v *View) FreshVerdict(id string) (verdict.Verdict, error) {
 	if err := v.Fresh(); err != nil {
 		return verdict.Verdict{}, err
 	}
-	found, ok := v.Verdict(id)
-	if !ok {
-		return found, api.Errorf(api.NotFound, "there is no verdict %q", id)
+	if found, ok := v.Verdict(id); ok {
+		return found, nil
 	}
-	return found, nil
+	found, err := v.node.archive.Verdict(context.Background(), id)
+	found.Measured, found.Watermark = cmp.Or(found.Measured, found.Watermark), v.Time
+	return found, err
 }
 
 func (n *Node) getStatus(r *http.Request, v *View) (any, error) {
@@ -102,7 +104,7 @@ func (v *View) Status() api.Status {
 		ResultsAcknowledged: v.Acknowledged.Results, BatchesAcknowledged: v.Acknowledged.Batches,
 		Stale: v.Stale(v.Now), Sites: v.Sites, SitesBehind: v.Answer(v.Now).SitesBehind, SitesBlind: v.Blind,
 	}
-	n.inspect(func(s *state.State) { status.Agents, status.Commands = s.AgentCount(), s.Commands })
+	n.inspect(func(s *state.State) { status.Agents, status.Commands = s.AgentCount()-s.EgressCount(), s.Commands })
 	n.describeMembers(&status)
 	status.Shards = n.host.Shards()
 	status.ResultsUnplaced = unplaced(status.Shards)

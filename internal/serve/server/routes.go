@@ -43,8 +43,11 @@ func (n *Node) route() {
 	n.HandleRead("GET "+api.PathHistory, n.getHistory)
 	n.Handle("GET "+api.PathWatch, auth.Reader, n.watch)
 	n.HandleRead("GET "+api.PathStatus, n.getStatus)
+	n.HandleRead("GET "+api.PathVantages, getVantages)
 	n.HandleRead("GET "+api.PathAgents, n.getAgents)
 	n.routeLookups()
+	n.routeTraces()
+	n.routeArchive()
 
 	n.Handle("GET "+api.PathSettings+"{name}", auth.Reader, n.getSetting)
 	n.Handle("PUT "+api.PathSettings+"{name}", auth.Admin, n.putSetting)
@@ -52,7 +55,9 @@ func (n *Node) route() {
 	n.Handle("GET "+api.PathRevocations+"/{id}", Anyone, n.getRevocation)
 	n.Handle("PUT "+api.PathRevocations+"/{id}", auth.Admin, n.revoke)
 	n.Handle("POST "+api.PathVerdicts+"/{id}"+api.SuffixClose, auth.Admin, n.closeVerdict)
+	n.handleMaintenance()
 	n.Handle("DELETE "+api.PathSites+"/{name}", auth.Admin, n.retireSite)
+	n.Handle("DELETE "+api.PathAgents+"/{name}", auth.Admin, n.retireAgent)
 
 	n.Handle("POST "+api.PathNodes, auth.Admin, n.addNode)
 	n.Handle("DELETE "+api.PathNodes+"/{addr}", auth.Admin, n.removeNode)
@@ -147,10 +152,16 @@ func (n *Node) authorize(r *http.Request, role auth.Role) (auth.Principal, error
 	if !caller.May(role) {
 		return caller, api.Errorf(api.Denied, "this needs the role %s, and the credential is that of %s", role, caller)
 	}
+	// Nodes must talk before any of them knows the time.
+	if role != auth.Node {
+		if err := n.doubtExpiry(caller); err != nil {
+			return caller, err
+		}
+	}
 	return caller, n.rates.allow(caller)
 }
 
-// recheck refuses a caller whose revocation this node has learnt of since the request began.
+// recheck refuses a caller whose revocation or expiry this node has learnt of since the request began.
 func (n *Node) recheck(caller auth.Principal) error {
 	if n.guard != nil {
 		if err := n.guard.Check(caller); err != nil {

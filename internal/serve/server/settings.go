@@ -62,6 +62,7 @@ func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 func (n *Node) saveSetting(ctx context.Context, command state.Command, name api.Setting, text []byte) error {
 	upload := state.NewUpload(uint64(newTicket()), name, text)
 	for part := range upload.Parts() {
+		n.readAhead(upload, part)
 		ticket := newTicket()
 		command.Partial = part < upload.Parts()-1
 		if err := n.commitCommand(ctx, command, ticket, upload.Entry(ticket, part)); err != nil {
@@ -74,12 +75,17 @@ func (n *Node) saveSetting(ctx context.Context, command state.Command, name api.
 // offerNetworks puts the node's AS file in the log, so that every replica uses it.
 // It gives way to a list that was set after this node started.
 func (n *Node) offerNetworks(ctx context.Context) {
-	text := n.config.Networks
+	text, started := n.config.Networks, cmp.Or(n.config.Started, time.Now())
 	if text == nil || !n.awaitCurrent(ctx) {
 		return
 	}
-	command := state.Command{Subject: state.ListSubject(api.Networks), After: n.commandCount()}
-	for pending := true; pending && wait.Sleep(ctx, 50*time.Millisecond); {
+	// The node may have been out of touch ever since, so its start can only be placed by how long ago it was.
+	now, _ := n.clocks.now()
+	command, pending := state.Command{Subject: state.ListSubject(api.Networks)}, false
+	n.inspect(func(s *state.State) {
+		command.After, pending = s.Commands, s.OverwrittenAt(command.Subject) <= now.Add(-time.Since(started))
+	})
+	for pending && wait.Sleep(ctx, 50*time.Millisecond) {
 		old, err := n.setting(api.Networks)
 		n.inspect(func(s *state.State) { pending = !s.Overtaken(command) })
 		pending = pending && (err != nil || !bytes.Equal(old, text)) && n.saveSetting(ctx, command, api.Networks, text) != nil

@@ -20,8 +20,8 @@ import (
 func (n *Node) newHost() *host.Host {
 	return host.New(host.Config{
 		Engine: n.config.Engine, Peers: n.peers, ConnOf: connOf, Scheme: n.config.Credential.Scheme(), Log: n.log,
-		Latest: n.latest, Current: n.clocks.caughtUp.Load, Tamper: n.config.Tamper,
-		Behind: n.behindTheLog,
+		Latest: n.latest, Current: n.clocks.caughtUp.Load, Tamper: n.config.Tamper, TamperReplay: n.config.TamperReplay,
+		Behind: n.behindTheLog, Past: n.archive,
 		Settings: func() (settings tier.Settings) {
 			n.inspect(func(s *state.State) { settings = maps.Clone(s.Settings) })
 			return settings

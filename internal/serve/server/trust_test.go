@@ -41,7 +41,7 @@ func TestAPlainTLSClientRefusesARevokedNode(t *testing.T) {
 	if c[2].handshake(plain) == nil {
 		wrong = errors.New("the revoked node's certificate is trusted")
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.Shows(t, `the revoked node's certificate is trusted`, wrong)
 }
 
 func TestCredentialsExpire(t *testing.T) {

@@ -162,7 +162,7 @@ func TestKnownASpoiltCopyIsBelievedUntilItsTwinHasCaughtUp(t *testing.T) {
 	if _, _, answered, _ := spoiltFirst(t); answered {
 		wrong = errors.New("an answer was committed on the word of the spoilt copy alone")
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.Shows(t, `an answer was committed on the word of the spoilt copy`, wrong)
 }
 
 func TestAnOnlyCopyThatIsWreckedIsRebuiltWithItsTotals(t *testing.T) {

@@ -3,8 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"net/netip"
 	"time"
 
 	"hopscope/internal/base/wait"
@@ -13,7 +11,6 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
-	"hopscope/internal/model/verdict"
 )
 
 // quorumTimeout outlasts an election, and leaves a busy node time to refuse
@@ -96,25 +93,4 @@ func (v *View) Fresh() error {
 		return api.Errorf(api.Stale, "%s", why)
 	}
 	return nil
-}
-
-// FreshFor also refuses a read about a link that no recent probe has crossed, whether its
-// witnesses are gone or it never had any. Either end may be unset.
-func (v *View) FreshFor(ctx context.Context, near, far netip.Addr) error {
-	if err := v.Fresh(); err != nil {
-		return err
-	}
-	probed, err := v.node.crossings.last(ctx, v, verdict.Link{Near: near, Far: far})
-	if err != nil || v.Now.Sub(probed) <= api.WatchedFor {
-		return err
-	}
-	place := fmt.Sprintf("the link from %v to %v", near, far)
-	if near == far || !near.IsValid() || !far.IsValid() {
-		place = cmp.Or(near, far).String()
-	}
-	why := fmt.Sprintf("%s is not watched: no probe was seen to cross it in the last %v", place, api.WatchedFor)
-	if len(v.Answer(v.Now).SitesBehind) > 0 {
-		why += "; perhaps only sites that are behind can reach it"
-	}
-	return api.Errorf(api.Stale, "%s", why)
 }

@@ -2,7 +2,9 @@ package web
 
 import (
 	"net/http"
+	"slices"
 
+	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
 	"hopscope/internal/serve/server"
 )
@@ -13,6 +15,11 @@ type affectedRows struct {
 	ID string
 	api.AffectedPage
 	Pager pager
+}
+
+// Steered reports whether any of the rows has an egress to show.
+func (a *affectedRows) Steered() bool {
+	return slices.ContainsFunc(a.Rows, func(r affected.Advice) bool { return r.Egress != "" || len(r.Alternatives) > 0 })
 }
 
 func showAffected(p *page, r *http.Request, v *server.View) error {
@@ -29,7 +36,10 @@ func showAffected(p *page, r *http.Request, v *server.View) error {
 	} else {
 		q.Prefix, q.Site = guess.Prefix, guess.Site
 	}
-	rows := v.AffectedBy(&found, q)
+	if err != nil {
+		return err
+	}
+	rows, err := v.AffectedBy(r.Context(), &found, q)
 	p.Template, p.Title, p.Data = "affected", "What "+found.ID+" hurt", &affectedRows{found.ID, rows, newPager(r, q, rows.Page)}
 	return err
 }

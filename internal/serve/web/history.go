@@ -54,6 +54,10 @@ func showHistory(p *page, r *http.Request, v *server.View) (err error) {
 	})
 	data := history{Truncated: v.HistoryIsCut()}
 	for _, in := range found {
+		// Its figures go on changing after its last change.
+		if last := lasts[in.ID]; last.Standing() == in.Standing() {
+			in.Verdict = last
+		}
 		delete(lasts, in.ID)
 	}
 	for _, last := range slices.SortedFunc(maps.Values(lasts), func(a, b *verdict.Verdict) int { return cmp.Compare(b.Began(), a.Began()) }) {

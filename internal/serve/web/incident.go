@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
@@ -30,6 +31,9 @@ type incident struct {
 	Chart, Other *draw.Chart
 	Moves        []move
 	Changes      []*verdict.Verdict
+	// Steering says what to move. It is about all the rows if SteersAll, and else about the heaviest.
+	Steering  []affected.Move
+	SteersAll bool
 }
 
 // Unseen reports whether the verdict is open with nothing to show how its place is.
@@ -59,6 +63,7 @@ func showIncident(p *page, r *http.Request, v *server.View) error {
 	}
 	listed := slices.ContainsFunc(v.Verdicts, func(other verdict.Verdict) bool { return other.ID == found.ID })
 	data := &incident{Verdict: &found, Dropped: v.Dropped(&found), Affected: v.Reach(&found)}
+	data.Steering, data.SteersAll, _ = v.Moves(r.Context(), &found) // The page does without it.
 	for i := range v.Changes {
 		if v.Changes[i].ID == found.ID {
 			data.Changes = append(data.Changes, &v.Changes[i])
@@ -77,6 +82,7 @@ func showIncident(p *page, r *http.Request, v *server.View) error {
 			data.Graph.Crop() // The culprit must be in view at once.
 		}
 	}
+	p.Past = incidentPast(r, v, &found)
 	p.Template, p.Title, p.Data = "incident", found.ID+" "+report.State(&found)+": "+report.Symptom(&found), data
 	return nil
 }

@@ -39,6 +39,11 @@ function patchElement(shown, fresh) {
   old.slice(wanted.length).forEach((child) => child.remove());
 }
 
+/** @returns {void} */
+function drawCharts() {
+  if (document.querySelector("series-charts")) import(location.origin + "/static/charts.js").catch(console.warn);
+}
+
 /** @returns {Promise<void>} */
 async function update() {
   const response = await fetch(location.origin + location.pathname + location.search, { signal: AbortSignal.timeout(patienceMs) });
@@ -48,6 +53,7 @@ async function update() {
   if (!fresh.getElementById("outdated") || document.querySelector("a:active, button:active")) return;
   document.title = fresh.title;
   patch(document.body, fresh.body);
+  drawCharts();
   for (const expiry of document.getAnimations()) expiry.currentTime = 0;
 }
 
@@ -69,6 +75,7 @@ document.onclick = ({ target }) => {
   copy(target).then(() => "Copied", () => "Not copied: open the report").then((outcome) => (target.textContent = outcome));
 };
 
+drawCharts();
 while (document.body.classList.contains("live")) {
   // A hidden tab's timers are slowed, so coming back to it ends the wait.
   await new Promise((wake) => {

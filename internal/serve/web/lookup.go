@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/verdict"
@@ -61,13 +62,17 @@ func showLookup(p *page, r *http.Request, v *server.View) error {
 		return nil
 	}
 	q.Offset, q.Limit = wanted.Offset, wanted.Limit
+	// The past can be shown even if the present cannot.
+	p.Past = lookBack(r, v, api.Period{From: v.Now.Add(-time.Hour), To: v.Now}, subjectsOf(q)...)
 	data, err := search(r.Context(), v, q)
 	if err != nil {
 		return err
 	}
 	data.Pager, data.Verdicts.Now = newPager(r, q, data.total), p.Now
 	data.Unknown = !data.Found() && q.Site != "" && site == "" && api.SiteNamed(agents, q.Site) == ""
-	p.Title, p.Data = p.Search, data
+	if p.Title, p.Data = p.Search, data; data.Unknown {
+		p.Past = nil
+	}
 	return nil
 }
 
@@ -77,7 +82,7 @@ func (r results) Found() bool { return r.total.Total+len(r.Verdicts.Rows) > 0 }
 // search returns the results of the first reading that has any.
 func search(ctx context.Context, v *server.View, q api.Query) (data results, err error) {
 	for _, r := range api.Readings(q) {
-		if data, err = find(ctx, v, r); err != nil || data.Found() {
+		if data, err = find(ctx, v, r, q); err != nil || data.Found() {
 			data.Asked, data.Notes = report.Asked(r.Query), append(data.Notes, report.Reversed(q, r.Query))
 			return data, err
 		}
@@ -85,7 +90,7 @@ func search(ctx context.Context, v *server.View, q api.Query) (data results, err
 	return results{Asked: report.Asked(q)}, nil
 }
 
-func find(ctx context.Context, v *server.View, r api.Reading) (results, error) {
+func find(ctx context.Context, v *server.View, r api.Reading, typed api.Query) (results, error) {
 	all := func(*verdict.Verdict) bool { return true }
 	if r.Links {
 		links, err := v.Links(ctx, r.Query)
@@ -94,6 +99,9 @@ func find(ctx context.Context, v *server.View, r api.Reading) (results, error) {
 		}, err
 	}
 	paths, err := v.Paths(ctx, r.Query)
+	if r.Reverses(typed) {
+		paths.Health = paths.Health.OtherWay()
+	}
 	data := results{
 		Paths: &paths, total: paths.Page, Moves: moves(paths.Links, v.Now), Verdicts: newTable(v.Now, paths.Incidents, all),
 		Health: paths.Health, Summary: report.Health(&paths), Notes: []string{report.SharedGateway(r.Query, &paths)},

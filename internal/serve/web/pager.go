@@ -12,6 +12,8 @@ import (
 type pager struct {
 	Total      int
 	Prev, Next string
+	// Beyond is set if the list has items, but none so far on.
+	Beyond bool
 }
 
 // paging reads which page a request wants.
@@ -25,9 +27,9 @@ func paging(r *http.Request, size int) (api.Query, error) {
 }
 
 func newPager(r *http.Request, q api.Query, page api.Page) pager {
-	p := pager{Total: page.Total}
+	p := pager{Total: page.Total, Beyond: page.Total > 0 && q.Offset >= page.Total}
 	if q.Offset > 0 {
-		p.Prev = with(r.URL, "offset", strconv.Itoa(max(q.Offset-q.Limit, 0)))
+		p.Prev = with(r.URL, "offset", strconv.Itoa(max(min(q.Offset, page.Total)-q.Limit, 0)))
 	}
 	if page.Next > 0 {
 		p.Next = with(r.URL, "offset", strconv.Itoa(page.Next))

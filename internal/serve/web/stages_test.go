@@ -70,7 +70,7 @@ func TestABlindSiteSaysWhy(t *testing.T) {
 func TestTheWholeListSaysHowEachRowIsKnown(t *testing.T) {
 	rows := &affectedRows{ID: "v-1"}
 	rows.Summary = affected.Summary{Sites: []string{hostile}, Prefixes: 3, Measured: 1}
-	rows.Rows = []affected.Row{{Site: hostile, Measured: true}, {Site: hostile, Prefix: netip.MustParsePrefix("10.1.0.0/24")}}
+	rows.Rows = affected.Unadvised([]affected.Row{{Site: hostile, Measured: true}, {Site: hostile, Prefix: netip.MustParsePrefix("10.1.0.0/24")}})
 	expectTexts(t, &page{Template: "affected", Data: rows}, map[string]bool{
 		"3 prefixes, of which 2 by the map alone; there may be more": true, "other sites": true, ">10.1.0.0/24<": true, "Its probes met": true, "The map shows": true,
 	})

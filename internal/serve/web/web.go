@@ -1,9 +1,10 @@
 // Package web serves the pages that on-call staff read. They are drawn whole on
-// the server; their one script fetches the page again, and copies a report.
+// the server; their script fetches the page again, copies a report, and loads the charts.
 package web
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
@@ -16,14 +17,16 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/names"
 	"hopscope/internal/serve/report"
 	"hopscope/internal/serve/server"
 )
 
 var (
 	//go:embed pages/*.html
-	files     embed.FS
-	templates = template.Must(template.New("").Funcs(helpers).ParseFS(files, "pages/*.html"))
+	files embed.FS
+	// nameless draws a page that has no templates of its own.
+	nameless = parse(func() names.Table { return nil })
 
 	// The style is inline because it holds the warning of a lost server, which
 	// must not depend on a second request.
@@ -31,9 +34,13 @@ var (
 	style string
 	//go:embed live.js
 	script string
-	policy = "default-src 'none'; style-src " + allow(style) + "; script-src " + allow(script) +
+	policy = "default-src 'none'; style-src 'self' " + allow(style) + "; script-src 'self' " + allow(script) +
 		"; connect-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 )
+
+func parse(table func() names.Table) *template.Template {
+	return template.Must(template.New("").Funcs(helpers).Funcs(placeHelpers(table)).ParseFS(files, "pages/*.html"))
+}
 
 // allow names inline text in a content security policy.
 func allow(text string) string {
@@ -50,6 +57,8 @@ type page struct {
 	Live          bool
 	Pause, Resume string
 	Search        string
+	// Past, if set, has charts.
+	Past *past
 
 	Node string
 	// Through is how far the evidence goes. Silent is set once that is too long ago for an all clear, and Blind once reads are refused.
@@ -58,7 +67,8 @@ type page struct {
 	// Network has its health, and the sites that show nothing of it.
 	Network api.Answer
 
-	redirect string
+	redirect  string
+	templates *template.Template
 }
 
 // A page stops being green once the evidence is silentAfter old. With the wait for its next update that is within api.SilentAfter.
@@ -96,6 +106,7 @@ func (*page) Script() template.JS { return template.JS(script) }
 
 // Mount adds the pages to a node that is not running yet.
 func Mount(node *server.Node) {
+	templates := parse(node.Names)
 	for _, route := range []struct {
 		pattern, tab string
 		live         bool
@@ -105,12 +116,15 @@ func Mount(node *server.Node) {
 		{"/incidents/{id}", "Incidents", true, showIncident},
 		{"/incidents/{id}/affected", "Incidents", false, showAffected},
 		{"/lookup", "Look up", false, showLookup},
+		{"/trace", "Trace", false, showTraceForm},
 		{"/history", "History", false, showHistory},
+		{"/route-changes", "History", false, showRouteChanges},
+		{"/report", "History", false, showProvider},
 		{"/coverage", "Coverage", false, showCoverage},
 		{"/health", "Health", true, showHealth},
 	} {
 		node.Handle("GET "+route.pattern, auth.Reader, func(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-			p := &page{Tab: route.tab, Title: route.tab, Node: node.Addr(), Now: clock.Now(), Search: r.FormValue("q")}
+			p := &page{Tab: route.tab, Title: route.tab, Node: node.Addr(), Now: clock.Now(), Search: r.FormValue("q"), templates: templates}
 			view, err := node.ReadAs(r.Context(), caller)
 			if err == nil {
 				p.describe(view)
@@ -132,6 +146,9 @@ func Mount(node *server.Node) {
 			return p.write(w, refusal.HTTPStatus())
 		})
 	}
+	node.Handle("GET /static/{file}", auth.Reader, server.Plain(http.FileServerFS(static)))
+	node.Handle("GET /report.csv", auth.Reader, sendProviderCSV(node))
+	node.Handle("POST /trace", auth.Admin, runTrace(node))
 	node.Handle("GET /incidents/{id}/report", auth.Reader, func(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 		view, err := node.ReadAs(r.Context(), caller)
 		if err != nil {
@@ -147,7 +164,7 @@ func Mount(node *server.Node) {
 
 func (p *page) refuse(refusal *api.Error) {
 	p.Template, p.Title, p.Data = "refused", "STATE UNKNOWN", refusal
-	if refusal.Code == api.NotFound || refusal.Code == api.Invalid {
+	if refusal.Code == api.NotFound || refusal.Code == api.Invalid || refusal.Code == api.TooLarge {
 		p.Template, p.Title = "missing", "Not found"
 	}
 }
@@ -173,7 +190,7 @@ func with(u *url.URL, name, value string) string {
 func (p *page) write(w http.ResponseWriter, status int) error {
 	var body bytes.Buffer
 	for _, name := range []string{"top", p.Template, "bottom"} {
-		if err := templates.ExecuteTemplate(&body, name, p); err != nil {
+		if err := cmp.Or(p.templates, nameless).ExecuteTemplate(&body, name, p); err != nil {
 			return err
 		}
 	}

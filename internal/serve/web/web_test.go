@@ -166,7 +166,7 @@ func TestLookUpsAndSitesThatAreBehind(t *testing.T) {
 		t.Error("a partly blind cluster says that all is clear")
 	}
 	for _, q := range []string{"198.18.1.0/24", "198.18.1.77", "100.64.1.2", "100.64.0.1+100.64.1.2", "%3Cscript%3E%22%26"} {
-		if body := s.expect("/lookup?q="+q, http.StatusOK, "1 of 1 flows", "&lt;script&gt;", "node silent"); strings.Contains(body, "<script") {
+		if body := s.expect("/lookup?q="+q, http.StatusOK, "1 of 1 flows", "&lt;script&gt;", "node silent"); strings.Count(body, "<script") != strings.Count(body, script) {
 			t.Errorf("%s: a site's name became markup", q)
 		}
 	}

@@ -20,12 +20,13 @@ const (
 )
 
 func (d *Desk) backOff(id topo.FlowID) {
-	f, counts, now := &d.Flows[id], &d.Tally.Flows[id], d.Tally.Now
+	f, now := &d.Flows[id], d.Tally.Now
 	if f.Backoff > 0 && now.Sub(f.BackedOff) > backoffFor {
 		f.Backoff = 0
 	}
-	f.Well = f.Well || counts.Sent >= wellAfter && counts.Lost*wellAfter <= counts.Sent
-	if f.Well || counts.Lost < 3 || f.Planned <= leastBackoff || now.Sub(f.BackedOff) < backoffEvery {
+	allSent, allLost := d.Tally.Flows[id].Worked()
+	f.Well = f.Well || allSent >= wellAfter && allLost*wellAfter <= allSent
+	if f.Well || allLost < 3 || f.Planned <= leastBackoff || now.Sub(f.BackedOff) < backoffEvery {
 		return
 	}
 	if sent, lost := d.counted(id, backoffEvery, 0); lost >= 2 && lost >= heavyLoss*sent {

@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -36,25 +37,50 @@ func (d *Desk) allowed(id topo.FlowID, aimed bool) float32 {
 }
 
 // discount thins out what flows have sent beyond their plans, so that no agent outweighs the others.
+// An agent that is far beyond them in most of its records may count each probe many times, so it gets no leeway and saves nothing up.
 func (d *Desk) discount() {
-	for i := range d.Tally.News.Items {
-		item := &d.Tally.News.Items[i]
-		f, kind := &d.Flows[item.Flow], min(item.TTL, 1)
-		if item.At > f.Credited {
+	const farBeyond, remembered = 8, 64
+	items, beyond := d.Tally.News.Items, make([]int, len(d.Map.Agents))
+	copy(beyond, d.Beyond) // One cut may hold too few of an agent's records to tell.
+	asked := make([]float32, len(items))
+	for i := range items {
+		item := &items[i]
+		if f := &d.Flows[item.Flow]; item.At > f.Credited {
 			passed := float32(min(item.At.Sub(f.Credited), time.Minute).Seconds())
+			// Well results are seldom news, so a record may cover far less time than has passed since the last credit.
+			covers := passed
+			if item.Before < item.At {
+				covers = min(passed, float32(item.At.Sub(item.Before).Seconds()))
+			}
 			for i := range f.Credit {
 				rate := d.allowed(item.Flow, i == 1)
-				f.Credit[i] = min(f.Credit[i]+rate*passed, rate*burstSeconds+leastBurst)
+				if f.Credit[i] = min(f.Credit[i]+rate*passed, rate*burstSeconds+leastBurst); i == 0 && item.TTL == 0 {
+					// An agent's own checks are brief. Over all of a slow flow's time they would excuse a hundred probes for one.
+					due := rate*max(1, covers) - ownRate*max(0, covers-burstSeconds)
+					beyond[d.Map.Flows[item.Flow].Agent] += cmp.Compare(float32(item.Sent), farBeyond*due)
+				}
 			}
-			f.Credited = item.At
+			f.Credited, asked[i] = item.At, f.Planned*covers
 		}
-		if keep := float32(math.Floor(float64(f.Credit[kind]))); keep < float32(item.Sent) {
+	}
+	for i := range items {
+		item := &items[i]
+		credit := &d.Flows[item.Flow].Credit[min(item.TTL, 1)]
+		keep := float32(math.Floor(float64(*credit)))
+		if beyond[d.Map.Flows[item.Flow].Agent] > 0 {
+			keep = min(keep, max(1, float32(int(asked[i]))))
+		}
+		if keep < float32(item.Sent) {
 			thin := thinner(keep/float32(item.Sent), mix(uint64(item.At), uint64(item.Flow)))
 			item.Sent, item.Lost = uint16(keep), min(thin(item.Lost), uint16(keep))
 			item.Back, item.Slow = min(thin(item.Back), item.Lost), min(thin(item.Slow), item.Sent-item.Lost)
 		}
-		f.Credit[kind] -= float32(item.Sent)
+		*credit -= float32(item.Sent)
 	}
+	for i, n := range beyond {
+		beyond[i] = min(max(n, 0), remembered)
+	}
+	d.Beyond = beyond
 }
 
 // thinner scales counts down, and rounds them by lot so that rates stay true.

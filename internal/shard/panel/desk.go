@@ -35,6 +35,8 @@ type State struct {
 	// Groups counts the groups that were drawn.
 	Groups uint32
 	Rates  Rates
+	// Beyond holds, for each of the map's agents, how many more of its latest records were far beyond their plans than not.
+	Beyond []int
 }
 
 // Flow is what the desk keeps of one flow. It outlasts the flow, for the sake of Uses.
@@ -80,7 +82,7 @@ type Trial struct {
 func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Trials = slices.Clone(s.Flows), nil
-	c.Pins = slices.Clone(s.Pins)
+	c.Pins, c.Beyond = slices.Clone(s.Pins), slices.Clone(s.Beyond)
 	c.Errands, c.Favours = slices.Clone(s.Errands), slices.Clone(s.Favours)
 	c.Rates.Links, c.Rates.Ends = slices.Clone(s.Rates.Links), maps.Clone(s.Rates.Ends)
 	for _, t := range s.Trials {
@@ -232,10 +234,15 @@ func (d *Desk) noteCounts() {
 }
 
 func (d *Desk) count(item *tally.Item) seam.Count {
-	return seam.Count{
+	c := seam.Count{
 		Flow: d.name(item.Flow), TTL: item.TTL, At: item.At, OneWay: item.OneWay && item.TTL == 0,
 		Sent: uint32(item.Sent), Lost: uint32(item.Lost - item.Back), RTT: duration(item.RTT), Unsure: item.Unsure,
 	}
+	// A count that was thinned out may have fewer losses left.
+	if uint32(item.LostOut)+uint32(item.LostBack) <= c.Lost {
+		c.LostOut, c.LostBack = item.LostOut, item.LostBack
+	}
+	return c
 }
 
 func duration(ms float32) time.Duration { return time.Duration(ms * float32(time.Millisecond)) }

@@ -3,6 +3,7 @@ package panel
 import (
 	"time"
 
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/shard/topo"
 )
@@ -56,18 +57,44 @@ func (d *Desk) current(id topo.FlowID) bool {
 
 // share is the flow's part of all traffic. Flows that no plan weighs count alike.
 func (d *Desk) share(id topo.FlowID) float32 {
-	if d.Flows[id].Planned == 0 && !d.Tally.Flows[id].Echo {
-		return 1 / float32(max(d.Rates.Fleet, d.Rates.Flows, 1))
+	if d.unweighed(id) {
+		return d.bounded(id, 1/float32(max(d.Rates.Fleet, d.Rates.Flows, 1)))
 	}
 	return d.Flows[id].Share
 }
 
+// unweighed reports whether a flow stands for traffic, and no plan says for how much.
+func (d *Desk) unweighed(id topo.FlowID) bool {
+	return d.Flows[id].Planned == 0 && !d.Tally.Flows[id].Echo && !evidence.IsEgress(d.Map.Agents[d.Map.Flows[id].Agent].Name)
+}
+
 // censusShare is share, out of all the flows that a census counts. The steps' shares are out of those with a rate.
 func (d *Desk) censusShare(id topo.FlowID) float32 {
-	if r := &d.Rates; d.Flows[id].Planned == 0 && !d.Tally.Flows[id].Echo {
-		return 1 / float32(max(r.Fleet+r.FleetIdle, r.Flows+r.Idle, 1))
+	if r := &d.Rates; d.unweighed(id) {
+		return d.bounded(id, 1/float32(max(r.Fleet+r.FleetIdle, r.Flows+r.Idle, 1)))
 	}
 	return d.Flows[id].Share
+}
+
+// bounded keeps the flows with no plan, such as those made for a trial, from carrying more than the plans give their destination.
+func (d *Desk) bounded(id topo.FlowID, share float32) float32 {
+	// No trial makes more, and the work grows with their square.
+	const mostFlows = 512
+	flows, planned := d.Map.DestFlows(d.Map.Flows[id].Dest), int64(0)
+	if d.Map.Flows[id].Recorded || len(flows) > mostFlows {
+		return share
+	}
+	// A sum of whole numbers is the same in any order.
+	const parts = 1e15
+	for _, other := range flows {
+		if int(other) < len(d.Flows) && d.Flows[other].Planned > 0 {
+			planned += int64(float64(d.Flows[other].Share) * parts)
+		}
+	}
+	if planned == 0 {
+		return share
+	}
+	return min(share, float32(float64(planned)/parts/float64(len(flows))))
 }
 
 // view describes a flow. Equal calls share one value until the next CatchUp.
@@ -81,7 +108,7 @@ func (d *Desk) view(id topo.FlowID) *seam.Flow {
 		Prefix: d.Prefix(f.Tuple.Dst.Addr()), Share: d.share(id), Rate: d.steady(id),
 		Peer: d.Tally.Flows[id].Peer, Echo: d.Tally.Flows[id].Echo, Live: d.live(id),
 		Hops: d.hops(&f.Path), Reached: f.Path.Reached, Back: f.Path.DestBack,
-		Since: f.Since, Traced: f.Traced, Moved: f.Rerouted,
+		Since: f.Since, Traced: f.Traced, Moved: f.Rerouted, MayHaveMoved: timing.Unsure,
 	}
 	if timing.Known() {
 		v.Usual, v.Jitter = duration(timing.Calm()), duration(timing.Spread)

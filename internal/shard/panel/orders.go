@@ -109,7 +109,7 @@ func (d *Desk) obey(t *Trial, o *seam.Order) {
 		}
 	}
 	if len(o.Census) > 0 {
-		t.News.Reach = d.census(d.place(o.Census).flows())
+		t.News.Reach = d.place(o.Census).reach()
 	} else if o.CensusTo.IsValid() {
 		t.News.Reach = d.census(d.flowsTo(o.CensusTo))
 	}

@@ -24,15 +24,16 @@ func (a *member) slots() int { return slots(a.Hello.Rate) }
 
 func slots(rate float64) int { return int(min(max(rate*targetsPerRate, 1), maxTargets)) }
 
-// assign reviews an agent's targets. It takes the heavy prefixes that its site
+// assign reviews an agent's targets. It takes the prefixes that its site serves, the heavy ones that it
 // drew, and then those with the fewest other watchers, in its site and in all.
 // A tie keeps what it has, so a change in the fleet moves only what it must.
 func (c *Centre) assign(a *member) {
 	n := len(c.pool.targets)
-	quota := min(a.slots(), n, (siteCopies*n*a.slots()+a.site.slots-1)/a.site.slots)
+	slots, unseen := a.siteWithoutBlind()
+	quota := min(a.slots(), n, (siteCopies*n*a.slots()+slots-1)/slots)
 	c.pool.mark++
-	ch := chooser{pool: &c.pool, agent: a, v4: a.reaches(netip.IPv4Unspecified()), v6: a.reaches(netip.IPv6Unspecified())}
-	chosen := ch.heavy(quota / 3)
+	ch := chooser{pool: &c.pool, agent: a, unseen: unseen, v4: a.reaches(netip.IPv4Unspecified()), v6: a.reaches(netip.IPv6Unspecified())}
+	chosen := append(ch.served(quota-quota/3), ch.heavy(quota/3)...)
 	for _, t := range a.Targets {
 		ch.weigh(t, 1)
 	}
@@ -61,6 +62,21 @@ func (c *Centre) assign(a *member) {
 	c.hold(a, chosen)
 }
 
+// siteWithoutBlind returns the slots of the site's agents that can send, and how many of the others hold each target.
+// A blind agent goes on as if all could, since it needs targets to learn that it can send again.
+func (a *member) siteWithoutBlind() (slots int, unseen map[int32]int32) {
+	slots, unseen = a.site.slots, map[int32]int32{}
+	for _, b := range a.site.agents {
+		if b.Blind && !a.Blind {
+			slots -= b.slots()
+			for _, t := range b.Targets {
+				unseen[t]++
+			}
+		}
+	}
+	return slots, unseen
+}
+
 // hold sets an agent's targets.
 func (c *Centre) hold(a *member, targets []int32) {
 	if slices.Equal(a.Targets, targets) {
@@ -68,12 +84,12 @@ func (c *Centre) hold(a *member, targets []int32) {
 	}
 	for _, t := range a.Targets {
 		if _, kept := slices.BinarySearch(targets, t); !kept {
-			c.watch(a, t, -1)
+			c.rewatch(a, t, -1)
 		}
 	}
 	for _, t := range targets {
 		if _, had := slices.BinarySearch(a.Targets, t); !had {
-			c.watch(a, t, 1)
+			c.rewatch(a, t, 1)
 		}
 	}
 	had := c.pool.addrs(c.targets, a.Targets)
@@ -83,9 +99,20 @@ func (c *Centre) hold(a *member, targets []int32) {
 
 // watch counts an agent onto a target, or off it.
 func (c *Centre) watch(a *member, t, by int32) {
-	c.pool.watchers[t] += by
+	c.pool.watchers[t] += by * a.coverage()
 	if a.site.holds[t] += by; a.site.holds[t] == 0 {
 		delete(a.site.holds, t)
+	}
+}
+
+// rewatch is watch for a change of targets. Those that watch a prefix for their site divide its traffic, so they are dealt again.
+func (c *Centre) rewatch(a *member, t, by int32) {
+	c.watch(a, t, by)
+	if c.targets[c.pool.targets[t].listed].Sites != "" && a.site.holds[t] > max(by, 0) {
+		for _, b := range a.site.agents {
+			_, holds := slices.BinarySearch(b.Targets, t)
+			b.Retarget = b.Retarget || holds
+		}
 	}
 }
 
@@ -125,6 +152,7 @@ const (
 type chooser struct {
 	*pool
 	agent  *member
+	unseen map[int32]int32
 	v4, v6 bool
 	offers []int32
 	ranks  []uint64
@@ -145,7 +173,7 @@ func (c *chooser) admit(t int32) bool {
 // weigh ranks t. Self is 1 if the agent is among its watchers.
 func (c *chooser) weigh(t, self int32) {
 	if c.admit(t) {
-		inSite, inAll := uint64(c.agent.site.holds[t]-self), uint64(c.watchers[t]-self)
+		inSite, inAll := uint64(c.agent.site.holds[t]-c.unseen[t]-self), uint64(c.watchers[t]-self)
 		c.ranks = append(c.ranks, (inSite<<rankBits|inAll)<<rankBits|uint64(len(c.offers)))
 		c.offers = append(c.offers, t)
 	}
@@ -164,9 +192,28 @@ func (c *chooser) heavy(limit int) []int32 {
 		if float32(pair(s.hash, target.hash)>>40)/(1<<24) >= draws*target.share {
 			continue
 		}
-		if _, own := slices.BinarySearch(c.agent.Targets, t); (own || s.holds[t] == 0) && c.admit(t) {
+		if c.takes(t) {
 			chosen = append(chosen, t)
 		}
 	}
 	return chosen
+}
+
+// served returns the heaviest prefixes that the site serves and no other of its agents has.
+func (c *chooser) served(limit int) (chosen []int32) {
+	for _, s := range c.pool.served[c.agent.Hello.Site] {
+		if len(chosen) == limit {
+			break
+		}
+		if c.takes(s.target) {
+			chosen = append(chosen, s.target)
+		}
+	}
+	return chosen
+}
+
+// takes admits t, unless it is left to another agent of the site.
+func (c *chooser) takes(t int32) bool {
+	_, own := slices.BinarySearch(c.agent.Targets, t)
+	return (own || c.agent.site.holds[t] == c.unseen[t]) && c.admit(t)
 }

@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -195,5 +197,36 @@ func TestALongForbiddenListIsDigestedOnceForAllAgents(t *testing.T) {
 	first := version()
 	if p.SetForbidden(list[:len(list)-1]); first == before || first == version() {
 		t.Error("the version does not follow the list")
+	}
+}
+
+func TestASiteWatchesThePrefixesThatItServes(t *testing.T) {
+	const targets, sites, served = 30000, 10, 5000
+	w, list := newWorld(sites, 30, targets), zipf(targets)
+	for i := targets - served; i < targets; i++ {
+		list[i].Sites = list[i].Sites.With(fmt.Sprint("site", i%sites), list[i].Weight)
+	}
+	w.run(3*time.Second, nil)
+	w.SetTargets(list)
+	w.run(25*time.Second, nil)
+	watchers := w.watchers()
+	for i := targets - served; i < targets; i++ {
+		if _, watched := watchers[target(i)][fmt.Sprint("site", i%sites)]; !watched {
+			t.Fatalf("target %d is watched only from %v", i, watchers[target(i)])
+		}
+	}
+}
+
+func TestARestoreChangesNothingWhereAgentsDivideASitesTraffic(t *testing.T) {
+	w, list := newWorld(2, 6, 20), zipf(20)
+	for i := range list {
+		list[i].Sites = list[i].Sites.With("site0", list[i].Weight)
+	}
+	w.SetTargets(list)
+	w.run(25*time.Second, nil)
+	for i, restored := range NewCentre(w.Clone(), list, nil).Members {
+		if restored.site = w.Members[i].site; !reflect.DeepEqual(restored, w.Members[i]) {
+			t.Errorf("%+v is restored as %+v", w.Members[i], restored)
+		}
 	}
 }

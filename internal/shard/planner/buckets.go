@@ -54,12 +54,17 @@ type bucket struct {
 	Router bucketID
 	// Share is a target's fraction of all traffic, if that is known.
 	Share float32
+	// Guests is that of the searches that have settled on it after all their likely hosts were silent.
+	Guests      float32
+	GuestsUntil time.Duration
 	// Pressed is the rate that investigations have lately wanted of it. Steady leases make way for that.
 	Pressed float32
 	// Wanted and Held sum the agents' leases.
 	Wanted, Held float64
 	// Holders counts the leases on it as a target, and Dealt the agents that were dealt it.
 	Holders, Dealt int32
+	// Egresses are those of Holders, and AllEgresses those of All, that stand for no traffic.
+	Egresses, ToldEgresses, AllEgresses uint16
 	// Asks are the probes to it as a hop since the last cut.
 	Asks counts
 	// Hop was seen on a path. Shaken is set while its holders are to be planned out of turn.
@@ -231,8 +236,8 @@ func (bs *buckets) visit(r *Return, id bucketID, now time.Duration) {
 		r.Tallies = append(r.Tallies, Tally{Addr: b.addr(), Asked: c.Asked, Answered: c.Answered, Calm: b.Pulse.Calm})
 		b.Pulse.Asked, b.Pulse.Answered = min(b.Pulse.Asked, float32(c.Asked)), min(b.Pulse.Answered, float32(c.Answered))
 	}
-	if undealt := uint16(min(max(b.Holders-b.Dealt, 0), math.MaxInt16)); undealt != b.ToldHolders {
-		b.ToldHolders, r.Holds = undealt, append(r.Holds, Hold{b.addr(), undealt})
+	if undealt := uint16(min(max(b.Holders-b.Dealt, 0), math.MaxInt16)); undealt != b.ToldHolders || b.Egresses != b.ToldEgresses {
+		b.ToldHolders, b.ToldEgresses, r.Holds = undealt, b.Egresses, append(r.Holds, Hold{b.addr(), undealt, b.Egresses})
 	}
 	if b.ToldHolders == 0 && b.Dealt == 0 {
 		b.Own, b.All, b.Part, b.Goal = 0, 0, 0, 0 // The centre no longer says.
@@ -309,7 +314,7 @@ func (b *bucket) share(s Share, fleet int, now time.Duration) {
 		b.Part, b.Goal = b.unshared(fleet), b.unshared(fleet)
 	}
 	settled := b.Part == b.Goal
-	b.Own, b.All = s.Own, s.All
+	b.Own, b.All, b.AllEgresses = s.Own, s.All, s.Egresses
 	switch b.Part, b.Goal = min(b.Part, b.due()), min(b.Goal, b.due()); {
 	case b.Own == b.All:
 		b.Part, b.Goal = 1, 1

@@ -19,6 +19,7 @@ type Centre struct {
 	targets   []plan.Target
 	forbidden []netip.Prefix
 	pool      pool
+	expected  *Prepared
 	byName    map[memberKey]*member
 	sites     map[string]*site
 	// hosts counts each shard's agents at an address.
@@ -36,6 +37,8 @@ type CentreState struct {
 	Offer int
 	// Undealt counts each shard's agents that probe a target of their own accord.
 	Undealt map[netip.Addr]byShard
+	// Egresses counts each shard's egresses that probe a target.
+	Egresses map[netip.Addr]byShard
 	// Reshare lists the targets whose holders have changed since the last terms.
 	Reshare []netip.Addr
 	Gauges  gauges
@@ -77,6 +80,9 @@ func NewCentre(s CentreState, targets []plan.Target, forbidden []netip.Prefix) *
 	if c.Undealt == nil {
 		c.Undealt = map[netip.Addr]byShard{}
 	}
+	if c.Egresses == nil {
+		c.Egresses = map[netip.Addr]byShard{}
+	}
 	c.Gauges.reindex()
 	c.fillPool()
 	for _, a := range c.Members {
@@ -98,7 +104,7 @@ func (s *CentreState) Clone() CentreState {
 	for i, a := range s.Members {
 		c.Members[i] = new(*a)
 	}
-	c.Undealt, c.Reshare = maps.Clone(s.Undealt), slices.Clone(s.Reshare)
+	c.Undealt, c.Egresses, c.Reshare = maps.Clone(s.Undealt), maps.Clone(s.Egresses), slices.Clone(s.Reshare)
 	c.Gauges = gauges{All: slices.Clone(s.Gauges.All), Unused: slices.Clone(s.Gauges.Unused)}
 	return c
 }
@@ -119,6 +125,7 @@ func (c *Centre) Step(now clock.Time, returns []*Return, router func(netip.Addr)
 		}
 		for _, h := range r.Holds {
 			count(c.Undealt, h.Addr, shard, int(h.Agents)-int(c.Undealt[h.Addr][shard]))
+			count(c.Egresses, h.Addr, shard, int(h.Egresses)-int(c.Egresses[h.Addr][shard]))
 			c.Reshare = append(c.Reshare, h.Addr)
 		}
 		c.Gauges.take(shard, r, c.Age)
@@ -148,6 +155,9 @@ func (c *Centre) forget(shard int) {
 			c.Reshare = append(c.Reshare, addr)
 		}
 	}
+	for addr, egresses := range c.Egresses {
+		count(c.Egresses, addr, shard, -int(egresses[shard]))
+	}
 	c.Gauges.forget(shard)
 }
 
@@ -175,7 +185,7 @@ func (c *Centre) share(t *Terms) {
 		}
 		for shard := range Shards {
 			if own := dealt[shard] + undealt[shard]; own > 0 {
-				t.Parts[shard].Shares = append(t.Parts[shard].Shares, Share{addr, own, uint16(min(all, most))})
+				t.Parts[shard].Shares = append(t.Parts[shard].Shares, Share{addr, own, uint16(min(all, most)), c.egressesOn(addr)})
 			}
 		}
 		c.Gauges.retell(addr)

@@ -60,6 +60,8 @@ func (a *agent) setFlows(refs []evidence.Ref, flows []flow) {
 type group struct {
 	lease
 	flows, lift, own float32
+	// served is the share of all traffic that the agent stands for by its own site's weights.
+	served float32
 	// base is the rate that it gets whatever its links need, and limit the most that it may have.
 	base, limit float32
 	// traffic is the share of all traffic that it stands for.
@@ -72,6 +74,7 @@ type cover struct {
 	*Planner
 	agent  *agent
 	budget float32
+	egress bool
 	groups []group
 	byTo   map[bucketID]int
 	// paths and member run beside agent.Flows.
@@ -93,7 +96,7 @@ type coverScratch struct {
 
 // cover sets an agent's steady rates and leases.
 func (p *Planner) cover(a *agent, mapped []Flow) {
-	c := cover{Planner: p, agent: a, budget: float32(a.Hello.Rate * steadyShare), again: a.Summed > p.Round}
+	c := cover{Planner: p, agent: a, budget: float32(a.Hello.Rate * steadyShare), again: a.Summed > p.Round, egress: evidence.IsEgress(a.Name)}
 	clear(p.scratch.byTo)
 	clear(p.scratch.last)
 	c.byTo = p.scratch.byTo
@@ -111,6 +114,7 @@ func (p *Planner) cover(a *agent, mapped []Flow) {
 			last[l.Of] = l
 		}
 	}
+	c.weighTargets()
 	c.setBases()
 	p.Buckets.release(a.Leases)
 	c.claim(last)
@@ -131,7 +135,7 @@ func (c *cover) groupOf(id bucketID) int {
 	if !ok {
 		i = len(c.groups)
 		c.byTo[id] = i
-		c.groups = append(c.groups, group{lease: lease{Of: id, On: id}})
+		c.groups = append(c.groups, group{lease: lease{Of: id, On: id, Egress: c.egress}})
 	}
 	return i
 }
@@ -174,7 +178,8 @@ func (c *cover) bucketFor(m *Flow) bucketID {
 	if c.listed == nil {
 		c.listed = c.agent.sharesByAddr()
 	}
-	if share, ok := c.listed.Lookup(m.Dst); ok {
+	around, share, ok := c.listed.LookupPrefixLPM(netip.PrefixFrom(m.Dst, m.Dst.BitLen()))
+	if ok && (plan.Target{Prefix: around}).Tries(m.Dst) {
 		c.Buckets.All[id].Share = share
 	}
 	return id
@@ -204,13 +209,15 @@ func (a *agent) sharesByAddr() prefixes.Table[float32] {
 	return shares
 }
 
+// leastShare tells a weight of 0 from an unknown one.
+const leastShare = 1e-9
+
 // ownShare returns the share of its traffic that the agent's own file gives dst, or 0 if it gives none.
 func (c *cover) ownShare(dst netip.Addr) float32 {
-	const least = 1e-9
 	if c.own == nil {
 		c.own = new(bart.Table[float32])
 		for _, w := range c.agent.Hello.Weights {
-			c.own.Insert(w.Prefix, max(float32(w.Share), least))
+			c.own.Insert(w.Prefix, max(float32(w.Share), leastShare))
 		}
 	}
 	share, _ := c.own.Lookup(dst)
@@ -242,6 +249,11 @@ func (c *cover) lift() {
 	}
 }
 
+// sharers counts the agents among which a target's traffic is divided.
+func (p *Planner) sharers(b *bucket) int32 {
+	return max(b.Holders-int32(b.Egresses), int32(b.All)-int32(b.AllEgresses), p.Former[b.Addr], 1)
+}
+
 func (c *cover) setBases() {
 	agents, groups := float32(max(c.Fleet, 1)), float32(len(c.groups))
 	var total float32
@@ -252,14 +264,17 @@ func (c *cover) setBases() {
 			continue
 		}
 		b := &c.Buckets.All[g.Of]
-		holders := float32(max(b.Holders, int32(b.All), 1))
-		g.traffic = max(b.Share/holders, g.own/agents)
+		holders := float32(c.sharers(b))
+		g.traffic = max(b.traffic(c.Age)/holders+g.served, g.own/agents)
 		if g.traffic == 0 && b.Dealt == 0 {
 			g.traffic = 1 / (agents * groups)
 		}
 		if g.dead = b.Pulse.dead(c.Age); !g.dead {
 			g.base = min(weightShare*c.budget*agents*g.traffic, steadyCap/2/holders)
 			total += g.base
+		}
+		if c.egress {
+			g.traffic = 0
 		}
 	}
 	// An agent with more than its part of the heavy prefixes still has most of its budget for links.

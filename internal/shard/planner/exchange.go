@@ -21,6 +21,9 @@ type Return struct {
 	Holds   []Hold
 	Tallies []Tally
 	Claims  []Claim
+	Loans   []LoanNews
+	// Leased answers the calls of the last terms.
+	Leased []LoanCall
 	// Loads is set at the end of a round.
 	Loads *Loads
 }
@@ -30,12 +33,16 @@ type Member struct {
 	Name  string
 	Hello evidence.Hello
 	Left  bool
+	// Blind says that its probes do not leave its host.
+	Blind bool
 }
 
 // Hold counts the agents that probe a target without having been dealt it.
 type Hold struct {
 	Addr   netip.Addr
 	Agents uint16
+	// Egresses counts those that probe it, dealt or not.
+	Egresses uint16
 }
 
 // Tally counts the probes to a router's address, or to a target that seems short of replies or was called for.
@@ -78,13 +85,17 @@ type Terms struct {
 	Hearings    []Heard
 	// Prices rise by link, and replace the last unless there are none.
 	Prices []Price
-	Parts  [Shards]Part
+	// Calls replace the last.
+	Calls []LoanCall
+	Parts [Shards]Part
 }
 
 // Part is the terms for one shard alone.
 type Part struct {
 	Deals  []Deal
 	Shares []Share
+	// Loans replace the last.
+	Loans []Loan
 }
 
 // Deal is an agent's assignment.
@@ -103,6 +114,8 @@ type Deal struct {
 type Share struct {
 	Addr     netip.Addr
 	Own, All uint16
+	// Egresses are those of All that stand for no traffic.
+	Egresses uint16
 }
 
 // Limit is how the fleet must treat an address. With nothing but Addr, it may be asked freely.

@@ -25,6 +25,7 @@ const (
 type agent struct {
 	Name  string
 	Hello evidence.Hello
+	Blind bool
 	// Incarnation is the one that sent the Newest measurement.
 	Incarnation uint64
 	Newest      clock.Time
@@ -58,6 +59,9 @@ type agent struct {
 	Orders  []plan.Order
 	Extra   []plan.Lease
 	Pins    []plan.Pin
+	Loans   []plan.Loan
+	// Offset is about the cluster's time less its own.
+	Offset time.Duration
 
 	// to gives each of Refs its bucket, counted from noBucket.
 	to topo.RefTable[uint32]
@@ -91,12 +95,16 @@ func (p *Planner) sender(b *evidence.Batch, offset time.Duration) *agent {
 		if timed && at <= a.Newest {
 			return nil // The spool of an earlier start.
 		}
-		a.Incarnation, a.Orders, a.Restate = b.ID.Incarnation, nil, 0
+		a.Incarnation, a.Orders, a.Loans, a.Restate = b.ID.Incarnation, nil, nil, 0
 		p.enrol(a)
 		a.setFlows(nil, nil)
 	}
 	if timed {
 		a.Newest = min(max(a.Newest, at), p.LastCut.Add(time.Second))
+	}
+	if blind := b.Impaired&^(evidence.Stalled|evidence.Overrun) != 0; blind != a.Blind {
+		a.Blind = blind
+		p.enrol(a)
 	}
 	if b.Hello == nil {
 		return a
@@ -110,7 +118,7 @@ func (p *Planner) sender(b *evidence.Batch, offset time.Duration) *agent {
 
 // enrol asks the centre for a deal, and holds the agent's plan until that comes.
 func (p *Planner) enrol(a *agent) {
-	m := Member{Name: a.Name, Hello: a.Hello}
+	m := Member{Name: a.Name, Hello: a.Hello, Blind: a.Blind}
 	m.Hello.Weights, a.Turns, a.Due = nil, 0, false
 	p.News.Members = append(p.News.Members, m)
 }
@@ -149,6 +157,7 @@ func cloneHello(h *evidence.Hello) evidence.Hello {
 	clone := *h
 	clone.Addrs, clone.Rate = slices.Clone(h.Addrs[:min(len(h.Addrs), maxAddrs)]), plausible(h.Rate)
 	clone.Weights, clone.Shuns = slices.Clone(h.Weights), slices.Clone(h.Shuns[:min(len(h.Shuns), maxShuns)])
+	clone.Borrows = slices.Clone(h.Borrows)
 	return clone
 }
 
@@ -157,6 +166,7 @@ func plausible(rate float64) float64 { return min(max(rate, 0.1), 1e7) }
 
 func sameHello(a, b *evidence.Hello) bool {
 	return a.Site == b.Site && a.Rate == b.Rate && a.ReflectPort == b.ReflectPort && a.Pins == b.Pins &&
+		a.Listens == b.Listens && slices.Equal(a.Borrows, b.Borrows) &&
 		slices.Equal(a.Addrs, b.Addrs) && slices.Equal(a.Weights, b.Weights) && slices.Equal(a.Shuns, b.Shuns)
 }
 

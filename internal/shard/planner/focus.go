@@ -5,7 +5,9 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync"
 
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/shard/topo"
 )
@@ -50,9 +52,12 @@ type grants struct {
 type focus struct {
 	orders        []int32
 	budget, spent float32
+	// egress is set if the budget is divided among the requests beforehand, in place of their shares.
+	egress bool
 	// leases are for the first traces of pins.
 	pins   []plan.Pin
 	leases []plan.Lease
+	loans  []plan.Loan
 }
 
 type orderKey struct {
@@ -117,22 +122,25 @@ func (p *Planner) Grant(m Map, requests []Request, granted func(topo.FlowID, uin
 		}
 		ends[i] = len(g.wishes)
 	}
-	for _, purse := range g.purses[1:] {
-		b := &p.Buckets.All[purse.bucket]
-		b.Pressed, b.Renewed = max(b.Pressed, purse.wanted), purse.wanted >= pressFade*b.Pressed || b.Renewed
-	}
+	g.divideEgresses(ends)
 	for _, w := range g.wishes {
 		f := &g.focuses[g.orders[w.order].focus]
 		g.raise(w, min(w.rate, trickleRate, trickleShare*f.budget/float32(len(f.orders))), trickleShare)
 	}
-	start := 0
+	start, lend := 0, sync.OnceFunc(g.lend)
 	for i, end := range ends {
-		share := float32(1)
-		if requests[i].Pinned {
-			share = pinShare
+		share := float32(pinShare)
+		if !requests[i].Pinned {
+			share = 1
+			lend()
 		}
 		g.serve(g.wishes[start:end], share)
 		start = end
+	}
+	lend()
+	for _, purse := range g.purses[1:] {
+		b := &p.Buckets.All[purse.bucket]
+		b.Pressed, b.Renewed = max(b.Pressed, purse.wanted), purse.wanted >= pressFade*b.Pressed || b.Renewed
 	}
 	for _, r := range requests {
 		for _, pin := range r.Pins {
@@ -146,7 +154,9 @@ func (p *Planner) Grant(m Map, requests []Request, granted func(topo.FlowID, uin
 	}
 	for _, a := range p.Agents {
 		orders, extra, pins := g.result(a)
-		if !slices.Equal(orders, a.Orders) || !slices.Equal(extra, a.Extra) || !slices.Equal(pins, a.Pins) {
+		loans := g.loansOf(a)
+		if !slices.Equal(orders, a.Orders) || !slices.Equal(extra, a.Extra) || !slices.Equal(pins, a.Pins) || !slices.Equal(loans, a.Loans) {
+			a.Loans = loans
 			a.Orders, a.Extra, a.Pins = append([]plan.Order(nil), orders...), append([]plan.Lease(nil), extra...), pins
 			p.publishFocus(a)
 		}
@@ -207,7 +217,12 @@ func place[K comparable, T any](index map[K]int32, list *[]T, key K, entry func(
 }
 
 func (g *grants) focusFor(a *agent) int32 {
-	return place(g.focusOf, &g.focuses, a, func() focus { return focus{budget: focusShare * float32(a.Hello.Rate)} })
+	return place(g.focusOf, &g.focuses, a, func() focus {
+		if evidence.IsEgress(a.Name) {
+			return focus{budget: egressFocusShare * float32(a.Hello.Rate), egress: true}
+		}
+		return focus{budget: focusShare * float32(a.Hello.Rate)}
+	})
 }
 
 func (g *grants) purseFor(id bucketID, target bool) int32 {
@@ -248,7 +263,11 @@ func (g *grants) addOrder(m Map, key orderKey) bool {
 func (g *grants) raise(w wish, rate, share float32) {
 	o := &g.orders[w.order]
 	f, purse, spare := &g.focuses[o.focus], &g.purses[o.purse], &g.spares[o.spare]
-	more := min(rate-o.Rate, share*f.budget-f.spent, share*purse.most-purse.given)
+	budget := share * f.budget
+	if f.egress {
+		budget = f.budget
+	}
+	more := min(rate-o.Rate, budget-f.spent, share*purse.most-purse.given)
 	if more <= 0 {
 		return
 	}

@@ -30,6 +30,8 @@ type lease struct {
 	// Held also covers the last turn's Rate, which the agent may still be using.
 	Held   float32
 	Router bool
+	// Egress is set on an egress's claim on a target.
+	Egress bool
 }
 
 // asked counts an agent's probes to a limited router since its last turn.
@@ -73,6 +75,9 @@ func (bs *buckets) release(leases []lease) {
 		if l.Want > 0 && !l.Router {
 			b.Holders--
 		}
+		if l.Want > 0 && l.Egress {
+			b.Egresses--
+		}
 	}
 }
 
@@ -83,6 +88,9 @@ func (bs *buckets) claim(l *lease, fleet int) float32 {
 	b.Wanted += float64(l.Want)
 	if !l.Router {
 		b.Holders++
+	}
+	if l.Egress {
+		b.Egresses++
 	}
 	steady, full := b.caps(!l.Router, fleet)
 	fair := steady * float64(l.Want) / max(b.Wanted, float64(l.Want))

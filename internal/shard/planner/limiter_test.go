@@ -291,5 +291,5 @@ func TestKnownAnOutageInARoutersFirstSecondsIsTakenForALimit(t *testing.T) {
 			wrong = fmt.Errorf("an outage of %d s taught %+v", seconds, w.Limits())
 		}
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.Shows(t, `an outage of \d+ s taught \[{Addr:100\.0\.0\.1 Router:true [^}]*}]`, wrong)
 }

@@ -22,6 +22,7 @@ type member struct {
 	Shard int
 	Name  string
 	Hello evidence.Hello
+	Blind bool
 	// Turns counts its turns since it started.
 	Turns    uint64
 	Reassign bool
@@ -43,6 +44,7 @@ func (a *member) key() memberKey { return memberKey{a.Shard, a.Name} }
 type site struct {
 	hash   uint64
 	agents []*member
+	egress bool
 	// slots is the number of targets that its agents can take.
 	slots int
 	// holds counts its agents on each target.
@@ -50,10 +52,10 @@ type site struct {
 }
 
 func (c *Centre) index(a *member) {
-	s := c.sites[a.Hello.Site]
+	s := c.sites[a.siteKey()]
 	if s == nil {
-		s = &site{hash: hashOf([]byte(a.Hello.Site)), holds: map[int32]int32{}}
-		c.sites[a.Hello.Site] = s
+		s = &site{hash: hashOf([]byte(a.Hello.Site)), holds: map[int32]int32{}, egress: evidence.IsEgress(a.Name)}
+		c.sites[a.siteKey()] = s
 	}
 	s.agents = append(s.agents, a)
 	s.slots += a.slots()
@@ -70,7 +72,7 @@ func (c *Centre) unindex(a *member) {
 	s.agents = slices.DeleteFunc(s.agents, func(b *member) bool { return b == a })
 	s.slots -= a.slots()
 	if len(s.agents) == 0 {
-		delete(c.sites, a.Hello.Site)
+		delete(c.sites, a.siteKey())
 	}
 	delete(c.byName, a.key())
 	for _, addr := range a.Hello.Addrs {
@@ -90,14 +92,14 @@ func (c *Centre) enrol(shard int, m *Member) {
 		c.leave(a)
 	case m.Left:
 	case a == nil:
-		a = &member{Shard: shard, Name: m.Name, Hello: m.Hello, Retarget: true}
+		a = &member{Shard: shard, Name: m.Name, Hello: m.Hello, Blind: m.Blind, Retarget: true}
 		c.Members = append(c.Members, a)
 		c.index(a)
 	case sameHello(&a.Hello, &m.Hello):
-		a.Turns, a.Retarget = 0, true
+		a.Blind, a.Turns, a.Retarget = m.Blind, 0, true
 	default:
 		c.unindex(a)
-		a.Hello, a.Turns, a.Retarget = m.Hello, 0, true
+		a.Hello, a.Blind, a.Turns, a.Retarget = m.Hello, m.Blind, 0, true
 		c.index(a)
 		c.readdress(a)
 	}
@@ -126,9 +128,13 @@ func (c *Centre) deal(t *Terms) (busy [Shards]bool) {
 func (c *Centre) review(a *member, t *Terms) {
 	c.announcePeers(a)
 	if a.Turns == 0 || a.Reassign || (a.Turns+a.hash)%reassignEvery == 0 {
-		c.assign(a)
+		if a.site.egress {
+			c.assignEgress(a)
+		} else {
+			c.assign(a)
+		}
 		c.choosePeers(a)
-		a.Reassign = false
+		a.Reassign = a.site.egress && a.Turns == 0 // Its own agent may be dealt later.
 	}
 	if a.Turns++; a.Reissue || a.Retarget {
 		t.Parts[a.Shard].Deals = append(t.Parts[a.Shard].Deals, c.dealOf(a))
@@ -150,6 +156,11 @@ func (c *Centre) dealOf(a *member) Deal {
 		for i, t := range slices.SortedFunc(slices.Values(a.Targets), c.pool.heavierFirst) {
 			target := &c.pool.targets[t]
 			d.Targets[i], d.Shares[i] = c.targets[target.listed], target.share
+			// The deal has only the agent's own part of what its site sends, as a share of all traffic.
+			if sites := &d.Targets[i].Sites; *sites != "" {
+				weight, _ := sites.At(a.Hello.Site)
+				*sites = plan.SiteWeights("").With(a.Hello.Site, weight/c.pool.total/float64(a.site.holds[t]))
+			}
 			// An address has the traffic of all that is probed at it. A search may end elsewhere, so that keeps its own too.
 			if listed := d.Targets[i]; listed.Addr.IsValid() {
 				d.Shares[i] = target.joint

@@ -21,7 +21,7 @@ func (c *Centre) choosePeers(a *member) {
 	}
 	sites := make([]rankedSite, 0, len(c.sites))
 	for _, s := range c.sites {
-		if s != a.site {
+		if !s.egress && s.agents[0].Hello.Site != a.Hello.Site {
 			sites = append(sites, rankedSite{pair(a.hash, s.hash), s})
 		}
 	}
@@ -65,11 +65,10 @@ func (a *member) reflector(b *member) netip.AddrPort {
 	return netip.AddrPortFrom(b.Hello.Addrs[i], b.Hello.ReflectPort)
 }
 
-// shuns reports whether the agent may not answer an address from which the caller could probe dst.
+// shuns reports whether the agent may not answer the caller's probes to dst. Those leave from its first address of that version.
 func (a *member) shuns(caller *member, dst netip.Addr) bool {
-	return slices.ContainsFunc(caller.Hello.Addrs, func(src netip.Addr) bool {
-		return src.Is4() == dst.Is4() && slices.Contains(a.Hello.Shuns, src)
-	})
+	i := slices.IndexFunc(caller.Hello.Addrs, func(src netip.Addr) bool { return src.Is4() == dst.Is4() })
+	return i >= 0 && slices.Contains(a.Hello.Shuns, caller.Hello.Addrs[i])
 }
 
 // announcePeers hands over the peers that were chosen two turns ago. A caller

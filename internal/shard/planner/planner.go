@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hopscope/internal/base/flat"
@@ -71,12 +72,11 @@ type Planner struct {
 	// Steady, if set, is told each flow's rate and its share of all traffic, and returns the rate that it may have.
 	Steady func(flow topo.FlowID, rate, share float32) float32
 
-	shard           int
-	space           *flat.Space
-	forbidden       []netip.Prefix
-	forbiddenDigest uint64
-	byName          map[string]*agent
-	published       sync.Map // agent name to *publication
+	shard     int
+	space     *flat.Space
+	forbidden atomic.Value // of bans
+	byName    map[string]*agent
+	published sync.Map // agent name to *publication
 	// These are scratch space.
 	scratch coverScratch
 	grants  grants
@@ -93,6 +93,10 @@ type State struct {
 	Fleet, Busy int
 	// Round counts the rounds.
 	Round int
+	// Loans and Calls are as in the terms that came at LoansAt. They are replaced, never changed.
+	Loans   []Loan
+	Calls   []LoanCall
+	LoansAt clock.Time
 	// News gathers the next return.
 	News Return
 
@@ -102,6 +106,9 @@ type State struct {
 	// Strained lists the limited router addresses that each site last missed replies from.
 	// All its agents get leases there, or each would rush one on first hearing it.
 	Strained map[string][]bucketID
+	// Former counts the agents that shared each target's traffic before a Resume. It stands until FormerUntil, and is replaced, never changed.
+	Former      map[[16]byte]int32
+	FormerUntil time.Duration
 
 	Buckets buckets
 	Links   links
@@ -114,13 +121,8 @@ func New(shard int, space *flat.Space) *Planner {
 	return p
 }
 
-// SetForbidden replaces the do-not-probe list, and keeps its argument. Agents get it at their next turns.
-func (p *Planner) SetForbidden(prefixes []netip.Prefix) {
-	p.keepForbidden(prefixes)
-	for _, a := range p.Agents {
-		a.Reissue = true
-	}
-}
+// SetForbidden replaces the do-not-probe list, and keeps its argument. Agents get it with their next batches.
+func (p *Planner) SetForbidden(prefixes []netip.Prefix) { p.keepForbidden(prefixes) }
 
 // Observe takes note of a batch, and does not keep it. Adding offset to the
 // batch's times gives the cluster's.
@@ -130,6 +132,7 @@ func (p *Planner) Observe(b *evidence.Batch, offset time.Duration) {
 		return
 	}
 	p.Heard, a.Heard, p.News.Heard = p.Age, p.Age, true
+	p.observeLoans(a, b, offset)
 	// With the searching done first, the cache misses of the counting overlap.
 	p.ends = p.ends[:0]
 	for i := range b.Probes {
@@ -151,7 +154,9 @@ func (p *Planner) Observe(b *evidence.Batch, offset time.Duration) {
 
 // Cover plans the agents whose turn it is, and returns what the centre must know.
 func (p *Planner) Cover(now clock.Time, m Map) *Return {
-	p.tick(now)
+	if p.tick(now); p.Age >= p.FormerUntil {
+		p.Former = nil
+	}
 	// Sweeping first gives a shrunken lease a cut to reach its agent, before others get what it held.
 	p.Buckets.sweep(&p.News, p.Clock)
 	from, to, last := p.turn(len(p.Agents), p.Fleet, p.shard)
@@ -173,11 +178,12 @@ func (p *Planner) Cover(now clock.Time, m Map) *Return {
 // Take applies the centre's terms, and plans the agents that cannot wait for their turns.
 func (p *Planner) Take(t *Terms, m Map) {
 	if t.Afresh {
-		p.Restore(State{Clock: p.Clock}, p.forbidden)
+		p.Restore(State{Clock: p.Clock}, p.bans().prefixes)
 	}
 	if p.Fleet, p.Busy = t.Fleet, t.Busy; t.Heard {
 		p.Heard = p.Age
 	}
+	p.Loans, p.Calls, p.LoansAt = t.Parts[p.shard].Loans, t.Calls, p.LastCut
 	for i := range t.Parts[p.shard].Deals {
 		p.takeDeal(&t.Parts[p.shard].Deals[i])
 	}

@@ -24,14 +24,23 @@ type pool struct {
 	watchers []int32
 	// heavy lists the heavy targets, heaviest first.
 	heavy []int32
+	// served lists the targets that give a site a weight, heaviest first.
+	served map[string][]servedTarget
+	// total is the weight of all.
+	total float64
 	// marks tells which targets the assignment in hand has weighed.
 	marks []uint32
 	mark  uint32
 }
 
+type servedTarget struct {
+	target int32
+	weight float32
+}
+
 type poolTarget struct {
 	hash uint64
-	// share is its fraction of all traffic, and joint that of all targets with the same first address.
+	// share is its fraction of all traffic, or 0 if that is given by site, and joint that of all targets with the same first address.
 	// searched is the part of joint that moves on if that address is silent.
 	share, joint, searched float32
 	// listed is its index in the list that was set.
@@ -53,7 +62,7 @@ func (c *Centre) SetLists(targets []plan.Target, forbidden []netip.Prefix) {
 		for _, t := range a.Targets {
 			if to := moved[t]; to >= 0 {
 				kept = append(kept, to)
-				c.pool.watchers[to]++
+				c.pool.watchers[to] += a.coverage()
 				a.site.holds[to]++
 			}
 		}
@@ -79,15 +88,16 @@ func renumber(old, now []poolTarget) []int32 {
 	return moved
 }
 
-func (c *Centre) fillPool() {
+// newPool returns the part of one that never changes.
+func newPool(list []plan.Target, shunned []netip.Prefix) pool {
 	var forbidden bart.Lite
-	for _, prefix := range c.forbidden {
+	for _, prefix := range shunned {
 		forbidden.Insert(prefix)
 	}
-	targets := make([]poolTarget, 0, len(c.targets))
+	targets := make([]poolTarget, 0, len(list))
 	var total float64
 	var key []byte
-	for i, t := range c.targets {
+	for i, t := range list {
 		if forbidden.LookupPrefix(t.Prefix) || forbidden.Contains(t.Addr) {
 			continue
 		}
@@ -101,16 +111,20 @@ func (c *Centre) fillPool() {
 		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.listed, b.listed))
 	})
 	targets = slices.CompactFunc(targets, func(a, b poolTarget) bool { return a.hash == b.hash })
+	served := map[string][]servedTarget{}
 	type sums struct{ joint, searched float32 }
 	at := make(map[[16]byte]sums, len(targets))
-	first := func(i int) [16]byte { return c.targets[targets[i].listed].First().As16() }
+	first := func(i int) [16]byte { return list[targets[i].listed].First().As16() }
 	for i := range targets {
 		targets[i].share = 1 / float32(len(targets))
 		if total > 0 {
-			targets[i].share = float32(c.targets[targets[i].listed].Weight / total)
+			targets[i].share = float32(list[targets[i].listed].Weight / total)
+		}
+		for site, weight := range list[targets[i].listed].Sites.All() {
+			targets[i].share, served[site] = 0, append(served[site], servedTarget{int32(i), float32(weight / cmp.Or(total, 1))})
 		}
 		sum := at[first(i)]
-		if sum.joint += targets[i].share; !c.targets[targets[i].listed].Addr.IsValid() {
+		if sum.joint += targets[i].share; !list[targets[i].listed].Addr.IsValid() {
 			sum.searched += targets[i].share
 		}
 		at[first(i)] = sum
@@ -119,8 +133,12 @@ func (c *Centre) fillPool() {
 		sum := at[first(i)]
 		targets[i].joint, targets[i].searched = sum.joint, sum.searched
 	}
-	c.pool = pool{targets: targets, watchers: make([]int32, len(targets)), marks: make([]uint32, len(targets))}
-	c.pool.findHeavy()
+	for _, some := range served {
+		slices.SortStableFunc(some, func(a, b servedTarget) int { return cmp.Compare(b.weight, a.weight) })
+	}
+	p := pool{targets: targets, served: served, total: cmp.Or(total, 1)}
+	p.findHeavy()
+	return p
 }
 
 func (l *pool) findHeavy() {

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"net/netip"
-	"slices"
 	"time"
 
 	"hopscope/internal/model/plan"
@@ -25,12 +23,13 @@ func (p *Planner) Plan(agent string, incarnation uint64, have plan.Versions) pla
 	if pub == nil {
 		return u
 	}
+	bans := p.bans()
 	// Targets go only with the leases on them, and refs mean nothing to another incarnation.
 	if pub.incarnation != incarnation {
-		return u
+		return plan.Update{Assignment: bans.forUnplanned(pub.Assignment, have.Assignment)}
 	}
-	if pub.Assignment.Version != have.Assignment {
-		u.Assignment = pub.Assignment
+	if bans.mark(pub.Assignment.Version) != have.Assignment {
+		u.Assignment = bans.on(*pub.Assignment)
 	}
 	if pub.Coverage.Version != have.Coverage {
 		u.Coverage = pub.Coverage
@@ -75,17 +74,8 @@ func (p *Planner) publishFocus(a *agent) {
 
 func (p *Planner) assignment(a *agent) *plan.Assignment {
 	part := &plan.Assignment{Targets: a.Targets, Peers: a.Peers, Fleet: a.Callers}
-	part.Version, part.Forbidden = plan.Digest(plan.Update{Assignment: part})^p.forbiddenDigest, p.forbidden
-	return part
-}
-
-// keepForbidden digests the list once for all agents, since it may have millions of entries.
-func (p *Planner) keepForbidden(prefixes []netip.Prefix) {
-	p.forbidden, p.forbiddenDigest = prefixes, 0
-	for some := range slices.Chunk(prefixes, 1<<12) {
-		// Versions are odd, and must stay so.
-		p.forbiddenDigest = pair(p.forbiddenDigest, plan.Digest(plan.Update{Assignment: &plan.Assignment{Forbidden: some}})) &^ 1
-	}
+	part.Version = plan.Digest(plan.Update{Assignment: part})
+	return p.bans().on(*part)
 }
 
 func (p *Planner) coverage(a *agent) *plan.Coverage {
@@ -113,7 +103,7 @@ func (p *Planner) coverage(a *agent) *plan.Coverage {
 func (a *agent) focus() *plan.Focus {
 	part := &plan.Focus{Orders: a.Orders, Extra: a.Extra, Restate: a.Restate}
 	if a.Hello.Pins {
-		part.Pins = a.Pins
+		part.Pins, part.Loans = a.Pins, a.Loans
 	}
 	part.Version = plan.Digest(plan.Update{Focus: part})
 	return part

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -11,10 +12,18 @@ import (
 // Its next return lists all of its agents, so that they keep their targets.
 func (p *Planner) Resume() {
 	s := State{Clock: p.Clock, Begun: true, Departed: p.Departed}
+	// A host that a search found is counted again only as its agents are planned, and the first must not stand for all of its traffic.
+	s.Former, s.FormerUntil = map[[16]byte]int32{}, p.Age+agentTimeout
+	maps.Copy(s.Former, p.Former)
+	for i := range p.Buckets.All {
+		if b := &p.Buckets.All[i]; b.Holders > b.Dealt {
+			s.Former[b.Addr] = p.sharers(b)
+		}
+	}
 	for _, a := range p.Agents {
 		s.Agents = append(s.Agents, &agent{Name: a.Name, Incarnation: a.Incarnation, Hello: a.Hello, Heard: a.Heard, Newest: a.Newest, Reissue: true})
 	}
-	p.Restore(s, p.forbidden)
+	p.Restore(s, p.bans().prefixes)
 	for _, a := range p.Agents {
 		p.enrol(a)
 	}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"net/netip"
+	"slices"
 )
 
 // SecondsToSee is the mean time in which so many probes a second across a link would show a 3% loss.
@@ -11,3 +12,14 @@ func SecondsToSee(rate float64) float64 { return pipelineSeconds + probesToSee/r
 
 // AgentAddrs yields the addresses of the fleet's agents, in any order.
 func (c *Centre) AgentAddrs() iter.Seq[netip.Addr] { return maps.Keys(c.hosts) }
+
+// SiteAt returns the site of the agent that has an address, or "".
+func (c *Centre) SiteAt(addr netip.Addr) string {
+	_, held := c.hosts[addr]
+	for i := 0; held && i < len(c.Members); i++ {
+		if hello := &c.Members[i].Hello; slices.Contains(hello.Addrs, addr) {
+			return hello.Site
+		}
+	}
+	return ""
+}

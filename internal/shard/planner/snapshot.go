@@ -22,7 +22,7 @@ func (s *State) Clone() State {
 	c.Buckets.Counts = slices.Clone(c.Buckets.Counts)
 	c.Buckets.Unused = slices.Clone(c.Buckets.Unused)
 	c.Buckets.Asked, c.Buckets.Limited = slices.Clone(c.Buckets.Asked), slices.Clone(c.Buckets.Limited)
-	c.News.Members = slices.Clone(c.News.Members)
+	c.News.Members, c.News.Loans = slices.Clone(c.News.Members), slices.Clone(c.News.Loans)
 	c.Buckets.Hearings, c.Buckets.index, c.Buckets.hops = maps.Clone(c.Buckets.Hearings), nil, nil
 	c.Departed, c.Strained = maps.Clone(c.Departed), maps.Clone(c.Strained)
 	c.Links.Summing = slices.Clone(c.Links.Summing)

@@ -2,11 +2,11 @@ package tally
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"slices"
 	"time"
 
-	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 )
 
@@ -22,7 +22,9 @@ func (t *Tally) countResults() {
 	rtts := q.RTTs
 	for _, piece := range append(t.pieces, q.Results) {
 		for results := range slices.Chunk(piece, warmAhead) {
-			t.warm(results)
+			if t.warm(results); t.Recorder != nil {
+				t.Recorder.Warm(results)
+			}
 			for i := range results {
 				t.begun.results++
 				n := results[i].timed()
@@ -63,21 +65,21 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 		return
 	}
 	f, at, c := &t.Flows[r.Flow], SecondOf(when), Cell{Sent: r.Sent, Lost: r.Sent - r.Replies}
-	if r.Agent != 0 {
+	if r.Agent != 0 && r.Order != Presumed {
 		t.m.Heard(r.Agent, when)
-	} else if f.Delay.Samples > 0 {
+	} else if r.Agent == 0 && f.Delay.Samples > 0 {
 		return // The flow has probes of its own, and replies without round trips would dilute them.
 	}
 	if r.TTL != 0 {
 		if at >= f.From && f.Followed {
-			t.News.add(r, rtts, when, c, false)
+			t.News.add(r, rtts, 0, when, c, false)
 		}
 		return
 	}
 	if r.OneWay {
 		c.Back, f.Peer, f.Echo = r.Arrived-r.Replies, true, f.Echo || r.Agent == 0
 	}
-	if t.owe(r, when, c); at < f.From || r.Sum {
+	if t.owe(r, c, rtts); at < f.From || r.Sum || r.Order == Presumed {
 		return
 	}
 	detour := milliseconds(cmp.Or(t.Detour, seam.SlightDetour))
@@ -91,6 +93,7 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 			c.Slow++
 		}
 	}
+	before := f.newest()
 	if t.count(f, at, c); at == f.Newest {
 		f.NewestNanos = max(f.NewestNanos, uint32(when-at.Time()))
 	}
@@ -102,23 +105,24 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 		c.Slow = 0
 	}
 	if f.Followed || recent && c.Lost|c.Slow != 0 {
-		t.News.add(r, rtts, when, c, recent)
+		t.News.add(r, rtts, before, when, c, recent)
 	}
 }
 
 // owe keeps a result for the totals of the flow's links.
-func (t *Tally) owe(r *Result, when clock.Time, c Cell) {
+func (t *Tally) owe(r *Result, c Cell, rtts []float32) {
 	f := &t.Flows[r.Flow]
+	futile := false
 	if !f.Answered {
 		flow := &t.m.Flows[r.Flow]
-		if f.Answered = c.Lost-c.Back < c.Sent; f.Answered {
+		// A huge record's few replies may have been scaled away.
+		if f.Answered = c.Lost-c.Back < c.Sent || r.Whole != 0 && t.Queue.Wholes[r.Whole-1].Replies > 0; f.Answered {
 			t.m.Answered(flow.Dest)
+			t.release(r.Flow)
 		}
 		// Its first trace decides for the results that overtake it, as the later chunks of an import can.
-		usable := t.Usable(r.Flow) || flow.Traced == 0
-		if f.Tried = uint8(min(int(f.Tried)+int(c.Sent), deadAfter)); !usable {
-			return
-		}
+		futile = !t.Usable(r.Flow) && flow.Traced != 0
+		f.Tried = uint8(min(int(f.Tried)+int(c.Sent), deadAfter))
 	}
 	sent, lost := uint32(c.Sent), uint32(t.lostOut(r.Flow, c))
 	if r.Whole != 0 {
@@ -127,5 +131,22 @@ func (t *Tally) owe(r *Result, when clock.Time, c Cell) {
 			lost = w.Sent - w.Arrived
 		}
 	}
-	t.place(r.Flow, Share{when.Add(-time.Duration(r.SpanMs) * time.Millisecond), when, sent, lost}, r.Order)
+	// Results and traces keep their own times here. The cut's would lose the order of those that are dated past it.
+	share := Share{r.At.Add(-time.Duration(r.Span) * time.Millisecond), r.At, sent, lost}
+	if r.Order == Presumed {
+		if share.From, share.To = r.At, max(r.At, t.Now); r.Span < math.MaxUint16 {
+			share.To = min(share.To, r.At.Add(time.Duration(r.Span)*time.Second))
+		}
+	}
+	owed := f.Lost
+	if t.place(r.Flow, share, r.Order); futile {
+		f.Futile += less(f.Lost, owed)
+	}
+	switch share.To = r.At; {
+	case t.Recorder == nil:
+	case f.Answered:
+		t.record(r, share, rtts)
+	default:
+		t.withholdRecord(r.Flow, share)
+	}
 }

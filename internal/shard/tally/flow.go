@@ -39,7 +39,9 @@ type Flow struct {
 	From Second
 	// Sent and Lost have yet to be added to the totals of its links.
 	Sent, Lost uint32
-	spill      uint32
+	// Futile is the part of both that was lost while the flow seemed never to have worked.
+	Futile uint32
+	spill  uint32
 	// Unrated counts the recent probes that the reader of the news has yet to take into the flow's rate.
 	Unrated uint32
 	// Active is the second in which it was last defined, traced or found retired, by the cluster's clock.
@@ -60,6 +62,18 @@ type Flow struct {
 	Retired bool
 	// Journaled is set while it uses its entry in State.Journals.
 	Journaled bool
+	// Forgot is set once some of its earlier paths have been dropped.
+	Forgot bool
+}
+
+// Worked returns what it has sent and lost on its present path, less what was futile.
+func (f *Flow) Worked() (sent, lost uint32) { return less(f.Sent, f.Futile), less(f.Lost, f.Futile) }
+
+// owes leaves it with the newest of what it owed.
+func (f *Flow) owes(sent, lost uint32) {
+	if f.Sent, f.Lost, f.Futile = sent, lost, min(f.Futile, lost); f.Answered {
+		f.Futile = 0
+	}
 }
 
 // newest is the time of the latest result in its rings.

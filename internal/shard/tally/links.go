@@ -2,6 +2,7 @@ package tally
 
 import (
 	"math"
+	"slices"
 
 	"hopscope/internal/shard/topo"
 )
@@ -24,42 +25,66 @@ type LinkCounts struct {
 // mostOwed keeps what a flow owes from overflowing.
 const mostOwed = math.MaxInt32
 
+// A Way is the links that some probes surely crossed. It is Partial if they crossed others too.
+type Way struct {
+	Links   []topo.LinkID
+	Partial bool
+}
+
+func wayOf(path *topo.Path) Way { return Way{path.Links(), path.Restless} }
+
+func (w Way) whole() bool { return !w.Partial && len(w.Links) > 0 }
+
+// or returns what is sure of probes that took either way.
+func (w Way) or(other Way) Way {
+	if slices.Equal(w.Links, other.Links) {
+		return Way{w.Links, w.Partial || other.Partial}
+	}
+	apart := func(l topo.LinkID) bool { return !slices.Contains(other.Links, l) }
+	if slices.ContainsFunc(w.Links, apart) {
+		w.Links = slices.DeleteFunc(slices.Clone(w.Links), apart)
+	}
+	return Way{w.Links, true}
+}
+
 // pay adds all that the flow owes to the links of a path.
 func (t *Tally) pay(id topo.FlowID, path *topo.Path) {
 	f := &t.Flows[id]
-	t.credit(id, path.Links(), f.Sent, f.Lost)
-	f.Sent, f.Lost = 0, 0
+	t.credit(id, wayOf(path), f.Sent, f.Lost)
+	f.owes(0, 0)
 	t.closeJournal(id)
 }
 
-// credit counts a flow's probes on a path. With no links they are unplaced.
-func (t *Tally) credit(id topo.FlowID, links []topo.LinkID, sent, lost uint32) {
-	if len(links) == 0 {
-		t.Unplaced += t.own(id, sent)
-	}
-	for _, l := range links {
-		t.Links[l].Sent += uint64(sent)
-		t.Links[l].Lost += uint64(lost)
-	}
+// credit counts a flow's probes on a way, and as unplaced unless that is their whole path.
+func (t *Tally) credit(id topo.FlowID, way Way, sent, lost uint32) {
+	t.book(id, way, int64(sent), int64(lost))
 }
 
 // debit takes back a credit.
-func (t *Tally) debit(id topo.FlowID, links []topo.LinkID, sent, lost uint32) {
-	if len(links) == 0 {
-		t.Unplaced = less(t.Unplaced, t.own(id, sent))
-	}
-	for _, l := range links {
-		t.Links[l] = Link{less(t.Links[l].Sent, uint64(sent)), less(t.Links[l].Lost, uint64(lost))}
+func (t *Tally) debit(id topo.FlowID, way Way, sent, lost uint32) {
+	t.book(id, way, -int64(sent), -int64(lost))
+}
+
+func (t *Tally) book(id topo.FlowID, way Way, sent, lost int64) {
+	switch f := &t.Flows[id]; {
+	case sent == 0:
+	case !f.Answered:
+		t.withhold(id, way, sent, lost)
+	default:
+		// The probes of a reverse path are another flow's replies.
+		if !way.whole() && !f.Echo {
+			t.Unplaced = plus(t.Unplaced, sent)
+		}
+		for _, l := range way.Links {
+			t.Links[l].add(sent, lost)
+		}
 	}
 }
 
-// own leaves out the probes of a reverse path, which are another flow's replies.
-func (t *Tally) own(id topo.FlowID, sent uint32) uint64 {
-	if t.Flows[id].Echo {
-		return 0
-	}
-	return uint64(sent)
-}
+func (l *Link) add(sent, lost int64) { l.Sent, l.Lost = plus(l.Sent, sent), plus(l.Lost, lost) }
+
+// plus adds, but does not go below zero.
+func plus(total uint64, n int64) uint64 { return uint64(max(int64(total)+n, 0)) }
 
 // Unplace counts end-to-end probes that can be put down to no flow, or to no time.
 func (t *Tally) Unplace(sent uint32) {
@@ -92,7 +117,9 @@ func (t *Tally) CountLinks() []LinkCounts {
 		sent, lost = sent/seconds, lost/seconds
 		for _, l := range t.m.Flows[id].Path.Links() {
 			c := &counts[l]
-			c.Sent, c.Lost, c.SentPerS, c.LostPerS = c.Sent+uint64(f.Sent), c.Lost+uint64(f.Lost), c.SentPerS+sent, c.LostPerS+lost
+			if c.SentPerS, c.LostPerS = c.SentPerS+sent, c.LostPerS+lost; f.Answered {
+				c.add(int64(f.Sent), int64(f.Lost))
+			}
 		}
 	}
 	return counts

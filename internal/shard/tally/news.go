@@ -9,8 +9,10 @@ import (
 
 // Item is a result that was bad, or is of a followed flow.
 type Item struct {
-	At   clock.Time
-	Flow topo.FlowID
+	At clock.Time
+	// Before is the time of the flow's latest result until this one, news or not. It is 0 at a hop.
+	Before clock.Time
+	Flow   topo.FlowID
 	Cell
 	// RTT is the least round trip in milliseconds, or 0.
 	RTT    float32
@@ -20,6 +22,8 @@ type Item struct {
 	Recent bool
 	// Unsure is for the reader to set, as in seam.Count.
 	Unsure bool
+	// LostOut and LostBack are as in evidence.Probes.
+	LostOut, LostBack uint8
 }
 
 // News is what the last cut brought, beyond sums.
@@ -37,8 +41,11 @@ func (n *News) reset() {
 	*n = News{Items: emptied(n.Items), Traced: emptied(n.Traced), Expired: n.Expired[:0]}
 }
 
-func (n *News) add(r *Result, rtts []float32, at clock.Time, c Cell, recent bool) {
-	item := Item{At: at, Flow: r.Flow, Cell: c, TTL: r.TTL, OneWay: r.OneWay, Recent: recent}
+func (n *News) add(r *Result, rtts []float32, before, at clock.Time, c Cell, recent bool) {
+	item := Item{At: at, Before: before, Flow: r.Flow, Cell: c, TTL: r.TTL, OneWay: r.OneWay, Recent: recent}
+	if !r.OneWay {
+		item.LostOut, item.LostBack = uint8(r.Arrived>>8), uint8(r.Arrived)
+	}
 	if len(rtts) > 0 {
 		item.RTT = slices.Min(rtts)
 	}

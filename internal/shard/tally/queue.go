@@ -16,15 +16,17 @@ type Result struct {
 	At   clock.Time
 	Flow topo.FlowID
 	// Agent is 0 if it stands for the replies of the mirror flow, which have no round trips.
-	Agent                  topo.AgentID
+	Agent topo.AgentID
+	// Without OneWay, Arrived holds LostOut and LostBack of evidence.Probes, which keeps a result at 32 bytes.
 	Sent, Replies, Arrived uint16
 	TTL                    uint8
 	OneWay                 bool
 	// Sum marks one that counts only in the links' totals. It has no round trips.
 	Sum   bool
 	Order Order
-	// SpanMs is how long before At the first of a sum was measured.
-	SpanMs uint16
+	// Span is how many milliseconds before At the first of a sum was measured.
+	// If it is Presumed, it is how many seconds after At the last may have been, and its greatest value stands for any.
+	Span uint16
 	// Whole numbers its entry in Queue.Wholes from 1, if its counts were scaled down.
 	Whole uint32
 }
@@ -54,6 +56,7 @@ type QueuedTrace struct {
 	Flow    topo.FlowID
 	Hops    int
 	Reached bool
+	Origin  topo.Origin
 }
 
 // Queue holds evidence until a cut says what time it is. Only then can
@@ -107,7 +110,12 @@ func (t *Tally) Abandon() {
 
 // AddTrace queues a trace of the flow, taken at the given cluster time.
 func (t *Tally) AddTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
-	t.Queue.Traces = append(t.Queue.Traces, QueuedTrace{at, id, len(trace.Hops), trace.Reached})
+	t.AddTraceOf(id, trace, at, 0)
+}
+
+// AddTraceOf is AddTrace for one that may be restated, or of unproved age.
+func (t *Tally) AddTraceOf(id topo.FlowID, trace *evidence.Trace, at clock.Time, origin topo.Origin) {
+	t.Queue.Traces = append(t.Queue.Traces, QueuedTrace{at, id, len(trace.Hops), trace.Reached, origin})
 	n := len(t.Queue.Hops)
 	t.Queue.Hops = topo.Grown(t.Queue.Hops, n+len(trace.Hops))
 	copy(t.Queue.Hops[n:], trace.Hops)
@@ -126,14 +134,22 @@ func (t *Tally) AddOrdered(agent topo.AgentID, id topo.FlowID, p *evidence.Probe
 // AddSum queues results that were added up over the span before their time, which is the cluster's and under a minute.
 // They no longer tell when each was lost or how slow it was.
 func (t *Tally) AddSum(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, span time.Duration) {
-	t.queueResult(agent, id, p, replies, p.Time, arrival{sum: true, spanMs: uint16((span + time.Millisecond - 1) / time.Millisecond)})
+	t.queueResult(agent, id, p, replies, p.Time, arrival{sum: true, span: uint16((span + time.Millisecond - 1) / time.Millisecond)})
+}
+
+// AddPresumed queues results of unproved age, which were measured within some time after their own. They count only in the totals.
+func (t *Tally) AddPresumed(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, at clock.Time, within time.Duration) {
+	if p.TTL == 0 {
+		span := uint16(min(math.Ceil(within.Seconds()), math.MaxUint16))
+		t.queueResult(agent, id, p, replies, at, arrival{sum: int(replies) > len(p.RTTs), order: Presumed, span: span})
+	}
 }
 
 // arrival holds the fields of a Result that say how it came.
 type arrival struct {
-	sum    bool
-	order  Order
-	spanMs uint16
+	sum   bool
+	order Order
+	span  uint16
 }
 
 func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Probes, replies uint32, at clock.Time, o arrival) {
@@ -156,8 +172,11 @@ func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Prob
 	q.Results = append(q.Results, Result{})
 	r := &q.Results[len(q.Results)-1]
 	r.At, r.Flow, r.Agent, r.TTL, r.OneWay, r.Whole = at, id, agent, p.TTL, p.OneWay, whole
-	r.Sum, r.Order, r.SpanMs = o.sum, o.order, o.spanMs
+	r.Sum, r.Order, r.Span = o.sum, o.order, o.span
 	r.Sent, r.Replies, r.Arrived = uint16(sent), uint16(replies), uint16(max(arrived, replies))
+	if !p.OneWay {
+		r.Arrived = uint16(p.LostOut)<<8 | uint16(p.LostBack)
+	}
 	for _, rtt := range p.RTTs[:r.timed()] {
 		q.RTTs = append(q.RTTs, milliseconds(rtt))
 	}
@@ -165,7 +184,7 @@ func (t *Tally) queueResult(agent topo.AgentID, id topo.FlowID, p *evidence.Prob
 	if p.OneWay && p.TTL == 0 && r.Arrived > 0 && t.m.Flows[id].Mirror != 0 {
 		q.Results = append(q.Results, Result{
 			At: at, Flow: t.m.Flows[id].Mirror, Sent: r.Arrived, Replies: r.Replies, Arrived: r.Replies, OneWay: true,
-			Sum: o.sum, Order: o.order, SpanMs: o.spanMs, Whole: whole + min(whole, 1),
+			Sum: o.sum, Order: o.order, Span: o.span, Whole: whole + min(whole, 1),
 		})
 	}
 }

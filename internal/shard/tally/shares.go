@@ -33,6 +33,8 @@ const (
 	Ahead
 	// That of a Backlog result is not the newest, and directly follows the last such.
 	Backlog
+	// A Presumed one may have passed any, and its age is not proved.
+	Presumed
 )
 
 // A Share is some of a flow's results, all measured from From to To.
@@ -44,6 +46,8 @@ type Share struct {
 func (s Share) join(more Share) Share {
 	return Share{min(s.From, more.From), max(s.To, more.To), s.Sent + more.Sent, s.Lost + more.Lost}
 }
+
+func byFrom(a, b Share) int { return cmp.Compare(a.From, b.From) }
 
 // Shares are in no order.
 type Shares []Share
@@ -70,15 +74,20 @@ func (s Shares) split(at clock.Time) (before, across, after Shares) {
 	return before, across, after
 }
 
-// condense joins neighbours in place until n are left. A missing trace most likely lies where results are missing too,
-// so it closes the narrowest gaps first, and among like ones the oldest that makes no long share.
-func (s Shares) condense(n int) Shares {
+// joinCost ranks the joining of two neighbours in time. A missing trace most likely lies where other evidence is missing too,
+// so the narrowest gaps are closed first, and among like ones those that make nothing long.
+func joinCost(gap, length clock.Time) clock.Time {
 	const gapWeight = 64
+	return gap + length/gapWeight
+}
+
+// condense joins neighbours in place until n are left.
+func (s Shares) condense(n int) Shares {
 	if len(s) <= n {
 		return s
 	}
-	slices.SortStableFunc(s, func(a, b Share) int { return cmp.Compare(a.From, b.From) })
-	cost := func(i int) clock.Time { return s[i].From - s[i-1].To + (s[i].To-s[i-1].From)/gapWeight }
+	slices.SortStableFunc(s, byFrom)
+	cost := func(i int) clock.Time { return joinCost(s[i].From-s[i-1].To, s[i].To-s[i-1].From) }
 	for len(s) > n {
 		best := 1
 		for i := 2; i < len(s); i++ {
@@ -134,8 +143,14 @@ func (t *Tally) sharesAfter(id topo.FlowID, j *Journal) Shares {
 		s.Sent, s.Lost, replies, lost = r+l, l, replies-r, lost-l
 	}
 	shares = slices.DeleteFunc(shares, func(s Share) bool { return s.Sent == 0 })
-	if !f.Journaled || replies+lost == 0 {
+	if replies+lost == 0 {
 		return shares
+	}
+	if !f.Journaled {
+		// These are too old for the rings, or from the second in which they were restarted.
+		p := t.past(id)
+		from, held := max(p.Known, p.Until), max((f.Newest/Stretch-Slices+1)*Stretch, f.From)
+		return slices.Insert(shares, 0, Share{from, max(held.Time()-1, from), replies + lost, lost})
 	}
 	rest := Share{j.Through, max(f.newest(), f.From.Time()-1, j.Through), replies + lost, lost}
 	if len(shares) > 0 {

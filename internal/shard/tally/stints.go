@@ -1,34 +1,49 @@
 package tally
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
-	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
 )
 
-// A result counts on the links of the path that its flow had when it was measured, in whatever order results and traces come.
+// A result counts on the path of the last trace that was taken before it, in whatever order results and traces come.
 // So a flow's earlier paths are kept for as long as results for them come in, or may yet.
-// A result whose path cannot be known is unplaced: it counts only on the links that all its possible paths share.
+// What is forgotten to save room is remembered as unknown, and no later trace stands in for it.
+// A result whose path is unknown is unplaced: it counts only on the links that all its possible paths share.
 
 const (
 	// mostStints bounds the paths that are kept of one flow.
 	mostStints = 64
 	// A flow's first trace also stands for firstTraceLead before it, which is about how long a change of path can go unnoticed.
 	firstTraceLead = 30 * time.Second
+	forever        = clock.Time(math.MaxInt64)
 )
 
 // A Stint is a path that a flow took from some time on.
 type Stint struct {
 	From  clock.Time
 	Links []topo.LinkID
-	// Paid is what its links were given, if a late trace may yet divide it.
+	// Partial is as in Way. Traces from within such a stint have been forgotten, unless it is Untraced.
+	Partial, Untraced bool
+	// Untold is set if the Recorder has not heard of a move onto it.
+	Untold bool
+	Ending Ending
+	// Paid is what its links were given, which a late trace may yet divide.
 	Paid Shares
 }
 
-// Past holds a flow's paths from Known up to Until, oldest first. Its lists are replaced, never changed.
+// An Ending is what lay past a path's links: Tail silent hops, or any number if its trace stopped Short.
+type Ending struct {
+	Tail  uint8
+	Short bool
+}
+
+func (s *Stint) way() Way { return Way{s.Links, s.Partial} }
+
+// Past holds a flow's paths from Known up to Until, oldest first.
 type Past struct {
 	Stints       []Stint
 	Known, Until clock.Time
@@ -36,8 +51,19 @@ type Past struct {
 	Early Shares
 	// Straddling holds the unplaced results from around its changes of path, which another trace may yet settle.
 	Straddling []Straddle
+	// Untold is as in a Stint, for the present path. Divided is set from a late trace's stint until tellReturns.
+	Untold, Divided bool
 	// Used is when it was last needed, by the cluster's clock.
 	Used Second
+}
+
+// clone shares only the lists of links, which never change.
+func (p Past) clone() Past {
+	p.Stints, p.Early, p.Straddling = slices.Clone(p.Stints), slices.Clone(p.Early), slices.Clone(p.Straddling)
+	for i := range p.Stints {
+		p.Stints[i].Paid = slices.Clone(p.Stints[i].Paid)
+	}
+	return p
 }
 
 // A Straddle is results that may have taken several paths, and the links that those share.
@@ -46,20 +72,22 @@ type Straddle struct {
 	Links []topo.LinkID
 }
 
-// straddle counts results that took any of some paths on the links that all of those have, and as unplaced.
-func (t *Tally) straddle(id topo.FlowID, p *Past, shares Shares, paths ...[]topo.LinkID) {
-	shared := slices.Clone(paths[0])
-	for _, path := range paths[1:] {
-		shared = slices.DeleteFunc(shared, func(l topo.LinkID) bool { return !slices.Contains(path, l) })
-	}
-	for _, s := range shares {
-		if t.credit(id, shared, s.Sent, s.Lost); len(shared) > 0 {
-			t.Unplaced += t.own(id, s.Sent)
+func (s *Straddle) way() Way { return Way{s.Links, true} }
+
+func (t *Tally) straddle(id topo.FlowID, p *Past, s Straddle) {
+	if len(p.Straddling) >= mostShares {
+		nearest := 0
+		for i, other := range p.Straddling {
+			if other.From.Sub(s.From).Abs() < p.Straddling[nearest].From.Sub(s.From).Abs() {
+				nearest = i
+			}
 		}
-		if len(p.Straddling) < mostShares {
-			p.Straddling = append(slices.Clip(p.Straddling), Straddle{s, shared})
-		}
+		other := p.Straddling[nearest]
+		t.debit(id, other.way(), other.Sent, other.Lost)
+		s, p.Straddling = Straddle{s.join(other.Share), s.way().or(other.way()).Links}, slices.Delete(p.Straddling, nearest, nearest+1)
 	}
+	t.credit(id, s.way(), s.Sent, s.Lost)
+	p.Straddling = append(p.Straddling, s)
 }
 
 // at returns the place of the stint that holds a time. The first also stands for all back to Known.
@@ -69,6 +97,14 @@ func (p *Past) at(when clock.Time) int {
 		i--
 	}
 	return i
+}
+
+// end returns when stint i ended.
+func (p *Past) end(i int) clock.Time {
+	if i+1 < len(p.Stints) {
+		return p.Stints[i+1].From
+	}
+	return p.Until
 }
 
 // past returns what is known of a flow's earlier paths, which may be only since when it has had its present one.
@@ -83,18 +119,29 @@ func (t *Tally) keepPast(id topo.FlowID, p Past) {
 	if t.Pasts == nil {
 		t.Pasts = map[topo.FlowID]Past{}
 	}
-	if p.Used = SecondOf(t.Now); len(p.Stints) > mostStints {
-		p.Stints = p.Stints[len(p.Stints)-mostStints:]
-		p.Known, p.Early = p.Stints[0].From, nil
-		t.forgetSightings(id, p.Known)
-	}
+	p.Used = SecondOf(t.Now)
 	t.Pasts[id], t.Flows[id].PastUntil = p, uint32(SecondOf(max(p.Known, p.Until)))
+}
+
+// trimPast joins stints until few enough are left. Evidence mostly comes in order of time, so it takes
+// those that the newest trace has long passed, or else some that are well ahead of it and well before the present.
+func (t *Tally) trimPast(id topo.FlowID, newest clock.Time) {
+	p := t.past(id)
+	for len(p.Stints) > mostStints {
+		i := 0
+		if p.at(newest) < mostStints/2 {
+			i = mostStints * 3 / 4
+		}
+		way := p.Stints[i].way().or(p.Stints[i+1].way())
+		p.Stints = slices.Replace(p.Stints, i, i+2, Stint{From: p.Stints[i].From, Links: way.Links, Partial: way.Partial})
+	}
+	t.keepPast(id, p)
 }
 
 func (t *Tally) mayLackTraces(id topo.FlowID) bool { return t.Lacks == nil || t.Lacks(id) }
 
-// with returns a new list with one more share.
-func (s Shares) with(more Share) Shares { return append(slices.Clip(s), more).condense(mostShares) }
+// with adds a share in place.
+func (s Shares) with(more Share) Shares { return append(s, more).condense(mostShares) }
 
 // place counts results on the path of their time.
 func (t *Tally) place(id topo.FlowID, s Share, order Order) {
@@ -107,7 +154,8 @@ func (t *Tally) place(id topo.FlowID, s Share, order Order) {
 	if f.Journaled {
 		inRings = (order == InOrder || order == Ahead) && s.From >= max(f.newest(), f.From.Time())
 	}
-	if inRings {
+	// The rings hold a result that is dated past the cut under the cut's time.
+	if inRings && s.To <= t.Now {
 		f.Sent, f.Lost = f.Sent+s.Sent, f.Lost+s.Lost
 	} else {
 		t.journal(id, s, order)
@@ -122,42 +170,47 @@ func (t *Tally) placeInPast(id topo.FlowID, s Share) bool {
 	p := t.past(id)
 	switch {
 	case s.From < p.Known:
-		if t.credit(id, nil, s.Sent, s.Lost); t.mayLackTraces(id) {
+		if t.credit(id, Way{}, s.Sent, s.Lost); !t.Flows[id].Forgot {
 			p.Early = p.Early.with(s)
 		}
 	case s.From >= p.Until:
 		return false
 	default:
-		i := p.at(s.From)
-		if paths := t.pathsDuring(id, &p, s); len(paths) > 1 {
-			t.straddle(id, &p, Shares{s}, paths...)
-		} else if t.credit(id, paths[0], s.Sent, s.Lost); t.mayLackTraces(id) {
-			p.Stints = slices.Clone(p.Stints)
-			p.Stints[i].Paid = p.Stints[i].Paid.with(s)
+		first := p.at(s.From)
+		stint, way := &p.Stints[first], t.wayDuring(id, &p, first, s.To)
+		if way.Partial && s.To >= p.end(first) {
+			t.straddle(id, &p, Straddle{s, way.Links})
+		} else {
+			t.credit(id, way, s.Sent, s.Lost)
+			stint.Paid = stint.Paid.with(s)
 		}
 	}
 	t.keepPast(id, p)
 	return true
 }
 
-// pathsDuring returns the paths that a flow took in turn while results from its past were measured.
-func (t *Tally) pathsDuring(id topo.FlowID, p *Past, s Share) (paths [][]topo.LinkID) {
-	for _, stint := range p.Stints[p.at(s.From) : p.at(s.To)+1] {
-		paths = append(paths, stint.Links)
+// wayDuring returns what is sure of a flow's path from one of its stints up to some time.
+func (t *Tally) wayDuring(id topo.FlowID, p *Past, first int, to clock.Time) Way {
+	way := p.Stints[first].way()
+	for i := first + 1; i < len(p.Stints) && p.Stints[i].From <= to; i++ {
+		way = way.or(p.Stints[i].way())
 	}
-	if s.To >= p.Until {
-		paths = append(paths, t.m.Flows[id].Path.Links())
+	if to >= p.Until {
+		way = way.or(wayOf(&t.m.Flows[id].Path))
 	}
-	return slices.CompactFunc(paths, slices.Equal)
+	return way
 }
 
 // begin dates a flow's first path. What it owes from long before that is unplaced.
 func (t *Tally) begin(id topo.FlowID, at clock.Time) {
-	f, known := &t.Flows[id], SecondOf(at.Add(-firstTraceLead))
-	if f.PastUntil = uint32(max(known, 0)); f.Sent == 0 {
+	f := &t.Flows[id]
+	if _, recalled := t.Pasts[id]; !f.Forgot && !recalled {
+		f.PastUntil = uint32(max(SecondOf(at.Add(-firstTraceLead)), 0))
+	}
+	if f.Sent == 0 {
 		return
 	}
-	early, across, owed := t.owedShares(id).split(known.Time())
+	early, across, owed := t.owedShares(id).split(Second(f.PastUntil).Time())
 	for _, s := range append(early, across...) {
 		f.Sent, f.Lost = f.Sent-s.Sent, f.Lost-s.Lost
 		t.placeInPast(id, s)
@@ -172,27 +225,32 @@ func (t *Tally) extendPast(id topo.FlowID, path *topo.Path, since, until clock.T
 	paid, across, owed := t.owedShares(id).split(until)
 	sent, lost := owed.sum()
 	sentAcross, lostAcross := across.sum()
-	t.credit(id, path.Links(), f.Sent-sent-sentAcross, f.Lost-lost-lostAcross)
+	t.credit(id, wayOf(path), f.Sent-sent-sentAcross, f.Lost-lost-lostAcross)
 	// A move restarts the rings, so they cannot stand in for a journal.
-	if f.Sent, f.Lost = sent, lost; f.Journaled || sent > 0 {
+	if f.owes(sent, lost); f.Journaled || sent > 0 {
 		t.setJournal(id, owed, until)
 	}
 	if until > p.Until {
-		if !t.mayLackTraces(id) {
-			paid = nil
-		}
 		if len(p.Stints) > 0 {
 			since = p.Until
 		}
-		p.Stints, p.Until = append(slices.Clip(p.Stints), Stint{since, slices.Clone(path.Links()), paid}), until
+		stint := stintOn(path, min(since, until))
+		stint.Paid, stint.Untold = paid, p.Untold
+		p.Stints, p.Until, p.Untold = append(p.Stints, stint), until, true
 	}
 	t.keepPast(id, p)
 	return across
 }
 
-// leave ends a flow's stint on a path.
+// leave ends a flow's stint on a path. The new one holds from then on, whatever amended the old one while it was being traced.
 func (t *Tally) leave(id topo.FlowID, path *topo.Path, since, until clock.Time) {
-	t.placeAll(id, append(t.extendPast(id, path, since, until), t.takeBack(id, until)...))
+	again := append(t.extendPast(id, path, since, until), t.takeBack(id, until, forever)...)
+	p := t.past(id)
+	p.Stints, p.Until, p.Untold = p.Stints[:p.at(until)+1], until, false
+	p.Stints[0].From = min(p.Stints[0].From, until)
+	t.keepPast(id, p)
+	t.placeAll(id, again)
+	t.trimPast(id, until)
 }
 
 // fillHole is leave for a path that is only better known now. The one that was known serves for all that has been counted.
@@ -202,6 +260,7 @@ func (t *Tally) fillHole(id topo.FlowID, path *topo.Path, since, at clock.Time) 
 		return
 	}
 	// A late trace may yet divide that, so it needs a stint.
+	at = max(at, t.past(id).Until)
 	_, across, _ := t.owedShares(id).split(at)
 	for _, s := range across {
 		at = max(at, s.To+1)
@@ -209,85 +268,22 @@ func (t *Tally) fillHole(id topo.FlowID, path *topo.Path, since, at clock.Time) 
 	t.leave(id, path, since, at)
 }
 
-// applyOldTrace puts a trace that is older than its flow's last among the flow's stints, and gives it the results of its time.
-func (t *Tally) applyOldTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
-	flow, p := &t.m.Flows[id], t.past(id)
-	now := slices.Clone(flow.Path.Links())
-	then := now
-	if at < p.Until {
-		then = p.Stints[p.at(at)].Links
-	}
-	var again Shares
-	if links := t.m.LinksThen(id, trace, at, then, now); slices.Equal(links, then) {
-		t.sight(id, trace, at)
-	} else {
-		t.Grow()
-		again = t.extendPast(id, &flow.Path, flow.Since, flow.Traced)
-		from := at
-		if p = t.past(id); at < p.Stints[0].From {
-			from = 0 // The first stint has stood for all before it.
-		}
-		again = append(again, t.takeBack(id, from)...)
-		t.insertStint(id, Stint{From: at, Links: links})
-	}
-	t.placeAll(id, append(again, t.knowFrom(id, at.Add(-firstTraceLead))...))
-}
-
-// insertStint lets a stint last until a trace showed a hop that only the path which it interrupts has.
-func (t *Tally) insertStint(id topo.FlowID, added Stint) {
-	p, at := t.past(id), added.From
-	i := p.at(at)
-	old, end := p.Stints[i], p.Until
-	if i+1 < len(p.Stints) {
-		end = p.Stints[i+1].From
-	}
-	apart, stints := t.m.Apart(old.Links, added.Links), []Stint{added}
-	if old.From <= at {
-		i++
-	} else if from, seen := t.firstSighted(id, apart, 0, at); seen {
-		end, stints = old.From, []Stint{{From: from, Links: old.Links}, added}
-	} else {
-		end = old.From
-	}
-	if back, returned := t.firstSighted(id, apart, at, end); returned && back < end {
-		stints = append(stints, Stint{From: back, Links: old.Links})
-	}
-	p.Stints = slices.Insert(slices.Clone(p.Stints), i, stints...)
-	t.keepPast(id, p)
-}
-
-// takeBack returns the results of a flow's past that may be from some time on, and counts them nowhere.
-func (t *Tally) takeBack(id topo.FlowID, from clock.Time) (taken Shares) {
+// takeBack returns the results of a flow's past that may lie between two times, and counts them nowhere.
+func (t *Tally) takeBack(id topo.FlowID, from, until clock.Time) (taken Shares) {
 	p := t.past(id)
-	p.Stints = slices.Clone(p.Stints)
-	for i := range p.Stints {
+	take := func(s Share, way Way) bool {
+		within := s.To >= from && s.From < until
+		if within {
+			t.debit(id, way, s.Sent, s.Lost)
+			taken = append(taken, s)
+		}
+		return within
+	}
+	for i := 0; i < len(p.Stints) && (i == 0 || p.Stints[i].From < until); i++ {
 		stint := &p.Stints[i]
-		before, across, after := stint.Paid.split(from)
-		sent, lost := append(across, after...).sum()
-		t.debit(id, stint.Links, sent, lost)
-		stint.Paid, taken = before, slices.Concat(taken, across, after)
+		stint.Paid = slices.DeleteFunc(stint.Paid, func(s Share) bool { return take(s, stint.way()) })
 	}
-	for _, s := range p.Straddling {
-		if t.debit(id, s.Links, s.Sent, s.Lost); len(s.Links) > 0 {
-			t.Unplaced = less(t.Unplaced, t.own(id, s.Sent))
-		}
-		taken = append(taken, s.Share)
-	}
-	p.Straddling = nil
-	t.keepPast(id, p)
-	return taken
-}
-
-// knowFrom notes that a flow's path is known from some time on. It takes back the early results that now have one.
-func (t *Tally) knowFrom(id topo.FlowID, known clock.Time) Shares {
-	p := t.past(id)
-	if known >= p.Known {
-		return nil
-	}
-	early, across, taken := p.Early.split(known)
-	sent, lost := taken.sum()
-	t.debit(id, nil, sent, lost)
-	p.Known, p.Early = known, slices.Concat(early, across)
+	p.Straddling = slices.DeleteFunc(p.Straddling, func(s Straddle) bool { return take(s.Share, s.way()) })
 	t.keepPast(id, p)
 	return taken
 }
@@ -295,28 +291,5 @@ func (t *Tally) knowFrom(id topo.FlowID, known clock.Time) Shares {
 func (t *Tally) placeAll(id topo.FlowID, shares Shares) {
 	for _, s := range shares {
 		t.place(id, s, Overtaking)
-	}
-}
-
-// outOfUse reports whether no backlog is expected to need what was kept of a flow.
-func (t *Tally) outOfUse(id topo.FlowID, used Second) bool {
-	return SecondOf(t.Now)-used > Horizon && (t.Awaited == nil || !t.Awaited(t.m.Flows[id].Agent))
-}
-
-// tidyPast drops a flow's past once it is out of use. Until then it keeps its links on the map.
-func (t *Tally) tidyPast(id topo.FlowID, gone bool) {
-	if t.tidySightings(id, gone); t.Flows[id].Journaled && (gone || !t.mayLackTraces(id)) {
-		t.closeJournal(id)
-	}
-	p, kept := t.Pasts[id]
-	if kept && (gone || t.outOfUse(id, p.Used)) {
-		t.forgetSightings(id, p.Until)
-		delete(t.Pasts, id)
-		return
-	}
-	for _, stint := range p.Stints {
-		for _, link := range stint.Links {
-			t.m.Links[link].Idle = 0
-		}
 	}
 }

@@ -31,6 +31,10 @@ type State struct {
 	Pasts map[topo.FlowID]Past
 	// Sighted holds the traces that moved nothing, of flows whose earlier traces may be missing.
 	Sighted map[topo.FlowID]Sightings
+	// Withheld holds what flows that have had no answer would have paid.
+	Withheld map[topo.FlowID]Withheld
+	// Restless holds the flows whose paths are.
+	Restless map[topo.FlowID]bool
 	// Journals runs beside Flows while any of them is Journaled, which counts those.
 	Journals  []Journal
 	Journaled int
@@ -49,6 +53,14 @@ func (s *State) Clone() State {
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
 	c.Pasts, c.Sighted, c.Journals = maps.Clone(s.Pasts), maps.Clone(s.Sighted), slices.Clone(s.Journals)
+	for id, p := range s.Pasts {
+		c.Pasts[id] = p.clone()
+	}
+	c.Withheld, c.Restless = maps.Clone(s.Withheld), maps.Clone(s.Restless)
+	for id, w := range s.Withheld {
+		w.Links, w.Unrecorded = slices.Clone(w.Links), slices.Clone(w.Unrecorded)
+		c.Withheld[id] = w
+	}
 	for id := range c.Journals {
 		c.Journals[id].Shares = slices.Clone(c.Journals[id].Shares)
 	}
@@ -63,10 +75,13 @@ type Tally struct {
 	KeepRecorded bool
 	// Leaving, if set, is shown each flow before it is forgotten.
 	Leaving func(topo.FlowID)
-	// Awaited, if set, reports whether an agent may still send a backlog.
-	Awaited func(topo.AgentID) bool
+	// Awaited, if set, reports whether a backlog or a file may still bring old evidence of the flow.
+	Awaited func(topo.FlowID) bool
 	// Lacks, if set, reports whether a trace of the flow may have been overtaken by a later one.
 	Lacks func(topo.FlowID) bool
+	// Recorder, if set, is told what is counted, by way of counted.
+	Recorder Recorder
+	counted  Counted
 	// pieces are the results that wait before those in the queue.
 	pieces [][]Result
 	// begun counts the queued traces and results that the cut under way has started on.
@@ -134,8 +149,11 @@ func (t *Tally) expire(seconds Second) {
 			if t.Leaving != nil {
 				t.Leaving(id)
 			}
-			t.pay(id, &flow.Path)
+			if t.pay(id, &flow.Path); t.Recorder != nil {
+				t.Recorder.Leave(id, &flow.Path)
+			}
 			t.m.Remove(id)
+			delete(t.Restless, id)
 			t.freeSpill(f)
 			t.tidyPast(id, true)
 			*f, t.News.Expired = Flow{}, append(t.News.Expired, id)

@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
 )
@@ -14,32 +13,42 @@ func (t *Tally) applyTraces() {
 		trace := evidence.Trace{Hops: hops[:queued.Hops], Reached: queued.Reached}
 		hops = hops[queued.Hops:]
 		if at, ok := t.dated(queued.At); ok {
-			t.m.Heard(t.m.Flows[queued.Flow].Agent, at)
+			if queued.Origin&topo.Presumed == 0 {
+				t.m.Heard(t.m.Flows[queued.Flow].Agent, at)
+			}
 			t.Flows[queued.Flow].Active = uint32(SecondOf(t.Now))
-			t.applyTrace(queued.Flow, &trace, at)
+			t.applyTrace(queued.Flow, &trace, topo.Stamp{At: queued.At, Cut: t.Now, Origin: queued.Origin})
 			t.News.Traced = append(t.News.Traced, queued.Flow)
 		}
 	}
 	q.Traces, q.Hops, t.begun.traces = emptied(q.Traces), emptied(q.Hops), 0
 }
 
-func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
-	f, flow := &t.Flows[id], &t.m.Flows[id]
-	first, before, since := flow.Traced == 0, flow.Path, flow.Since
-	change := t.m.Trace(id, trace, at)
+func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Stamp) {
+	f, flow, at := &t.Flows[id], &t.m.Flows[id], stamp.ByCut()
+	first, before, since, from := flow.Traced == 0, flow.Path, flow.Since, flow.PathFrom()
+	old := stamp.At < flow.LastStated()
+	change := t.m.Apply(id, trace, stamp)
+	if t.noteRestless(id); flow.Loose {
+		f.owes(0, 0)
+		t.closeJournal(id)
+		return
+	}
 	if first {
-		if !t.Usable(id) {
-			f.Sent, f.Lost = 0, 0
-			t.closeJournal(id)
-		}
-		if !flow.Loose {
-			t.begin(id, at)
+		if t.begin(id, stamp.At); !t.Usable(id) {
+			f.Futile = f.Lost
 		}
 		return
 	}
-	if change == topo.Kept || change == topo.ReturnMoved {
-		t.sight(id, trace, at)
+	// An amendment is dated when it was made, and a trace that had begun by then may yet show another path.
+	if change != topo.Moved && stamp.States(trace) {
+		if old {
+			defer t.applyOldTrace(id, trace, stamp)
+		} else if t.mayLackTraces(id) {
+			t.sight(id, trace, stamp.At)
+		}
 	}
+	old = old && change != topo.Moved
 	// A flow that is slow as well has left its way, and the old round trip would make it slow for good.
 	if change == topo.Kept && flow.Path.Link != before.Link && t.m.MayHaveMoved(&flow.Path, &before, at) {
 		timing := t.Timing(id)
@@ -54,17 +63,14 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time)
 		t.m.Renew(id, at)
 	}
 	if flow.Path.Link != before.Link {
-		if t.Grow(); change == topo.Moved {
-			t.leave(id, &before, since, at)
+		t.recordPath(id, &before, change, since, at)
+		if t.Grow(); !old && (change == topo.Moved || flow.Recorded && flow.Path.Restless) {
+			t.leave(id, &before, from, stamp.At)
 		} else {
-			t.fillHole(id, &before, since, at)
+			t.fillHole(id, &before, from, stamp.At)
 		}
 	}
 	switch change {
-	case topo.Ignored:
-		if !flow.Loose {
-			t.applyOldTrace(id, trace, at)
-		}
 	case topo.Moved:
 		if t.contradicts(&flow.Path, &before) || flow.Path.Reached && before.Reached && flow.Path.Hops() != before.Hops() {
 			t.News.Moves++

@@ -12,7 +12,7 @@ import (
 func (m *Map) LinksThen(id FlowID, t *evidence.Trace, at clock.Time, known ...[]LinkID) []LinkID {
 	then := m.readTrace(m.Flows[id].Site, t, at)
 	for _, links := range known {
-		if amends(t) || m.fits(&then, links) {
+		if m.fits(&then, links) {
 			return links
 		}
 	}

@@ -71,11 +71,18 @@ func (m *Map) Recall(agent AgentID, name Name, tuple Tuple) FlowID {
 
 // DefineRecorded is Define for a flow from a file, which is known by its fields.
 func (m *Map) DefineRecorded(def *evidence.FlowDef) FlowID {
-	key := recordedKey{m.AddAgent(def.Agent, def.Site), TupleOf(def.Flow), def.Loose}
-	if id := m.recorded[key]; id != 0 {
+	agent, tuple := m.AddAgent(def.Agent, def.Site), TupleOf(def.Flow)
+	if id := m.findRecorded(agent, tuple, def.Loose); id != 0 {
 		return id
 	}
-	return m.addFlow(Flow{Agent: key.agent, Recorded: true, Loose: def.Loose, Tuple: key.tuple})
+	return m.addFlow(Flow{Agent: agent, Recorded: true, Loose: def.Loose, Tuple: tuple})
+}
+
+func (m *Map) findRecorded(agent AgentID, t Tuple, loose bool) FlowID {
+	return m.recorded.find(ownedHash(agent, t), func(id FlowID) bool {
+		f := &m.Flows[id]
+		return f.Agent == agent && f.Tuple == t && f.Loose == loose
+	})
 }
 
 func (m *Map) addFlow(f Flow) FlowID {
@@ -128,7 +135,7 @@ func (m *Map) indexFlow(id FlowID) {
 		m.tuples.add(f.Tuple.hash(), id)
 	}
 	if f.Recorded {
-		m.recorded[recordedKey{f.Agent, f.Tuple, f.Loose}] = id
+		m.recorded.add(ownedHash(f.Agent, f.Tuple), id)
 	} else {
 		for _, name := range m.Names(id) {
 			m.bind(f.Agent, name, id)
@@ -163,7 +170,7 @@ func (m *Map) Remove(id FlowID) {
 		m.tuples.remove(f.Tuple.hash(), id)
 	}
 	if f.Recorded {
-		delete(m.recorded, recordedKey{f.Agent, f.Tuple, f.Loose})
+		m.recorded.remove(ownedHash(f.Agent, f.Tuple), id)
 	} else {
 		for _, name := range m.Names(id) {
 			m.unbind(f.Agent, name)

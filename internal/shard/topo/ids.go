@@ -135,6 +135,9 @@ type Flow struct {
 
 	// Since is when the path was first traced, and Traced when it last was.
 	Since, Traced clock.Time
+	// Told is the latest time for which a trace has stated the path, even a restated one. Ahead is how far past Since
+	// the trace that began the path was dated. They order evidence, and prove nothing fresh.
+	Told, Ahead clock.Time
 	// Carried has bit t-1 set if no trace after Stated has given an address for TTL t, so that the path has an earlier one's.
 	Carried uint64
 	Stated  clock.Time

@@ -50,7 +50,7 @@ type Map struct {
 	// owned finds a live flow by its agent and tuple.
 	owned    index[FlowID]
 	sessions map[sessionKey]*Refs
-	recorded map[recordedKey]FlowID
+	recorded index[FlowID]
 	// sources counts each agent's flows from an address.
 	sources map[IP]map[AgentID]int
 
@@ -83,12 +83,6 @@ type sessionKey struct {
 	incarnation uint64
 }
 
-type recordedKey struct {
-	agent AgentID
-	tuple Tuple
-	loose bool
-}
-
 // New returns an empty map.
 func New() *Map {
 	return Restore(State{
@@ -104,7 +98,7 @@ func Restore(s State) *Map { return RestoreIn(new(flat.Space), s) }
 func RestoreIn(space *flat.Space, s State) *Map {
 	m := &Map{
 		State: s, Space: space, sites: map[string]SiteID{}, agents: map[string]AgentID{},
-		sessions: map[sessionKey]*Refs{}, recorded: map[recordedKey]FlowID{}, sources: map[IP]map[AgentID]int{},
+		sessions: map[sessionKey]*Refs{}, sources: map[IP]map[AgentID]int{},
 	}
 	for id := range s.Sites {
 		m.indexSite(SiteID(id))

@@ -42,7 +42,7 @@ func (m *Map) Find(agent AgentID, t Tuple) FlowID {
 	if id := m.findLive(agent, t); id != 0 {
 		return id
 	}
-	return m.recorded[recordedKey{agent, t, false}]
+	return m.findRecorded(agent, t, false)
 }
 
 // findLive picks by state alone among the twins that a stored map from before adoption may hold.

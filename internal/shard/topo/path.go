@@ -31,6 +31,8 @@ type Path struct {
 	TTL  [MaxLinks]uint8
 	RTT  [MaxLinks]uint16
 	Back [MaxLinks]uint8
+	// Restless is set if some of Scattered is only a guess from how often the flow moved.
+	Restless bool
 	// Scattered has bit t-1 set if the hop at TTL t balances per packet.
 	Scattered uint64
 	// Unheard has it set if that hop was asked, and has never answered this flow.

@@ -100,9 +100,9 @@ func without[ID ~uint32](list []ID, id ID) []ID {
 }
 
 // Grown returns the table with n entries. It doubles the room, since append
-// would copy a table of a million entries five times over as it filled.
+// would copy a large table five times over as it filled. Past a shard's usual size, the spare room costs more.
 func Grown[T any](table []T, n int) []T {
-	const doubleUpTo = 1 << 21
+	const doubleUpTo = 1 << 19
 	if n > cap(table) {
 		room := 1 << bits.Len(uint(n-1))
 		if n > doubleUpTo {

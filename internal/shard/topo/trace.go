@@ -3,6 +3,7 @@ package topo
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -22,6 +23,9 @@ const (
 	// Moved means that the flow has a new path, or its first.
 	Moved
 )
+
+// A path that has held for settledAfter was no balancer's passing choice.
+const settledAfter = time.Minute
 
 // stop is what is known of one TTL.
 type stop struct {
@@ -49,21 +53,30 @@ type route struct {
 // that did not probe its own last hop amends the path, and leaves it as old as it was.
 // One from a backlog moves the flow if it differs only at hops that no later trace has shown.
 func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
-	f := m.edit(id)
+	return m.Apply(id, t, Stamp{At: at, Cut: at})
+}
+
+// Apply is Trace for any trace. A restated or presumed one makes its path no fresher, but no older one undoes it.
+func (m *Map) Apply(id FlowID, t *evidence.Trace, stamp Stamp) Change {
+	f, at := m.edit(id), stamp.ByCut()
 	if t.Reached {
 		m.Answered(f.Dest)
 	}
 	overtaken := at < f.Traced
-	if f.Loose || overtaken && (f.Carried == 0 || at < max(f.Stated, f.Since)) {
+	outdated := f.Carried == 0 || at < max(f.Stated, f.Since)
+	if f.Loose || overtaken && outdated {
 		return Ignored
 	}
 	old, next := m.routeOf(&f.Path), m.readTrace(f.Site, t, at)
 	change, first, answered := Kept, f.Traced == 0, next.measured()
 	differs, resized := old.compare(&next)
-	stated := next.addressed()
-	if overtaken && !f.takeOvertaken(stated, differs, at) {
+	stated, marked := next.addressed(), next.scattered
+	overtaken = overtaken || stamp.At < f.Told && (differs != 0 || resized)
+	if overtaken && (outdated || !f.takeOvertaken(stated, differs, at)) {
 		return Ignored
 	}
+	f.settle(differs, at)
+	restless := f.Path.Restless
 	switch {
 	case first, overtaken:
 		change = Moved
@@ -80,7 +93,7 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 		}
 	case !resized && bits.OnesCount8(f.Moves&0x1f) >= 3:
 		// Paths do not move this often: the hops that differ balance per packet.
-		next.scattered |= differs
+		next.scattered, restless = next.scattered|differs, true
 		next.fillFrom(&old, true)
 	default:
 		change = Moved
@@ -89,8 +102,9 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 		}
 	}
 	path := m.pathOf(&next, &f.Path)
+	path.Restless = stamp.leavesRestless(restless, next.scattered&^marked)
 	if change == Moved {
-		if f.Since = at; !first {
+		if f.Since, f.Ahead = at, stamp.At-at; !first {
 			f.Rerouted = true
 			m.noteMove(&f.Path, &path, at)
 		}
@@ -98,14 +112,43 @@ func (m *Map) Trace(id FlowID, t *evidence.Trace, at clock.Time) Change {
 	if path.Fresh = f.Path.Fresh; !overtaken {
 		f.carry(next.addressed() &^ stated)
 	}
-	if first || !overtaken && !amends(t) {
-		if f.Moves <<= 1; change == Moved && !first {
-			f.Moves |= 1
-		}
-		f.Traced, path.Fresh = at, answered
+	if !overtaken && f.date(t, stamp, change) {
+		path.Fresh = answered
 	}
 	m.setPath(id, &path)
 	return change
+}
+
+// leavesRestless reports whether a guess still hides hops that the trace did not mark itself.
+func (s Stamp) leavesRestless(guessed bool, unmarked uint64) bool {
+	return guessed && unmarked != 0 || s.Origin&Restless != 0
+}
+
+// settle forgets a live flow's moves as it leaves a path that has held.
+// An agent seldom reports a trace that moves nothing, so only time tells its moves from a balancer's.
+func (f *Flow) settle(differs uint64, at clock.Time) {
+	if !f.Recorded && differs != 0 && at.Sub(f.Since) >= settledAfter {
+		f.Moves = 0
+	}
+}
+
+// date notes the time of the flow's newest trace, and reports whether that renews its path.
+func (f *Flow) date(t *evidence.Trace, stamp Stamp, change Change) bool {
+	first, presumed := f.Traced == 0, stamp.Origin&Presumed != 0
+	if first || stamp.States(t) {
+		f.Told = max(f.Told, stamp.At)
+	}
+	if presumed && first {
+		f.Traced = max(stamp.ByCut().Add(-unprovedAge), 1)
+	}
+	if presumed || !first && Amends(t) {
+		return false
+	}
+	if f.Moves <<= 1; change == Moved && !first {
+		f.Moves |= 1
+	}
+	f.Traced = stamp.ByCut()
+	return true
 }
 
 // takeOvertaken notes a trace that is the latest to show carried hops, and reports whether it moves the flow.
@@ -117,15 +160,16 @@ func (f *Flow) takeOvertaken(stated, differs uint64, at clock.Time) bool {
 	return differs != 0
 }
 
-// carry notes the hops that the newest trace took over from earlier ones. It must come before Traced is set.
+// carry notes the hops that the newest trace took over from earlier ones. It must come before Traced and Told are set.
 func (f *Flow) carry(hops uint64) {
 	// One date serves them all. A reply that was missed earlier must not hide the tail of a trace that stops short.
 	if f.Carried &= hops; 2*bits.OnesCount64(f.Carried) <= bits.OnesCount64(hops) && !f.Recorded {
-		f.Carried, f.Stated = hops, f.Traced
+		f.Carried, f.Stated = hops, f.LastStated()
 	}
 }
 
-func amends(t *evidence.Trace) bool {
+// Amends reports whether a trace did not probe its own last hop.
+func Amends(t *evidence.Trace) bool {
 	return len(t.Hops) > 0 && t.Hops[len(t.Hops)-1].Flags&evidence.Inferred != 0
 }
 

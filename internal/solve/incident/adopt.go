@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -35,7 +36,7 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 	case v.State == verdict.Cleared:
 		in.Phase, in.Entered = Cleared, min(now, max(v.Record.Revised, in.LastHurt))
 	case v.OutOfSight() || v.ReasonCode == verdict.Unproven:
-		if in.Phase, in.Deserted = Unseen, v.ReasonCode == verdict.Unwatched; v.Record.UnseenSince != 0 {
+		if in.Phase = Unseen; v.Record.UnseenSince != 0 {
 			in.Entered = v.Record.UnseenSince
 		}
 		if v.Unconfirmed {
@@ -44,13 +45,13 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 	}
 	in.Pause, in.Former = time.Duration(v.Record.PauseS*float64(time.Second)), v.Record.Cleared
 	for _, r := range v.Record.Groups {
-		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Onset: v.Since}
+		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Unmoved: r.Unmoved, Onset: v.Since}
 		for _, w := range r.Witnesses {
-			g.Members = append(g.Members, &witness{Witness: w})
+			g.Members = append(g.Members, adoptWitness(w))
 		}
 		// The counts since the harm was last seen date its end, if that has come meanwhile.
 		if g.restart(now, in.LastHurt.Add(-lately)); in.Phase == Unseen {
-			g.Sight, g.Lost = readUnseen, true
+			g.Sight, g.Lost, g.Strong = readUnseen, true, cmp.Or(r.Strong, g.Strong)
 		}
 		in.Groups = append(in.Groups, g)
 	}
@@ -58,4 +59,18 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 		in.resume(now.Sub(v.Watermark), now)
 	}
 	return in
+}
+
+// record returns the witness as a verdict's record holds it.
+func (w *witness) record() verdict.Witness {
+	r := w.Witness
+	r.Moves = verdict.Moves{UsualMs: w.Reverse.UsualMs, JitterMs: w.Reverse.JitterMs, Left: w.Left, Home: w.Home}
+	return r
+}
+
+// adoptWitness is the inverse of record. One that was away is so until its replies show otherwise.
+func adoptWitness(r verdict.Witness) *witness {
+	m := r.Moves
+	r.Moves = verdict.Moves{}
+	return &witness{Witness: r, Rerouted: r.Estimated, Left: m.Left, Home: m.Home, Reverse: reverse{UsualMs: m.UsualMs, JitterMs: m.JitterMs, Shifted: m.Left != 0 && m.UsualMs > 0}}
 }

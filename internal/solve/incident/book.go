@@ -17,6 +17,8 @@ const (
 	// A cleared verdict is listed for clearedFor, and a fault that returns by then keeps its id.
 	// A closed one is listed for closedFor, which is long enough for an answer with it to be committed.
 	clearedFor, closedFor = 90 * time.Second, 5 * time.Second
+	// After a crash the engine may hold its last answer for up to heldFor.
+	heldFor = 30 * time.Second
 	// longestCut is the most time between two cuts of a cluster that is up.
 	longestCut = 11 * time.Second
 	// reviseEvery bounds how often a record is logged.
@@ -25,24 +27,25 @@ const (
 
 // World is what incidents need to know of the fleet, the map and the findings.
 type World struct {
-	// Silent lists, in order, the sites that have stopped reporting and are expected back.
-	Silent []string
+	// These are as in seam.Cut.
+	Silent  []string
+	Retired func(site string) bool
+	SiteAt  func(netip.Addr) string
 	// Router knows every address, if only as a router of its own.
 	Router func(netip.Addr) seam.Router
+	// Limited reports whether a router is known to limit its replies.
+	Limited func(netip.Addr) bool
 	// Cover returns the loss, or the delay in ms, of the worst fault on a flow's path that is not the incident's own.
 	Cover func(*Incident, *seam.Flow) float64
-	// Probing reports whether an agent's address has steady probes.
-	Probing func(netip.Addr) bool
 	// Allowed returns the probes a second that a limit on a flow's path leaves to witnesses, or 0 if there is no limit.
 	Allowed func(*seam.Flow) float64
 	// Plenty is the share of the usual rates that the fleet can afford.
 	Plenty float64
+	Off    Rules
 }
 
-func (w *World) silent(x *witness) bool {
-	_, found := slices.BinarySearch(w.Silent, x.Site)
-	return found
-}
+// Rules are those that the lab can switch off, to measure what each gains.
+type Rules struct{ Drain, HopRepair, LossyHosts, DelayStep bool }
 
 func (w *World) allowed(f *seam.Flow) float64 {
 	if f == nil {
@@ -51,39 +54,42 @@ func (w *World) allowed(f *seam.Flow) float64 {
 	return cmp.Or(w.Allowed(f), math.Inf(1))
 }
 
-// A Book holds the incidents that are listed, oldest first. Its zero value has none.
+// A Book holds the incidents that are listed and their successors, oldest first. Its zero value has none.
 type Book struct {
 	Now       clock.Time
 	Incidents []*Incident
+	// Began is the first cut since the solver last started afresh.
+	Began clock.Time
 	// Issued is the number in the last id.
 	Issued int
 }
 
 // Open starts an incident, which must then be described and given witnesses. Its id ends with the suffix.
 func (b *Book) Open(symptom verdict.Symptom, suffix string) *Incident {
-	b.Issued++
 	in := &Incident{Phase: Hurt, Entered: b.Now, ReadAt: b.Now, LastHurt: b.Now, Found: b.Now}
-	in.Verdict = verdict.Verdict{ID: fmt.Sprint("v-", b.Issued, suffix), Symptom: symptom, State: verdict.Undetermined}
+	in.Verdict = verdict.Verdict{ID: b.issue(suffix), Symptom: symptom, State: verdict.Undetermined}
 	b.Incidents = append(b.Incidents, in)
 	return in
+}
+
+func (b *Book) issue(suffix string) string {
+	b.Issued++
+	return fmt.Sprint("v-", b.Issued, suffix)
 }
 
 // Advance takes a cut's news of the witnesses, and moves each incident on by what they show.
 func (b *Book) Advance(cut *seam.Cut, world *World) {
 	now := max(b.Now, cut.Now)
 	gap := now.Sub(cmp.Or(b.Now, now))
-	b.Now = now
+	b.Now, b.Began = now, cmp.Or(b.Began, now)
 	b.Incidents = slices.DeleteFunc(b.Incidents, func(in *Incident) bool {
-		if gap > longestCut && !in.Open() {
+		if !in.Open() && (gap > longestCut || in.all(world.silent) && now.Sub(in.LastHurt) < verdict.UnprobedFor) {
 			in.Entered = in.Entered.Add(gap) // Nobody could read it meanwhile, or see the fault come back.
 		}
-		return in.Phase == Cleared && now.Sub(in.Entered) > clearedFor || in.Phase == Closed && now.Sub(in.Entered) > closedFor
+		return in.Phase == Cleared && now.Sub(in.Entered) > clearedFor || in.Phase == Closed && now.Sub(in.Entered) > closedFor && now.Sub(b.Began) > heldFor
 	})
 	b.observe(cut, world)
 	for _, in := range b.Incidents {
-		if i := slices.IndexFunc(cut.Closed, func(v verdict.Verdict) bool { return v.ID == in.Verdict.ID }); i >= 0 {
-			in.Close(verdict.ClosedByHand, *cut.Closed[i].Closed)
-		}
 		if !in.Open() || now.Sub(in.ReadAt) < slotLength {
 			continue
 		}
@@ -98,6 +104,7 @@ func (b *Book) Advance(cut *seam.Cut, world *World) {
 			w.trim()
 		}
 	}
+	b.closeDue(cut.Closed, cut.Suffix)
 }
 
 func (b *Book) observe(cut *seam.Cut, world *World) {
@@ -112,19 +119,25 @@ func (b *Book) observe(cut *seam.Cut, world *World) {
 		for i := 0; in.Open() && len(news) > 0 && i < len(in.Groups); i++ {
 			g := in.Groups[i]
 			for _, w := range g.Members {
-				p := news[w.key()]
-				if p == nil {
-					continue
-				}
-				if p.Flow != nil && w.update(p.Flow, g, world) {
+				if p := news[w.key()]; p != nil && g.hear(w, p, world, b.Now) {
 					in.Stale = true
-				}
-				for j := 0; w.Flow != nil && j < len(p.Counts); j++ {
-					in.Stale = w.add(&p.Counts[j], g, world) || in.Stale
 				}
 			}
 		}
 	}
+}
+
+// hear takes the news of one witness, and reports whether its record has changed.
+func (g *group) hear(w *witness, p *seam.Pinned, world *World, now clock.Time) bool {
+	moved := now
+	if w.Flow == nil && p.Flow != nil {
+		moved = p.Flow.Since
+	}
+	changed := p.Flow != nil && w.update(p.Flow, g, world)
+	for i := 0; w.Flow != nil && i < len(p.Counts); i++ {
+		changed = w.add(&p.Counts[i], g, world) || changed
+	}
+	return g.noteMove(w, moved) || changed
 }
 
 // prepare tells an incident's groups what else may hurt their witnesses.
@@ -136,19 +149,23 @@ func (b *Book) prepare(in *Incident, world *World) {
 		}
 	}
 	for _, g := range in.Groups {
-		g.echoes, g.clumps = echoes, g.inClumps(in)
+		g.echoes, g.Clumps = echoes, g.inClumps(in)
 		in.Stale = g.rebase(b.Now) || g.allowDetour(b.Now) || in.Stale
 		for _, w := range g.Members {
 			if w.Flow != nil {
 				w.Cover = world.Cover(in, w.Flow)
 			}
+			w.noteFarSite(world)
 		}
 	}
 }
 
-// Publish brings the verdicts' watermarks and records up to date.
+// Publish brings the verdicts' watermarks and records up to date, and lists the successors that suffer.
 func (b *Book) Publish() {
 	for _, in := range b.Incidents {
+		if in.Phase == Hurt {
+			in.list(b.Now, true, b.Now)
+		}
 		v := &in.Verdict
 		if v.Watermark = b.Now; in.Phase == Closed || v.Record != nil && (!in.Stale || b.Now.Sub(v.Record.Revised) < reviseEvery) {
 			continue

@@ -10,6 +10,7 @@
 //   - Only witnesses clear a verdict. They must be as good as their baseline for the hold-down, by the time at
 //     which they were probed, on paths that have been traced across the same stretch since the harm stopped.
 //     Fewer probes, a lesser harm, a reroute and the passing of time clear nothing.
+//   - A calm that began as the sufferers left their ways proves nothing until they are back.
 //   - Nothing just goes. A verdict leaves the list only after it was shown as cleared, or as closed with a reason.
 //   - A name stands only while its proof is renewed, or while the witnesses are calm.
 //   - A witness is replaced only by a flow of its kind that is traced across the same stretch.

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -8,162 +9,257 @@ import (
 	"hopscope/internal/model/clock"
 )
 
-// When most witnesses have recovered, the rest may show what is left of the fault, as on one member of a bundle.
-// Or they suffer for another reason: a sick host, or a fault that their replies cross. The hop past the stretch
-// tells these apart. What is left of the fault takes the probes that expire there too, but only those of the same flows.
+// After a repair some witnesses may go on suffering for another reason: a sick host, or a fault that their replies cross.
+// Or they show what is left of the fault, as on one member of a bundle. The hop past the stretch tells these apart,
+// since what is left of the fault takes the probes that expire there too. Where it cannot, only a whole host or
+// a known fault explains a witness. Witnesses are picked for their losses, so a calm is proved only on later probes.
 
 const (
 	// holdoutsOver is the most time over which one witness's harm is summed.
 	holdoutsOver = 40 * time.Second
 	// hopsTake is how long the hop is asked before another fault that is known may be blamed without its word.
 	hopsTake = 8 * time.Second
+	// Loss at a host that is under a fault's by the factor farLess is not what is left of that fault.
+	farLess = 6
 )
-
-// excuse returns the witnesses whose harm is not this fault's, and those whose hops should be asked to find out.
-// It marks those whose hops have shown that it is.
-func (g *group) excuse(ws []*witness, now clock.Time) (excused, doubted []*witness) {
-	holdouts, from := g.holdouts(ws)
-	if len(holdouts) == 0 {
-		return nil, nil
-	}
-	rest := keep(ws, func(w *witness) bool { return !slices.Contains(holdouts, w) })
-	hosts := g.sickHosts(holdouts, rest, from)
-	holdouts = keep(holdouts, func(w *witness) bool { return !slices.Contains(hosts, w) })
-	var own, hop count
-	for _, w := range holdouts {
-		own.add(w.counts().from(from).sum())
-		hop.add(w.Hop.from(from).sum())
-	}
-	// Replies from the hop take their own way back, so only a part of them meets a fault on the way back from the targets.
-	// Harm with no place may itself be on a way back, so there that proves nothing.
-	passes := g.Placed && hop.versus(max(g.Baseline, min(hop.rate(), own.rate()/2)), own.rate()) >= sure
-	asked := g.Asked != 0 && now.Sub(g.Asked) >= hopsTake
-	var missed, lost int
-	for _, w := range holdouts {
-		beside := keep(rest, func(o *witness) bool { return o.Agent == w.Agent && o.at(g.hopOf(o)) == w.at(g.hopOf(w)) })
-		doubted = append(append(doubted, w), beside[:min(len(beside), 1)]...)
-		c := w.counts().from(from).sum()
-		switch itself, others := missing([]*witness{w}, c.rate(), from), missing(beside, c.rate(), from); {
-		case itself >= fairlySure && others <= -fairlySure:
-			lost++
-			w.Remnant = true
-			continue
-		case itself > 0 && others <= 0:
-			missed++
-		}
-		if passes || asked && g.mayEcho(c) {
-			excused = append(excused, w)
-		}
-	}
-	if lost > 1 || !passes && (lost > 0 || missed > 1 && 4*missed >= 3*len(holdouts)) {
-		return nil, doubted
-	}
-	return append(excused, hosts...), doubted
-}
-
-// holdouts returns the witnesses that go on suffering while a third of those that suffered, or more, are nearly well, and since when.
-func (g *group) holdouts(ws []*witness) (holdouts []*witness, from clock.Time) {
-	all := make([]series, len(ws))
-	for i, w := range ws {
-		all[i] = w.counts()
-	}
-	s := pool(all)
-	if len(s) == 0 {
-		return nil, 0
-	}
-	c := segment(s, g.Baseline, g.floor(g.Rate), g.Rate*g.Share)
-	from = max(s[c.changed].At.Add(time.Second), s.newest().Add(-holdoutsOver))
-	if g.Split != 0 {
-		from = min(from, max(g.Split, s.newest().Add(-holdoutsOver))) // Probing them harder changes the pooled rate.
-	}
-	// A lossy target may have too few probes on each flow to single any out. Those that are singled out say nothing of its others.
-	standsOut := func(c count) bool { return c.Bad >= 3 && c.exceeds(g.Baseline) >= changeCost }
-	targets := map[netip.Addr]count{}
-	for _, w := range ws {
-		c := targets[w.Tuple.Dst]
-		if own := w.counts().from(from).sum(); !standsOut(own) {
-			c.add(own)
-		}
-		targets[w.Tuple.Dst] = c
-	}
-	var theirs, rest count
-	recovered, suffered := 0, 0
-	for _, w := range ws {
-		own := w.counts().from(from).sum()
-		if own.Sent > 0 && (w.Suffered || g.Share == 1) {
-			suffered++
-		}
-		if standsOut(own) || !g.Placed && len(targets) > 2 && targets[w.Tuple.Dst].exceeds(g.Baseline) >= changeCost {
-			holdouts = append(holdouts, w)
-			theirs.add(own)
-		} else if rest.add(own); own.Sent >= 3 && (w.Suffered || g.Share == 1) {
-			recovered++
-		}
-	}
-	if 3*recovered < suffered || recovered == 0 || rest.rate() > min(theirs.rate()/5, g.over(2*g.floor(g.Rate))) {
-		return nil, 0
-	}
-	return holdouts, from
-}
-
-// sickHosts returns the holdouts of one agent and of one target, if none of that host's witnesses is well.
-func (g *group) sickHosts(holdouts, rest []*witness, from clock.Time) (excused []*witness) {
-	const fewest = 8 // Among few witnesses, those of one host may be all that the fault hurts.
-	for _, host := range []func(*witness) netip.Addr{
-		func(w *witness) netip.Addr { return w.Tuple.Src }, func(w *witness) netip.Addr { return w.Tuple.Dst },
-	} {
-		var worst []*witness
-		for _, w := range holdouts {
-			same := func(o *witness) bool { return host(o) == host(w) && !slices.Contains(excused, o) }
-			var others count
-			for _, o := range keep(rest, same) {
-				others.add(o.counts().from(from).sum())
-			}
-			own := keep(holdouts, same)
-			if len(own) > len(worst) && others.versus(g.Baseline, w.counts().from(from).sum().rate()) < fairlySure {
-				worst = own
-			}
-		}
-		// Two hosts of either sort that are sick at once are less likely than what is left of the fault.
-		sufferers := len(keep(rest, func(w *witness) bool { return w.Suffered || g.Share == 1 }))
-		if (len(worst) > 1 || len(worst)+len(excused) == len(holdouts)) && sufferers >= max(fewest, len(worst)) {
-			excused = append(excused, worst...)
-		}
-	}
-	return excused
-}
-
-// hopOf returns the TTL of the hop past a witness's stretch, or 0 if there is none to ask. For harm with no place it is the last router.
-func (g *group) hopOf(w *witness) int {
-	ttl := w.To
-	for !g.Placed && ttl > 0 && !w.at(ttl).IsValid() {
-		ttl--
-	}
-	if !w.at(ttl).IsValid() {
-		return 0
-	}
-	return ttl
-}
-
-// missing is the evidence that their hop misses the probes of some witnesses at a rate.
-func missing(ws []*witness, rate float64, from clock.Time) float64 {
-	var sum count
-	for _, w := range ws {
-		sum.add(w.Hop.from(from).sum())
-	}
-	return sum.versus(rate, rate/8)
-}
-
-// mayEcho reports whether a witness suffers about as much as it would if its replies crossed another fault that is placed.
-func (g *group) mayEcho(c count) bool {
-	return slices.ContainsFunc(g.echoes, func(e echo) bool {
-		least := g.over(1 - (1-e.rate)/(1-e.rate/2)) // A fault in both directions shows as twice its size.
-		return c.rate() < 3*g.over(e.rate) && (e.bursts || c.rate() >= least || c.versus(max(c.rate(), g.Baseline), least) < sure)
-	})
-}
 
 // An echo is the loss, or the share of late replies, at another fault.
 type echo struct {
 	rate   float64
 	bursts bool
+}
+
+// An excuse says why a witness's harm is not this fault's.
+type excuse uint8
+
+const (
+	noExcuse excuse = iota
+	// pastHop is harm that the hop past the stretch does not share. If few witnesses are left, that hop's replies stand in for the target's.
+	pastHop
+	sickHost
+	otherFault
+)
+
+func sum(ws []*witness, counts func(*witness) series, from clock.Time) (c count) {
+	for _, w := range ws {
+		c.add(counts(w).from(from).sum())
+	}
+	return c
+}
+
+func hopCounts(w *witness) series { return w.Hop }
+
+// telling returns the counts that show how the witness's stretch is.
+func (w *witness) telling() series {
+	if w.Excuse == pastHop {
+		return w.Hop
+	}
+	return w.counts()
+}
+
+// standsOut reports whether a witness suffers by itself. One clump may take several probes of whichever flows were being probed.
+func (g *group) standsOut(w *witness, from clock.Time) bool {
+	s := w.counts().from(from)
+	c := s.sum()
+	return c.Bad >= 3 && s.struck()*float64(len(s)) > 2.5 && c.exceeds(g.Baseline) >= changeCost
+}
+
+// sift returns the witnesses that are not excused, and those of them on which the hop shows that the fault remains.
+// repaired is set if other witnesses have already shown a repair.
+func (g *group) sift(ws []*witness, repaired bool, off Rules, now clock.Time) (telling, remnants []*witness) {
+	from := max(min(g.Changed, g.Strong).Add(time.Second), now.Add(-holdoutsOver))
+	var sick []*witness
+	// All witnesses of a place cross it, so only a trial can show that one agent's loss is its own. That covers them.
+	if !off.LossyHosts && !g.Placed {
+		sick = g.sickHosts(ws, sourceOf, from)
+	}
+	rest := without(ws, sick)
+	if remnants = g.remnants(rest, from); g.AddedMs > 0 && len(remnants) < 2 {
+		remnants = nil // One baseline may be wrong.
+	}
+	if !off.HopRepair {
+		g.askHop(rest, from, now)
+	}
+	for _, w := range remnants {
+		w.Excuse = noExcuse
+	}
+	if others := without(ws, keep(ws, byHop)); !mostlyByHop(rest) && g.represented(others) {
+		ws, rest = others, without(others, sick)
+	}
+	if !off.LossyHosts {
+		sick = append(sick, without(g.sickHosts(rest, targetOf, from), remnants)...)
+	}
+	echoed := keep(without(without(ws, sick), remnants), func(w *witness) bool {
+		asked := w.Excuse != pastHop && w.Doubted != 0 && now.Sub(w.Doubted) >= hopsTake && len(remnants) < 2 && now.Sub(g.Strong) > settling
+		return asked && (g.standsOut(w, from) || w.Excuse == otherFault) && g.mayEcho(w.counts().from(from).sum())
+	})
+	if telling = without(without(ws, sick), echoed); !g.canTell(telling, ws, repaired) {
+		telling, sick, echoed = ws, nil, nil
+	}
+	for _, w := range ws {
+		was := w.Excuse
+		switch {
+		case slices.Contains(sick, w):
+			w.Excuse = sickHost
+		case slices.Contains(echoed, w):
+			w.Excuse = otherFault
+		case was != pastHop:
+			w.Excuse = noExcuse
+		}
+		if was == noExcuse && w.Excuse != noExcuse {
+			g.Sifted = now
+		}
+	}
+	return telling, remnants
+}
+
+func byHop(w *witness) bool { return w.Excuse == pastHop }
+
+func mostlyByHop(ws []*witness) bool { return 3*len(keep(ws, byHop)) > 2*len(ws) }
+
+// canTell reports whether the rest of some witnesses had a fair part in the harm, so that their calm would show its end.
+func (g *group) canTell(rest, all []*witness, repaired bool) bool {
+	var before count
+	for _, w := range rest {
+		before.add(w.Worst)
+	}
+	size := g.Rate * g.Share
+	tookPart := 3*len(keep(rest, suffered)) >= len(keep(all, suffered)) && (g.Rate >= light || before.versus(g.over(size/4), g.over(size*0.75)) < fairlySure)
+	return (repaired || tookPart) && g.represented(rest)
+}
+
+// remnants returns the witnesses that suffer by themselves, and whose hop misses as many of their probes while it answers their agents' other flows.
+func (g *group) remnants(ws []*witness, from clock.Time) []*witness {
+	holdouts := keep(ws, func(w *witness) bool { return g.standsOut(w, from) })
+	return keep(holdouts, func(w *witness) bool {
+		rate := w.counts().from(from).sum().rate()
+		return w.Hop.from(from).sum().versus(rate, rate/8) >= fairlySure && sum(g.beside(w, ws, from), hopCounts, from).versus(rate/8, rate) >= fairlySure
+	})
+}
+
+// beside returns the witnesses that do not stand out, and whose hop's replies come home by the same way as another's.
+func (g *group) beside(w *witness, ws []*witness, from clock.Time) []*witness {
+	return keep(ws, func(o *witness) bool {
+		return o != w && o.Agent == w.Agent && o.at(g.hopOf(o)) == w.at(g.hopOf(w)) && !g.standsOut(o, from)
+	})
+}
+
+// askHop has the hop past the stretch asked on the witnesses that still suffer, and excuses them if it does not share their harm.
+// It must have shown the fault itself, or the fault may lie elsewhere than it was placed.
+func (g *group) askHop(ws []*witness, from, now clock.Time) {
+	g.HopShows = g.HopShows || g.Placed && sum(keep(ws, suffered), hopCounts, 0).versus(g.over(g.Rate), g.Baseline) >= changeCost
+	since, hopCalm := from, false
+	if g.HopShows {
+		if hop, _ := g.follow(ws, hopCounts, g.floor(g.Rate), g.Share); hop.sight == readCalm {
+			since, hopCalm = max(from, hop.Calm), true
+		}
+	}
+	var own, asked, others, excused, theirs count
+	for _, w := range ws {
+		c := w.counts().from(from).sum()
+		switch {
+		case w.Excuse == pastHop:
+			excused.add(w.Hop.from(max(from, w.Doubted)).sum())
+			theirs.add(c)
+		case c.Bad == 0:
+			w.Doubted = 0
+			others.add(w.Hop.from(from).sum())
+		default:
+			w.Doubted = cmp.Or(w.Doubted, now)
+			own.add(w.counts().from(max(since, w.Doubted)).sum())
+			asked.add(w.Hop.from(since).sum())
+		}
+	}
+	for _, w := range ws {
+		if w.Excuse == pastHop && excused.exceeds(max(0.6*theirs.rate(), g.Baseline)) >= sure {
+			w.Excuse = noExcuse
+		}
+	}
+	both := count{own.Sent + asked.Sent, own.Bad + asked.Bad}.rate()
+	remains := own.exceeds(g.Baseline) >= fairlySure || g.HopShows && g.Sight == readHurt && own.Sent > 0
+	g.Asking = mostlyByHop(ws) || remains && (now.Sub(g.Strong) > settling || hopCalm)
+	// The hop's replies take their own way back, so a part of them may meet another fault, on any flow.
+	if !g.HopShows || !g.Asking || g.PastStep > 0 || asked.rate() >= min(own.rate()/4+others.rate(), 0.6*own.rate()) || own.exceeds(both)+asked.versus(max(asked.rate(), g.Baseline), both) < sure {
+		return
+	}
+	for _, w := range ws {
+		// A few dead flows may get too few of the hop's probes to show in the sum.
+		c, answers := w.counts().from(since).sum(), w.Hop.from(since).sum()
+		if w.Doubted == 0 || w.Excuse == pastHop || c.Bad == 0 {
+			continue
+		}
+		needed := min(fairlySure, 4*c.rate())
+		if g.Share < 1 {
+			needed = fairlySure // The other flows' hops do not speak for this one's.
+		}
+		answered := answers.versus(c.rate()/8, c.rate()) >= needed
+		if answered || sum(g.beside(w, ws, from), hopCounts, since).versus(c.rate(), c.rate()/8) >= fairlySure {
+			w.Excuse, w.Doubted, g.Sifted = pastHop, now, now
+		}
+	}
+}
+
+// sickHosts returns the witnesses of the few agents or targets that lose several times as much as all others, and on all of their flows.
+// One or two flows that lose much may be what is left of the fault, so only one host with so few is believed.
+func (g *group) sickHosts(ws []*witness, hostOf func(*witness) netip.Addr, from clock.Time) (sick []*witness) {
+	const times, fewest = 4, 8
+	type host struct {
+		ws []*witness
+		count
+		excess float64
+	}
+	var hosts []host
+	for _, w := range ws {
+		i := slices.IndexFunc(hosts, func(h host) bool { return hostOf(h.ws[0]) == hostOf(w) })
+		if i < 0 {
+			i, hosts = len(hosts), append(hosts, host{})
+		}
+		hosts[i].ws = append(hosts[i].ws, w)
+		hosts[i].add(w.counts().from(from).sum())
+	}
+	rest := sum(ws, (*witness).counts, from)
+	mean, worst := max(rest.rate(), usualLoss), 0
+	for i := range hosts {
+		hosts[i].excess = hosts[i].exceeds(mean)
+	}
+	slices.SortStableFunc(hosts, func(a, b host) int { return cmp.Compare(b.excess, a.excess) })
+	for i, h := range hosts[:(len(hosts)+1)/3] {
+		needed := float64(sure)
+		if h.ws[0].Excuse == sickHost {
+			needed = fairlySure // An excuse that came and went would look like a fault that does.
+		}
+		rest.add(count{-h.Sent, -h.Bad})
+		if usual := max(rest.rate(), usualLoss); h.Bad >= 3 && h.rate() >= times*usual && h.exceeds(usual) >= needed {
+			worst = i + 1
+		}
+	}
+	believed := false
+	for _, h := range hosts[:worst] {
+		spared := keep(h.ws, func(w *witness) bool { return w.counts().from(from).sum().Bad == 0 })
+		switch few := len(h.ws) < tracedEnough; {
+		case 2*len(spared) >= len(h.ws) && 3*sum(spared, (*witness).counts, from).Sent > h.Sent, 3*len(spared) >= 2*len(h.ws):
+			continue
+		case g.AddedMs == 0 && h.rate() < g.Rate/farLess:
+		case g.Placed && g.Share == 1 && !few && h.exceeds(g.over(g.Rate)) >= sure:
+			// What is left of a fault does not lose more than all of it did.
+		case few && believed, len(keep(without(ws, h.ws), suffered)) < fewest:
+			continue
+		default:
+			believed = believed || few
+		}
+		sick = append(sick, h.ws...)
+	}
+	return sick
+}
+
+// mayEcho reports whether a witness suffers about as much as it would if its replies crossed another fault that is placed.
+// A few flows that suffer as much as ever are just what a fault on some flows looks like, so only the hop excuses those.
+func (g *group) mayEcho(c count) bool {
+	if g.Placed && g.Share < 1 && c.versus(max(c.rate(), g.Baseline), g.over(g.Rate)) < sure {
+		return false
+	}
+	return slices.ContainsFunc(g.echoes, func(e echo) bool {
+		least := g.over(1 - (1-e.rate)/(1-e.rate/2)) // A fault in both directions shows as twice its size.
+		return c.rate() < 3*g.over(e.rate) && (e.bursts || c.rate() >= least || c.versus(max(c.rate(), g.Baseline), least) < sure)
+	})
 }

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
@@ -35,18 +36,37 @@ type group struct {
 	// Started is when it was pinned, or when cuts last resumed.
 	Started clock.Time
 	// Settled is when it was last read as hurt, or when it will have been watched again for a while.
-	Settled clock.Time
+	// Felt is the latest harm that any reading has found.
+	Settled, Felt clock.Time
 	// Lost is set from when it is unseen until its harm is shown again, which is then not taken for granted.
 	Lost bool
 	// Eased is set while it is probed hard, and Calm is when its present calm began.
 	Eased bool
 	Calm  clock.Time
-	// Doubted holds the members whose hops are asked, since Asked. Split is when the others recovered.
-	Doubted      []int
-	Asked, Split clock.Time
+	// Strong is when its harm was last at about its full size, and Traced when enough witnesses had been traced in the calm since.
+	// Drained is when it was last read so.
+	Strong, Traced, Drained clock.Time
+	// Changed is when its harm took its present size, and Sifted when a witness was last excused.
+	Changed, Sifted clock.Time
+	// HopShows is set once the hop past the stretch has been seen to suffer as the witnesses do, and Asking while only that hop can tell.
+	HopShows, Asking bool
+	// Waived is set while it is well only by another group's proof.
+	Waived bool
+	// SizeMs is the delay when it was last measured, and PastStep how many routers in a row show that it is still there.
+	SizeMs   float64
+	PastStep int
+	// Stepped is when two last did.
+	Stepped clock.Time
+	// Unmoved is set once a delay has been seen on flows that kept their ways.
+	Unmoved bool
+	// Kills is set once its stretch has been seen to drop all of some flows, beside the lesser loss that it is about.
+	Kills bool
+	// Sampled holds the new flows that have got through its stretch, since its dead ones were lost.
+	Sampled []seam.FlowID
 
-	// These are of this reading: whether it is light loss that comes in clumps, and the echoes of the other incidents.
-	clumps bool
+	// Clumps is set if it was last read as light loss that comes in clumps. Pins need that between readings, so it is saved.
+	Clumps bool
+	// echoes are those of the other incidents, and serve only within one reading.
 	echoes []echo
 }
 
@@ -60,14 +80,17 @@ type Panel struct {
 	Bursts bool
 	// Flows come in the order of their worth.
 	Flows []Candidate
+	// Worse are flows across the same place that lose far more.
+	Worse []Candidate
 }
 
 // A Candidate is such a flow. Its fields are as in verdict.Witness.
 type Candidate struct {
 	*seam.Flow
-	From, To    int
-	Suffered    bool
-	RTT, HopRTT time.Duration
+	From, To int
+	Suffered bool
+	// RTTs are those without a delay: end to end, and then to each hop.
+	RTTs []time.Duration
 }
 
 func (in *Incident) witnesses() iter.Seq[*witness] {
@@ -98,17 +121,23 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 	switch {
 	case !in.Open() || len(p.Flows) == 0, g == nil && len(in.Groups) >= mostGroups:
 		return
-	case g == nil && !p.Placed && in.covers(p):
+	case g == nil && !p.Placed && in.Former == nil && in.covers(p):
+		return
+	case g == nil && !p.Placed && p.Added > 0 && in.Detoured(0, 2*p.Added):
+		return // A far smaller delay after a reroute is likely the longer way itself, which no repair will end.
+	case g == nil && len(in.Groups) > 0 && p.Added > 0 && milliseconds(p.Added) < leastDelayMs:
 		return
 	case g == nil:
-		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now}
+		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now, Strong: now.Add(-lately)}
 		if in.Pause > 0 && p.Added == 0 {
 			g.Baseline = min(g.Baseline, usualLoss) // The flows' past holds earlier spells.
 		}
+		// A short past may have lost nothing by luck.
+		g.Baseline = max(g.Baseline, min(usualLoss, p.Rate*p.Share/3))
 		if in.Groups = append(in.Groups, g); p.Bursts && len(in.Groups) == 1 {
 			in.paused(time.Second)
 		}
-	case now.Sub(g.Filled) < lately || !g.lacks(len(p.Flows), now):
+	case g.Filled != 0 && (now.Sub(g.Filled) < lately || !g.lacks(len(p.Flows), now)):
 		return
 	}
 	g.Rate, g.Share, g.AddedMs = p.Rate, p.Share, milliseconds(p.Added)
@@ -119,17 +148,27 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 		}
 		w := newWitness(c.Flow, c.From, c.To)
 		if w.Suffered = c.Suffered; g.AddedMs > 0 {
-			w.RTTMs, w.HopRTTMs, w.JitterMs = milliseconds(c.RTT), milliseconds(c.HopRTT), milliseconds(c.Jitter)
+			w.RTTMs, w.JitterMs = milliseconds(c.RTTs[0]), milliseconds(c.Jitter)
+			for _, rtt := range c.RTTs[1:] {
+				w.HopRTTsMs = append(w.HopRTTsMs, milliseconds(rtt))
+			}
 		} else {
 			w.Past = max(in.Verdict.Since, now.Add(-holdoutsOver))
+		}
+		// In time flows take a standing queue for their usual round trip, and its end would then look like another way back.
+		if c.Since < g.Onset && now.Sub(g.Onset) < time.Minute {
+			w.Reverse.UsualMs = milliseconds(c.Usual)
 		}
 		fresh = append(fresh, w)
 	}
 	in.fill(g, fresh, now)
 }
 
-// covers reports whether a panel is only a lesser harm to hosts that already have witnesses. That may be what is left of theirs, or an echo.
+// covers reports whether a panel is only a lesser harm, beside another fault or to hosts that already have witnesses. That may be what is left of theirs, or an echo.
 func (in *Incident) covers(p *Panel) bool {
+	if len(in.Groups) > 0 && len(in.Groups[0].echoes) > 0 && 2.5*p.Rate < in.Groups[0].Rate {
+		return true
+	}
 	watched := 0
 	for _, c := range p.Flows {
 		if in.Watches(c.Tuple.Dst) {
@@ -186,6 +225,18 @@ func (in *Incident) Recovered(id uint32) bool {
 	return g != nil && g.Sight == readWell
 }
 
+// Revived reports whether it has witnesses on their stretches, and probes get through on all of them.
+func (in *Incident) Revived() (seen bool) {
+	for w := range in.witnesses() {
+		c := w.Counts.from(w.Counts.newest().Add(-blindAfter)).sum()
+		if w.crosses() && c.Sent > 0 && c.Bad == c.Sent {
+			return false
+		}
+		seen = seen || w.crosses() && c.Sent > 0
+	}
+	return seen
+}
+
 // Mostly reports whether something holds for most of the flows that suffered in some group.
 func (in *Incident) Mostly(holds func(*seam.Flow) bool) bool {
 	return slices.ContainsFunc(in.Groups, func(g *group) bool {
@@ -228,7 +279,7 @@ func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
 	}
 	had := len(members)
 	for _, w := range fresh {
-		if (len(members) < room || w.RTTMs > 0 && len(members) < room+keptAway) && absent(w) {
+		if (len(members) < room || (w.RTTMs > 0 || w.Suffered) && len(members) < room+keptAway) && absent(w) {
 			w.Pinned, members = now, append(members, w)
 		}
 	}
@@ -236,19 +287,21 @@ func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
 		return
 	}
 	room = len(members) + keptAway
+	slices.SortStableFunc(g.Members, func(a, b *witness) int { return cmp.Compare(b.Left, a.Left) })
 	for _, w := range g.Members {
 		if len(members) < room && (w.Suffered || w.Agent == "") && absent(w) {
 			members = append(members, w)
 		}
 	}
-	g.Members, g.Doubted, in.Stale = members, nil, true
+	g.Members, in.Stale = members, true
 }
 
 // restart has a group read afresh, with the counts that shards hold from some time on.
 func (g *group) restart(now, from clock.Time) {
-	g.Sight, g.Seen, g.Started, g.Doubted, g.Asked, g.Split = readHurt, now, now, nil, 0, 0
+	g.Sight, g.Seen, g.Started = readHurt, now, now
+	g.Strong, g.Traced = from, 0
 	for _, w := range g.Members {
-		if w.Counts, w.Hop, w.Pinned = nil, nil, now; g.AddedMs == 0 {
+		if w.Counts, w.Hop, w.Pinned, w.Excuse = nil, nil, now, noExcuse; g.AddedMs == 0 {
 			w.Past = from
 		}
 	}
@@ -256,22 +309,20 @@ func (g *group) restart(now, from clock.Time) {
 
 // note keeps what the pins need of a reading.
 func (g *group) note(r *Reading, now clock.Time) {
-	g.Sight, g.Eased, g.Calm, g.Doubted = r.sight, r.eased || r.sight == readCalm, r.Calm, nil
-	if r.sight != readUnseen && (r.LastHurt != 0 || r.Calm != 0) {
+	g.Sight, g.Eased, g.Calm, g.Changed = r.sight, r.eased || r.sight == readCalm, r.Calm, r.Changed
+	if r.sight != readUnseen && !r.carried && (r.LastHurt != 0 || r.Calm != 0) {
 		g.Seen = now
 	}
 	if g.Lost = r.sight == readUnseen || g.Lost && r.sight != readHurt; r.sight == readHurt {
-		g.Settled = max(g.Settled, now)
+		g.Settled, g.Felt = max(g.Settled, now), max(g.Felt, r.LastHurt)
 	}
-	for i, w := range g.Members {
-		if slices.Contains(r.doubted, w) {
-			g.Doubted = append(g.Doubted, i)
-		}
+	if r.drained {
+		g.Drained = now
 	}
-	if g.Doubted == nil {
-		g.Asked, g.Split = 0, 0
-	} else if g.Asked == 0 {
-		g.Asked, g.Split = now, r.Changed.Add(time.Second)
+	if g.Waived = r.waived; r.sight == readHurt {
+		g.Traced = 0
+	} else if r.traced {
+		g.Traced = cmp.Or(g.Traced, now)
 	}
 }
 
@@ -281,11 +332,11 @@ func (g *group) rebase(now clock.Time) bool {
 	moved := keep(g.Members, func(w *witness) bool {
 		return w.Suffered && w.Position != onStretch && w.Flow.Reached && !w.crosses() && (!g.Placed || w.farHop().IsValid() && slices.Contains(pathOf(w.Flow), w.farHop()))
 	})
-	var sum count
-	for _, w := range moved {
-		sum.add(w.Counts.from(now.Add(-blindAfter)).sum())
-	}
-	if sum.versus(g.over(g.Rate*0.7), g.over(g.Rate/8)) < 2*changeCost {
+	// Replies that come far too early give no counts, so the few that took a longer way would speak for all.
+	early := keep(moved, func(w *witness) bool {
+		return g.AddedMs > 0 && w.Reverse.LastMs > 0 && w.Reverse.LastMs < w.RTTMs-w.earlyMs(g)
+	})
+	if !g.Placed && 2*len(early) > len(moved) || !g.stillSuffer(moved, now) {
 		return false
 	}
 	for _, w := range moved {
@@ -294,8 +345,12 @@ func (g *group) rebase(now clock.Time) bool {
 			to = slices.Index(path, w.farHop()) + 1
 			from = max(0, to-w.To+w.From)
 		}
+		if w.shelveBaseline(); g.AddedMs == 0 {
+			w.Home = new(w.Witness)
+		}
+		w.Left, w.Back, w.Reverse, w.TripMs = 0, w.Flow.Back, reverse{}, milliseconds(w.Flow.Usual)
 		if w.Path, w.PathSince, w.From, w.To, w.Position = path, w.Flow.Since, from, to, onStretch; g.AddedMs > 0 && w.RTTMs > 0 {
-			w.RTTMs, w.HopRTTMs, w.RoomMs, w.Back, w.Estimated = max(w.RTTMs+w.LateMs-g.AddedMs, 0.001), 0, 0, w.Flow.Back, true
+			w.RTTMs, w.HopRTTsMs, w.RoomMs, w.Back, w.Estimated = max(w.RTTMs+w.LateMs-g.AddedMs, 0.001), nil, 0, w.Flow.Back, true
 			g.Rerouted = now
 		}
 	}
@@ -327,11 +382,13 @@ func (g *group) blindAfter() time.Duration {
 
 // record returns the group as a verdict's record holds it.
 func (g *group) record() verdict.Group {
-	r := verdict.Group{ID: g.ID, Placed: g.Placed, Recorded: g.Recorded, Baseline: g.Baseline, Rate: g.Rate, Share: g.Share, AddedMs: g.AddedMs}
+	r := verdict.Group{ID: g.ID, Placed: g.Placed, Recorded: g.Recorded, Baseline: g.Baseline, Rate: g.Rate, Share: g.Share, AddedMs: g.AddedMs, Unmoved: g.Unmoved, Strong: g.Strong}
 	for _, w := range g.Members {
-		r.Witnesses = append(r.Witnesses, w.Witness)
+		r.Witnesses = append(r.Witnesses, w.record())
 	}
 	return r
 }
 
-func (g *group) inClumps(in *Incident) bool { return in.Pause > 0 && g.AddedMs == 0 && g.Rate < 0.2 }
+func (g *group) inClumps(in *Incident) bool {
+	return in.Pause > 0 && g.AddedMs == 0 && g.Rate < clumpedUnder
+}

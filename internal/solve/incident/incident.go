@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
@@ -75,9 +76,13 @@ type Incident struct {
 	// LastHurt is when the witnesses last suffered, and Found when a trial last saw the harm.
 	LastHurt, Found clock.Time
 	NameUntil       clock.Time
-	// Idle is how long it has been unseen while its sites reported, and Deserted is set if they have been silent meanwhile.
-	Idle     time.Duration
-	Deserted bool
+	// Idle is how long it has been unseen while its sites reported, and Retired is since when they all have been that.
+	Idle    time.Duration
+	Retired clock.Time
+	// Unlisted is when it succeeded a verdict that was closed, until its witnesses suffer.
+	Unlisted clock.Time
+	// NotBefore is when that verdict was closed, if the harm was not in sight then. An earlier onset is that verdict's.
+	NotBefore clock.Time
 	// Stale is set while the record lacks a change.
 	Stale bool
 }
@@ -112,7 +117,7 @@ func (in *Incident) on(e event, now clock.Time) bool {
 		if in.Phase == Unseen {
 			in.Sighted = now
 		}
-		in.Phase, in.Entered, in.Idle, in.Deserted = next, now, 0, false
+		in.Phase, in.Entered, in.Idle, in.Retired = next, now, 0, 0
 		in.Verdict.Unconfirmed = in.Verdict.Unconfirmed && next == Closed
 	}
 	return next != 0
@@ -120,6 +125,9 @@ func (in *Incident) on(e event, now clock.Time) bool {
 
 // Date sets when the present spell began. It is unknown if the flows were not seen well just before.
 func (in *Incident) Date(since clock.Time, unknown bool) {
+	if in.NotBefore != 0 && since < in.NotBefore {
+		return
+	}
 	if in.Former != nil {
 		since = max(since, in.Former.To)
 	}
@@ -182,8 +190,11 @@ func (in *Incident) Relapse(since, now clock.Time) {
 	}
 	in.unname(in.unexplained(), in.Former.To)
 	for _, g := range in.Groups {
+		// The harm may be back on other flows, which its trial is about to put forward.
 		g.restart(now, v.Since)
+		g.Filled, g.Settled = 0, now.Add(lately)
 	}
+	in.list(v.Since, false, now)
 }
 
 // Retract undoes a relapse whose harm has been placed elsewhere, and reports whether there was one.
@@ -201,7 +212,9 @@ func (in *Incident) Retract(now clock.Time) bool {
 // Merge closes the incident, because its harm is part of another's.
 func (in *Incident) Merge(into *Incident, now clock.Time) {
 	if in.Close(verdict.Merged, verdict.Closing{At: now}) {
-		in.Verdict.MergedInto = into.Verdict.ID
+		if in.Verdict.MergedInto = into.Verdict.ID; in.Listed() {
+			into.list(in.Verdict.Since, in.Verdict.SinceUnknown, now)
+		}
 	}
 }
 
@@ -218,7 +231,8 @@ func (in *Incident) Close(code verdict.ReasonCode, how verdict.Closing) bool {
 // clear shows a repair. The witnesses were next seen at the given time after they last suffered.
 func (in *Incident) clear(well clock.Time) {
 	v := &in.Verdict
-	if v.LastNamed != nil && v.ReasonCode != verdict.Refuted {
+	// Loss that came after the repair refutes no name.
+	if v.LastNamed != nil && (v.ReasonCode != verdict.Refuted || v.LastNamed.At > in.LastHurt) {
 		v.Place, v.Candidates = v.LastNamed.Place, nil
 	}
 	v.Explain("")
@@ -256,8 +270,12 @@ func (in *Incident) resume(gap time.Duration, now clock.Time) {
 	for w := range in.witnesses() {
 		w.Pinned = now
 	}
+	wait := lately
+	if in.Pause > 0 {
+		wait = proofTakes // Agents that have no orders probe too seldom to catch short spells.
+	}
 	for _, g := range in.Groups {
-		if g.Seen, g.Started, g.Settled = now, now, now.Add(lately); lost {
+		if g.Seen, g.Started, g.Settled = now, now, now.Add(wait); lost {
 			g.Sight, g.Lost = readUnseen, true
 		}
 	}
@@ -266,7 +284,7 @@ func (in *Incident) resume(gap time.Duration, now clock.Time) {
 // advance reads the witnesses, and makes the transition.
 func (in *Incident) advance(w *World, now clock.Time, passed time.Duration) {
 	v := &in.Verdict
-	r := read(in.Groups, v.Since, in.LastHurt, in.Pause, now)
+	r := in.read(w.Off, now)
 	if r.sight == readUnseen && now.Sub(in.Found) <= in.patience() {
 		r.sight = readHurt // A trial sees what the witnesses cannot.
 	}
@@ -276,10 +294,13 @@ func (in *Incident) advance(w *World, now clock.Time, passed time.Duration) {
 	} else if r.Calm != 0 {
 		in.LastHurt = min(in.LastHurt, r.Calm)
 	}
-	if in.paused(r.Pause); in.Phase == HoldDown && r.sight == readHurt && r.LastHurt > in.Entered {
-		in.paused(settling) // Harm that has once passed for a calm comes in clumps.
+	faint := slices.ContainsFunc(in.Groups, func(g *group) bool { return g.Rate*g.Share < clumpedUnder || g.AddedMs > 0 })
+	if in.paused(r.Pause); faint && in.Phase == HoldDown && r.sight == readHurt && r.LastHurt > in.Entered {
+		in.paused(settling) // Faint harm that has once passed for a calm comes in clumps.
 	}
-	in.on(r.sight, now)
+	if in.on(r.sight, now); v.State == verdict.Named && in.proofIsOld(now) {
+		in.unname(verdict.Retesting, now)
+	}
 	switch in.Phase {
 	case Hurt:
 		in.measure(now)
@@ -293,6 +314,16 @@ func (in *Incident) advance(w *World, now clock.Time, passed time.Duration) {
 	case Cleared:
 		in.clear(r.Calm)
 	}
+}
+
+// proofIsOld reports whether nothing has shown the harm at its place for longer than any hold-down. Other faults can start one again and again.
+func (in *Incident) proofIsOld(now clock.Time) bool {
+	if in.Phase == HoldDown && !in.Reading.Recorded && now.Sub(in.LastHurt) > mostHold+2*settling {
+		return true // So can restarts.
+	}
+	return in.Found != 0 && len(in.Groups) > 0 && !slices.ContainsFunc(in.Groups, func(g *group) bool {
+		return g.Recorded || now.Sub(max(in.Found, g.Started, g.Stepped)) <= mostHold+2*settling
+	})
 }
 
 // measure dates the harm by the witnesses, and sizes it by them once trials have stopped doing so.
@@ -322,16 +353,20 @@ func (in *Incident) wait(w *World, now clock.Time, passed time.Duration) {
 		reason = verdict.Unproven
 	}
 	if (reason == verdict.Unprobed || reason == verdict.Unwatched) && in.all(w.silent) {
-		reason, in.Deserted = verdict.Unwatched, true
+		reason = verdict.Unwatched
 	} else {
-		in.Idle, in.Deserted = in.Idle+passed, in.Deserted && reason == verdict.Unprobed
+		in.Idle += passed
 	}
 	in.unname(reason, now)
 	in.Verdict.Unconfirmed = in.Idle >= verdict.UnprobedFor
-	retired := in.Deserted && in.Idle > retiredFor && in.all(func(x *witness) bool { return !w.Probing(x.Tuple.Src) })
-	if retired || in.Verdict.Unconfirmed && now.Sub(in.Entered) >= verdict.UnseenFor {
-		in.Close(verdict.Expired, verdict.Closing{At: now})
+	if in.Retired = cmp.Or(in.Retired, now); !in.all(w.retired) {
+		in.Retired = 0
 	}
+}
+
+// expired reports whether it has been unseen for a day, or for a while since the sites of all its witnesses were retired.
+func (in *Incident) expired(now clock.Time) bool {
+	return in.Retired != 0 && now.Sub(in.Retired) > retiredFor || in.Verdict.Unconfirmed && now.Sub(in.Entered) >= verdict.UnseenFor
 }
 
 // all reports whether there are witnesses, and something holds for each.

@@ -36,14 +36,32 @@ type bench struct {
 	drained func(second float64) bool
 	silent  func(second float64) bool
 	added   time.Duration
+	// unseenMove picks the flows whose traces do not show a drain, and bend changes counts after the fault has. Either may be nil.
+	unseenMove func(flow int) bool
+	bend       func(second float64, flow int, c *seam.Count)
+	// steered, if set, picks the flows that go round the link.
+	steered func(flow int) bool
+	// slowTrace, if set, picks the flows whose traces are still to come.
+	slowTrace func(second float64, flow int) bool
+	// hops is set if the far router answers.
+	hops bool
+}
+
+func (b *bench) lose(sent uint32, rate float64) (lost uint32) {
+	for range sent {
+		if b.random.Float64() < rate {
+			lost++
+		}
+	}
+	return lost
 }
 
 func newBench(seed uint64, rate float64, added time.Duration, bad func(float64, int) float64) *bench {
 	never := func(float64) bool { return false }
 	b := &bench{random: rand.New(rand.NewPCG(seed, 0)), flows: map[seam.Key]*seam.Flow{}, bad: bad, drained: never, silent: never, added: added}
 	b.world = World{
-		Router: func(a netip.Addr) seam.Router { return seam.Router{ID: a, Kin: a} }, Plenty: 1,
-		Cover: func(*Incident, *seam.Flow) float64 { return 0 }, Probing: func(netip.Addr) bool { return true }, Allowed: func(*seam.Flow) float64 { return 0 },
+		Router: func(a netip.Addr) seam.Router { return seam.Router{ID: a, Kin: a} }, Plenty: 1, Limited: func(netip.Addr) bool { return false },
+		Cover: func(*Incident, *seam.Flow) float64 { return 0 }, Allowed: func(*seam.Flow) float64 { return 0 },
 	}
 	panel, symptom := &Panel{Placed: true, Baseline: 0.003, Rate: rate, Share: 1, Added: added}, verdict.Loss
 	if added > 0 {
@@ -52,7 +70,7 @@ func newBench(seed uint64, rate float64, added time.Duration, bad func(float64, 
 	for i := range MostWitnesses {
 		f := &seam.Flow{Agent: fmt.Sprint("agent", i%8), Site: "site", Live: true, Reached: true, Hops: []seam.Hop{{Addr: near, Fresh: true}, {Addr: far, Fresh: true}}}
 		f.Tuple = evidence.Flow{Src: netip.AddrFrom4([4]byte{198, 18, 0, byte(i % 8)}), Dst: netip.AddrFrom4([4]byte{10, 0, byte(i / 2), 1}), SrcPort: uint16(i), Proto: evidence.TCP}
-		b.flows[f.Key()], panel.Flows = f, append(panel.Flows, Candidate{Flow: f, From: 1, To: 2, Suffered: true, RTT: 20 * time.Millisecond})
+		b.flows[f.Key()], panel.Flows = f, append(panel.Flows, Candidate{Flow: f, From: 1, To: 2, Suffered: true, RTTs: []time.Duration{20 * time.Millisecond, 2 * time.Millisecond, 4 * time.Millisecond}})
 	}
 	b.Now = start
 	in := b.Open(symptom, "")
@@ -81,10 +99,15 @@ func (b *bench) until(second float64) verdict.Verdict {
 func (b *bench) serve(pin *seam.Pin, second float64, now clock.Time) seam.Pinned {
 	news, next, bad := seam.Pinned{Key: pin.Key}, far, b.bad(second, int(pin.Tuple.SrcPort))
 	if b.drained(second) {
-		next, bad = detour, 0
+		if bad = 0; b.unseenMove == nil || !b.unseenMove(int(pin.Tuple.SrcPort)) {
+			next = detour
+		}
+	}
+	if b.steered != nil && b.steered(int(pin.Tuple.SrcPort)) {
+		next = detour
 	}
 	f := *b.flows[pin.Key]
-	if pin.Retrace > f.Traced {
+	if pin.Retrace > f.Traced && (b.slowTrace == nil || !b.slowTrace(second, int(pin.Tuple.SrcPort))) {
 		if f.Traced = now; f.Hops[1].Addr != next {
 			f.Since, f.Hops = now, []seam.Hop{f.Hops[0], {Addr: next, Fresh: true}}
 		}
@@ -95,6 +118,13 @@ func (b *bench) serve(pin *seam.Pin, second float64, now clock.Time) seam.Pinned
 		if b.random.Float64() < 0.002 || b.added == 0 && b.random.Float64() < bad {
 			c.Lost++
 		}
+	}
+	if b.bend != nil {
+		b.bend(second, int(pin.Tuple.SrcPort), &c)
+	}
+	if b.hops && pin.TTL != 0 {
+		sent := uint32(float64(pin.HopRate)*slotLength.Seconds() + b.random.Float64())
+		news.Counts = append(news.Counts, seam.Count{TTL: pin.TTL, At: now, Sent: sent, Lost: b.lose(sent, bad)})
 	}
 	if c.Sent > 0 {
 		news.Counts = append(news.Counts, c)
@@ -137,6 +167,7 @@ func TestLessHarmIsNoRepair(t *testing.T) {
 	}{
 		"loss eases":                 {0, func(s float64, _ int) float64 { return max(0.02, during(40, 0.5)(s, 0)) }},
 		"loss narrows to some flows": {0, func(s float64, flow int) float64 { return max(during(40, 0.5)(s, 0), 0.5*float64(1-min(1, flow%11))) }},
+		"loss narrows to one agent":  {0, func(s float64, flow int) float64 { return max(during(40, 0.5)(s, 0), 0.5*float64(1-min(1, flow%8))) }},
 		"a link flaps":               {0, flapping(3, 22)},
 		"a delay eases":              {60 * time.Millisecond, func(s float64, _ int) float64 { return max(0.2, during(40, 1)(s, 0)) }},
 		"a queue comes and goes":     {50 * time.Millisecond, flapping(4, 16)},
@@ -173,7 +204,7 @@ func TestOnlyADayOrAnOperatorEndsAVerdictThatIsUnseen(t *testing.T) {
 	}
 	b := unseen()
 	b.Advance(&seam.Cut{Now: at(701), Closed: []verdict.Verdict{{ID: "v-1", Closed: &verdict.Closing{At: at(701), By: "ops"}}}}, &b.world)
-	if v := b.Incidents[0].Verdict; v.ReasonCode != verdict.ClosedByHand || v.Closed.By != "ops" || b.Pins(&b.world) != nil {
+	if v := b.Incidents[0].Verdict; v.ReasonCode != verdict.ClosedByHand || v.Closed.By != "ops" || len(b.Incidents) != 2 || b.Incidents[1].Listed() {
 		t.Errorf("closed by hand, it is %+v", v)
 	}
 	b = unseen()

@@ -50,16 +50,23 @@ func migrate(v *verdict.Verdict) {
 }
 
 // listedFlows makes witnesses of the crossing flows in some evidence. If those are dead and the loss is partial, it tells the group so.
+// It returns none for a named link if the flows that suffered there are not listed, or cannot be made again.
 func listedFlows(e *verdict.Evidence, links []verdict.Link, g *verdict.Group) (listed []verdict.Witness) {
 	if e == nil {
 		return nil
 	}
 	dead := func(f verdict.FlowEvidence) bool { return f.Crosses && f.Bad >= 4 && 10*f.Bad >= 9*f.Sent }
-	if g.AddedMs == 0 && g.Rate < 0.8 && slices.ContainsFunc(e.Flows, dead) {
+	someDead := g.AddedMs == 0 && g.Rate < deadRate && slices.ContainsFunc(e.Flows, dead)
+	if someDead {
 		g.Rate, g.Share = 1, g.Rate
 	}
 	for _, f := range e.Flows {
-		w := verdict.Witness{Agent: f.Agent, Site: f.Site, Path: f.Path, PathSince: f.PathSince, Suffered: g.Share == 1 && g.Placed || f.Bad > 0}
+		spared := count{float64(f.Sent), float64(f.Bad)}.versus(g.Baseline, g.Baseline+min(g.Rate, deadRate)/2) >= fairlySure
+		w := verdict.Witness{Agent: f.Agent, Site: f.Site, Path: f.Path, PathSince: f.PathSince, Suffered: g.Placed && !spared || !g.Placed && f.Bad > 0}
+		if someDead {
+			// No flow label is listed, and another may pick another member of a bundle.
+			w.Suffered = dead(f) && (f.Dst.Addr().Is4() || !g.Placed)
+		}
 		w.Tuple = verdict.Tuple{Src: f.Src.Addr(), Dst: f.Dst.Addr(), SrcPort: f.Src.Port(), DstPort: f.Dst.Port()}
 		for _, proto := range []evidence.Proto{evidence.TCP, evidence.UDP, evidence.ICMP} {
 			if proto.String() == f.Proto {
@@ -74,6 +81,9 @@ func listedFlows(e *verdict.Evidence, links []verdict.Link, g *verdict.Group) (l
 		if f.Crosses && (w.To > 0 || len(links) == 0 || !g.Placed) {
 			listed = append(listed, w)
 		}
+	}
+	if g.Placed && len(links) > 0 && !slices.ContainsFunc(listed, func(w verdict.Witness) bool { return w.Suffered }) {
+		return nil
 	}
 	return listed
 }

@@ -35,16 +35,20 @@ func (b *Book) Pins(world *World) (pins []seam.Pin) {
 func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time) []seam.Pin {
 	crossing, rate := keep(g.Members, (*witness).crosses), watchRate/float64(len(in.Groups))
 	// Few probes would miss most bursts of a light loss.
-	if g.Eased && g.Sight != readWell && !in.Verdict.Unconfirmed || g.inClumps(in) && g.Sight == readHurt {
+	if (g.Eased || g.Asking && g.Sight == readHurt && now.Sub(g.Changed) < 2*proofTakes) && g.Sight != readWell && !in.Verdict.Unconfirmed || g.inClumps(in) && g.Sight == readHurt {
 		rate = proofRate
 	}
 	if rate *= world.Plenty; g.AddedMs > 0 {
 		rate /= 2 // Each reply tells more.
 	}
+	doubted := len(keep(crossing, (*witness).inDoubt))
 	due, traces := g.retraceFrom(now), tracedAtOnce
-	if g.Sight == readCalm && len(crossing) < len(g.Members) {
+	moved := g.someLeft() || g.Lost
+	if moved {
 		traces *= 4 // Some have moved, so the rest may have.
 	}
+	// The first few may not be those on which the calm rests.
+	inTurn := moved || g.Sight == readCalm && g.Traced == 0 && now.Sub(due) > lately
 	for i, w := range g.Members {
 		if w.Agent == "" {
 			continue
@@ -53,25 +57,65 @@ func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time
 		if w.crosses() {
 			pin.Rate = coarse(min(rate, world.allowed(w.Flow)) / float64(len(crossing)))
 		}
-		if ttl := g.hopOf(w); ttl > 0 && w.traceable() && slices.Contains(g.Doubted, i) {
-			shift, _ := w.find(w.Flow, world.Router)
-			pin.TTL, pin.HopRate = uint8(ttl+shift), coarse(min(hopRate, world.allowed(w.Flow))/float64(len(g.Doubted)))
+		if ttl, each := g.hopOf(w), g.hopShare(w, len(crossing), doubted); ttl > 0 && w.traceable() && each > 0 {
+			shift, _ := w.find(w.Flow, world)
+			pin.TTL, pin.HopRate = uint8(ttl+shift), coarse(min(hopRate, world.allowed(w.Flow))*each)
 		}
-		if due != 0 && traces > 0 && w.traceable() && (w.crosses() || g.Lost) && g.reports(w, now) {
-			pin.Retrace, traces = max(due, w.Flow.Since), traces-1
+		own := due
+		if due != 0 && g.away(w) {
+			// It may come back, or only have met a router that was short of replies. So they take turns.
+			own = now - (now+clock.Time(i)*clock.Time(slotLength))%clock.Time(retraceEvery)
+		}
+		if due != 0 && traces > 0 && w.traceable() && (moved || w.crosses()) && g.reports(w, now) && (!inTurn || w.Flow.Traced < max(own, w.Flow.Since)) {
+			pin.Retrace, traces = max(own, w.Flow.Since), traces-1
 		}
 		pins = append(pins, pin)
 	}
-	return pins
+	return g.timingPins(pins)
+}
+
+// someLeft reports whether a witness has left its ways since the harm was at its full size.
+func (g *group) someLeft() bool {
+	return slices.ContainsFunc(g.Members, func(w *witness) bool { return w.Left != 0 && w.Left >= g.Strong.Add(-lately) })
+}
+
+// hopOf returns the TTL of the hop past a witness's stretch, or 0 if there is none to ask. For harm with no place it is the last router.
+func (g *group) hopOf(w *witness) int {
+	ttl := w.To
+	for !g.Placed && ttl > 0 && !w.at(ttl).IsValid() {
+		ttl--
+	}
+	if !w.at(ttl).IsValid() {
+		return 0
+	}
+	return ttl
+}
+
+func (w *witness) inDoubt() bool { return w.Doubted != 0 && w.Excuse != pastHop }
+
+// hopShare returns the part of hopRate at which one witness's hop is asked. That of a place is asked all along, to learn whether it shows the harm.
+func (g *group) hopShare(w *witness, crossing, doubted int) float64 {
+	const weight = 8
+	switch {
+	case !w.crosses() || !g.Asking && (!g.Placed || g.Sight != readHurt):
+		return 0
+	case g.Asking && w.inDoubt():
+		return weight / float64(crossing+(weight-1)*doubted)
+	case g.Asking:
+		return 1 / float64(crossing+(weight-1)*doubted)
+	}
+	return 0.25 / float64(crossing)
 }
 
 // retraceFrom returns the time since which the group's paths must have been traced, or 0.
 func (g *group) retraceFrom(now clock.Time) clock.Time {
 	switch {
+	case g.Sight == readUnseen && g.Calm != 0:
+		return max(min(g.Calm.Add(settling), now), g.Strong.Add(slotLength), now-now%clock.Time(time.Minute))
 	case g.Sight == readUnseen:
 		return now - now%clock.Time(retraceEvery)
-	case g.Sight == readCalm || g.Eased:
-		return g.Calm
+	case g.Eased && g.Calm != 0 && now.Sub(g.Calm) >= settling:
+		return g.Calm.Add(settling) // A drain may have come just after the last loss.
 	}
 	return 0
 }
@@ -159,11 +203,11 @@ func (in *Incident) Offer(flows []*seam.Flow, world *World, now clock.Time) {
 func (g *group) enlist(f *seam.Flow, world *World) *witness {
 	for _, w := range g.Members {
 		ends := f.Site == w.Site && f.Tuple.Dst == w.Tuple.Dst
-		kind := f.Tuple.Proto == w.Tuple.Proto && f.Tuple.Class == w.Tuple.Class && (f.Tuple.Size == 0) == (w.Tuple.Size == 0)
+		kind := f.Tuple.Proto == w.Tuple.Proto && f.Tuple.Class == w.Tuple.Class && (f.Tuple.Size == 0) == (w.Tuple.Size == 0) && f.Tuple.Size >= w.Tuple.Size
 		if w.Agent != "" && (!w.Suffered || !kind) || !ends && (!g.Placed || w.To == 0) {
 			continue
 		}
-		if shift, ok := w.find(f, world.Router); ok {
+		if shift, ok := w.find(f, world); ok {
 			return newWitness(f, w.From+shift, w.To+shift)
 		}
 		// The router before a delay may show another address. A flow that may not cross it must then fall by all of its size.

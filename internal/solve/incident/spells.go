@@ -124,8 +124,14 @@ type course struct {
 	// spells are the times of harm, each from its first slot with a bad probe to its last.
 	spells [][2]int
 	// changed is the slot from which the rate has been what it is now, and calm is set if that is the baseline.
-	changed int
-	calm    bool
+	changed         int
+	calm, beganCalm bool
+}
+
+// slight reports whether some slots hold only a few stray losses, at far less than a fault's rate. They start no new hold-down.
+func slight(s series, baseline, rise float64) bool {
+	c := s.sum()
+	return (c.rate() < baseline+rise/2 || c.Bad < 5) && c.exceeds(baseline) < 3*changeCost
 }
 
 // segment finds the change points of a series whose rate is the baseline, or is raised by at least the given floor.
@@ -157,19 +163,25 @@ func segment(s series, baseline, floor, rise float64) (c course) {
 	}
 	level, inSpell := best(), false
 	c.calm = level == 0
-	for t, last := len(s)-1, level; t >= 0; t-- {
-		switch {
-		case level == 0:
-			inSpell = false
-		case s[t].Count.Bad == 0:
-		case inSpell:
-			c.spells[len(c.spells)-1][0] = t
-		default:
-			c.spells, inSpell = append(c.spells, [2]int{t, t}), true
+	for end := len(s); end > 0; {
+		start := end - 1
+		for start > 0 && int(before[start][level]) == level {
+			start--
 		}
-		if level = int(before[t][level]); level != last && c.changed == 0 {
-			c.changed = t
+		calm := level == 0 || end < len(s) && !inSpell && slight(s[start:end], baseline, rise)
+		if end == len(s) || c.changed == end && calm && c.calm {
+			c.changed = start
 		}
+		for t := end - 1; t >= start && !calm; t-- {
+			switch {
+			case s[t].Count.Bad == 0:
+			case inSpell:
+				c.spells[len(c.spells)-1][0] = t
+			default:
+				c.spells, inSpell = append(c.spells, [2]int{t, t}), true
+			}
+		}
+		c.beganCalm, inSpell, level, end = calm, inSpell && !calm, int(before[start][level]), start
 	}
 	// A series is taken to start in a spell, which one or two bad probes do not bear out.
 	if n := len(c.spells) - 1; c.calm && n >= 0 && s[:c.spells[n][1]+1].sum().Bad < 3 {

@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,9 +15,8 @@ import (
 
 const (
 	// A witness keeps its newest keptSlots, which outlast the longest hold-down however hard it is probed.
-	keptSlots = 128
-	// leastDelayMs is the least delay that is harm.
-	leastDelayMs = 4
+	// At the usual rate they span about keptFor.
+	keptSlots, keptFor = 128, 3 * time.Minute
 )
 
 // A position is where a witness's present path lies.
@@ -34,26 +35,64 @@ type witness struct {
 	// Flow is nil until a shard has told of it.
 	Flow     *seam.Flow
 	Position position
+	// FarSite is that of the agent which it is sent to, if it is.
+	FarSite string
+	// Exact is set if its last trace showed each link of its stretch. Left is when it was found away, while it is.
+	// Elsewhere is set once a trace has shown it on another link since the harm was last at its full size.
+	Exact, Elsewhere bool
+	Left             clock.Time
+	Reverse          reverse
+	// TripMs is its usual round trip on Path, or 0.
+	TripMs float64
 	// Counts are end to end, on its present path, and Hop those of the hop past its stretch.
 	Counts, Hop series
+	// Worst is its probes from while the harm was at its full size.
+	Worst count
 	// Past asks for the counts from before it was Pinned.
 	Past, Pinned clock.Time
 	// LateMs is how late its last reply was, and RoomMs the delay that its estimated round trip allows for.
 	LateMs, RoomMs float64
+	// Home is the witness as it was on its ways before, for when it is back on them.
+	Home *verdict.Witness
+	Runs runs
+	// Times are by TTL, as HopRTTsMs.
+	Times []hopTime
 	// Unsure is set while batches of its agent are missing.
 	Unsure bool
 	// Cover is the size of the worst other fault that it crosses.
 	Cover float64
-	// Remnant is set once the hop past its stretch has shown that it still suffers there, while others have recovered.
-	Remnant bool
+	// Doubted is since when its hop has been asked about its harm, or has excused it.
+	Doubted clock.Time
+	Excuse  excuse
+	// Rerouted is set once a trace has shown that it left its first ways.
+	Rerouted bool
+	// Blurred is set if an address in its stretch may stand for several links.
+	Blurred bool
+	// Worse is set if it was taken on for losing far more than its group.
+	Worse bool
 	// Unmatched is set if it is only known to enter the stretch's last router by the same address.
 	Unmatched bool
 }
 
 func newWitness(f *seam.Flow, from, to int) *witness {
-	w := &witness{Flow: f}
+	w := &witness{Flow: f, TripMs: milliseconds(f.Usual)}
 	w.Witness = verdict.Witness{Agent: f.Agent, Site: f.Site, Tuple: verdict.Tuple(f.Tuple), Echo: f.Echo, Path: pathOf(f), PathSince: f.Since, From: from, To: to, Back: f.Back}
+	// No flow goes round a routing loop once it is repaired, so only the way into it counts.
+	if entry := loopEntry(w.Path); !f.Reached && entry > 0 && entry < to {
+		w.From, w.To = max(0, from-to+entry), entry
+	}
 	return w
+}
+
+// loopEntry returns the first TTL whose address comes back after another's, or 0.
+func loopEntry(path verdict.Hops) int {
+	for i, addr := range path {
+		other := slices.IndexFunc(path[i:], func(o netip.Addr) bool { return o != addr })
+		if addr.IsValid() && other > 0 && slices.Contains(path[i+other:], addr) {
+			return i + 1
+		}
+	}
+	return 0
 }
 
 func pathOf(f *seam.Flow) (path verdict.Hops) {
@@ -84,6 +123,12 @@ func (w *witness) crosses() bool {
 	return w.Agent != "" && (w.Position == onStretch || w.Position == stopsShort && len(w.counts()) > 1)
 }
 
+// dead reports whether it has lately lost every probe.
+func (w *witness) dead() bool {
+	c := w.Counts.from(w.Counts.newest().Add(-blindAfter)).sum()
+	return c.Sent >= 4 && c.Bad == c.Sent
+}
+
 // counts returns those that speak of its stretch. Only a flow that gets nothing through may be where its trace stops.
 func (w *witness) counts() series {
 	from := 0
@@ -96,26 +141,27 @@ func (w *witness) counts() series {
 }
 
 // find returns how many hops later than on the witness's own path a flow crosses its stretch, if it does.
-func (w *witness) find(f *seam.Flow, router func(netip.Addr) seam.Router) (shift int, ok bool) {
+func (w *witness) find(f *seam.Flow, world *World) (shift int, ok bool) {
 	if w.To == 0 {
 		return 0, true
 	}
 	alike := func(a netip.Addr, b seam.Hop) bool {
-		return !a.IsValid() || !b.Addr.IsValid() || a == seam.Plain(b.Addr)
+		return !a.IsValid() || !b.Addr.IsValid() && w.Suffered || a == seam.Plain(b.Addr)
 	}
 	// A hop that has not answered is taken to be the same, unless the flow is known to have moved.
+	// But a hop may have been a guess, which only the harm bears out.
 	if moved := f.Moved && f.Since > w.PathSince; f.Tuple == evidence.Flow(w.Tuple) && !moved && slices.EqualFunc(w.Path, f.Hops, alike) {
 		return 0, true
 	}
 	for shift := -w.From; w.From+shift <= len(f.Hops); shift++ {
-		if w.fits(f, shift, router) {
+		if w.fits(f, shift, world) {
 			return shift, true
 		}
 	}
 	return 0, false
 }
 
-func (w *witness) fits(f *seam.Flow, shift int, router func(netip.Addr) seam.Router) bool {
+func (w *witness) fits(f *seam.Flow, shift int, world *World) bool {
 	if w.From == 0 && (shift != 0 || f.Site != w.Site) || w.To > len(w.Path) && len(f.Hops) != len(w.Path)+shift {
 		return false
 	}
@@ -129,9 +175,15 @@ func (w *witness) fits(f *seam.Flow, shift int, router func(netip.Addr) seam.Rou
 		case !was.IsValid():
 		case was == is:
 			shown = true
-		case ttl == w.From && next.IsValid() && router(next).Answers == seam.ByLinkIn:
+		case ttl == w.From && next.IsValid() && world.Router(next).Answers == seam.ByLinkIn:
 			// The next address stands for the link, whichever one its near router shows.
-		case is.IsValid() && router(was).Kin == router(is).Kin && (ttl == w.From || router(was).Answers == seam.ByLinkOut):
+		case !is.IsValid() && w.From == 0 && ttl+1 < w.To && next.IsValid() && world.Router(next).Answers == seam.ByLinkIn:
+			// On a whole path some router is often short of replies. The next address shows that it is the same one.
+		case !is.IsValid() && (w.From == 0 || world.Limited(was)) && w.sameTrip(f):
+			shown = true
+		case !is.IsValid() && ttl == w.From && w.sameTrip(f):
+			// A limit may not be known yet. The rest of the stretch must show.
+		case is.IsValid() && world.Router(was).Kin == world.Router(is).Kin && (ttl == w.From || world.Router(was).Answers == seam.ByLinkOut):
 			shown = true
 		default:
 			return false
@@ -140,20 +192,27 @@ func (w *witness) fits(f *seam.Flow, shift int, router func(netip.Addr) seam.Rou
 	return shown || w.From == 0
 }
 
+// sameTrip reports whether a flow is the witness's own, with the round trip that it had and no hop that differs.
+func (w *witness) sameTrip(f *seam.Flow) bool {
+	const slackMs = 0.3
+	trip := cmp.Or(milliseconds(f.Usual), w.Reverse.LastMs)
+	return w.Suffered && f.Tuple == evidence.Flow(w.Tuple) && trip > 0 && math.Abs(trip-w.TripMs) <= slackMs+milliseconds(f.Jitter) &&
+		slices.EqualFunc(w.Path, pathOf(f), mayBeOne)
+}
+
+func mayBeOne(a, b netip.Addr) bool { return a == b || !a.IsValid() || !b.IsValid() }
+
 // locate says where the witness's own flow is now.
-func (w *witness) locate(f *seam.Flow, router func(netip.Addr) seam.Router) position {
-	if _, ok := w.find(f, router); ok {
+func (w *witness) locate(f *seam.Flow, world *World) position {
+	if _, ok := w.find(f, world); ok {
 		return onStretch
 	}
-	last := len(f.Hops)
-	for last > 0 && (!f.Hops[last-1].Fresh || !f.Hops[last-1].Addr.IsValid()) {
-		last--
-	}
+	last := lastAnswer(f)
 	if last == len(f.Hops) && f.Reached {
 		return offStretch
 	}
 	for ttl := w.From; ttl < w.To && last > 0; ttl++ {
-		if w.at(ttl).IsValid() && router(w.at(ttl)).Kin == router(seam.Plain(f.Hops[last-1].Addr)).Kin {
+		if w.at(ttl).IsValid() && world.Router(w.at(ttl)).Kin == world.Router(seam.Plain(f.Hops[last-1].Addr)).Kin {
 			return stopsShort
 		}
 	}
@@ -163,97 +222,70 @@ func (w *witness) locate(f *seam.Flow, router func(netip.Addr) seam.Router) posi
 	return offStretch
 }
 
+// lastAnswer returns the TTL of the last hop that answered a flow's latest trace.
+func lastAnswer(f *seam.Flow) int {
+	last := len(f.Hops)
+	for last > 0 && (!f.Hops[last-1].Fresh || !f.Hops[last-1].Addr.IsValid()) {
+		last--
+	}
+	return last
+}
+
 // update takes the flow's new state, and reports whether the witness has lost its baseline.
 func (w *witness) update(f *seam.Flow, g *group, world *World) (lost bool) {
 	was, before := w.Position, w.Flow
-	w.Flow, w.Position = f, w.locate(f, world.Router)
+	w.Rerouted = w.Rerouted || before != nil && rerouted(before, f)
+	w.keepJitter(f)
+	if w.Home != nil && g.AddedMs == 0 && w.locate(f, world) != onStretch && (&witness{Witness: *w.Home}).locate(f, world) == onStretch {
+		w.Witness, w.Home, w.Reverse = *w.Home, new(w.Witness), reverse{}
+	}
+	w.Flow, w.Position, w.Exact = f, w.locate(f, world), w.exact(f, world)
+	w.Blurred = w.Position == onStretch && w.blurred(world)
 	if (was == onStretch) != (w.Position == onStretch) {
 		w.Counts, w.Hop = w.Counts.from(f.Since), nil
+	}
+	// Only the map has changed, and its guesses about routers can be wrong. So a detour's calm must not count for the stretch.
+	if was == offStretch && w.Position == onStretch && w.Elsewhere && before != nil && slices.Equal(pathOf(before), pathOf(f)) {
+		w.Counts = nil
 	}
 	if g.AddedMs == 0 || w.Position != onStretch || w.RTTMs == 0 {
 		return false
 	}
 	// Another way out or back has another round trip.
 	moved := before != nil && before.Since != f.Since || before == nil && f.Moved
-	moved = moved && !slices.EqualFunc(w.Path, pathOf(f), func(a, b netip.Addr) bool { return a == b || !a.IsValid() || !b.IsValid() })
+	moved = moved && !slices.EqualFunc(w.Path, pathOf(f), mayBeOne)
 	lost = moved || f.Back != w.Back && min(f.Back, w.Back) > 0 || w.Estimated && w.LateMs > w.RoomMs/2 && w.room(g, world) < w.RoomMs/2
 	if lost {
-		shift, _ := w.find(f, world.Router)
+		w.shelveBaseline()
+		shift, _ := w.find(f, world)
 		w.Path, w.PathSince, w.From, w.To, w.Back = pathOf(f), f.Since, w.From+shift, w.To+shift, f.Back
+		if w.Estimated = true; moved {
+			w.HopRTTsMs = nil
+		}
 		w.loseBaseline(g, max(f.Since, f.Traced))
 	}
 	return lost
 }
 
-func (w *witness) loseBaseline(g *group, at clock.Time) {
-	w.RTTMs, w.HopRTTMs, w.Estimated, w.Counts, w.Hop, g.Rerouted = 0, 0, true, nil, nil, max(g.Rerouted, at)
-}
-
-// room returns the most of a delay that the flow's round trip may hold now: what the longest step about its stretch adds.
-// A path that is older than the delay was timed without it, and so rules out nothing.
-func (w *witness) room(g *group, world *World) float64 {
-	f := w.Flow
-	shift, _ := w.find(f, world.Router)
-	if f.Since < g.Onset || w.Position != onStretch || w.Unmatched || !g.Placed || w.To == 0 || w.To+shift > len(f.Hops) {
-		return g.AddedMs
-	}
-	// A router may be slow to answer, but no hop is further away than a later one.
-	near, far := time.Duration(0), f.Hops[w.To+shift-1].RTT
-	for _, hop := range f.Hops[:w.From+shift] {
-		if hop.RTT > 0 {
-			near = hop.RTT
-		}
-	}
-	if far == 0 || near > far {
-		return g.AddedMs
-	}
-	return min(g.AddedMs, milliseconds(far-near))
-}
-
-// estimate gives a witness that has no baseline the one that it would have without the delay.
-func (w *witness) estimate(rttMs float64, g *group, world *World) {
-	if f := w.Flow; !w.Estimated && f.Since < g.Onset && f.Usual > 0 {
-		w.RTTMs, w.JitterMs, w.Back = milliseconds(f.Usual), milliseconds(f.Jitter), f.Back
-		return
-	}
-	w.RoomMs = w.room(g, world)
-	w.RTTMs, w.JitterMs, w.Back, w.Estimated = max(rttMs-w.RoomMs, 0.001), milliseconds(w.Flow.Jitter), w.Flow.Back, true
-}
-
 // add takes some probes, and reports whether they gave the witness a baseline.
 func (w *witness) add(c *seam.Count, g *group, world *World) (estimated bool) {
-	n, to, base := count{float64(c.Sent), float64(c.Lost)}, &w.Counts, &w.RTTMs
+	n, to := count{float64(c.Sent), float64(c.Lost)}, &w.Counts
 	if c.TTL != 0 {
-		to, base = &w.Hop, &w.HopRTTMs
+		to = &w.Hop
+	}
+	if c.TTL == 0 && c.RTT > 0 {
+		w.Reverse.add(c.RTT, w.Flow.Jitter)
 	}
 	if g.AddedMs > 0 {
-		rtt := milliseconds(c.RTT)
-		// A reply that is far too early has come another way, which may hide the delay.
-		// An estimate does not allow for a round trip that crosses the delay twice.
-		slack := max(g.AddedMs/2, leastDelayMs) + 2*w.JitterMs
-		if w.Estimated {
-			slack += g.AddedMs
-		}
-		early := rtt < *base-slack
-		if estimated = c.TTL == 0 && rtt > 0 && (*base == 0 || early && w.Position == onStretch); estimated {
-			w.Estimated = w.Estimated || early
-			w.estimate(rtt, g, world)
-		}
-		if rtt == 0 || *base == 0 || early && !estimated {
-			return false
-		}
-		if n = (count{Sent: 1}); rtt-*base > min(max(leastDelayMs, g.AddedMs/10)+2*w.JitterMs, max(leastDelayMs, g.AddedMs/2)) {
-			n.Bad = 1
-		}
-		if c.TTL == 0 {
-			w.LateMs = rtt - *base
-		}
+		n, estimated = w.lateness(c, g, world)
 	}
 	if n.Sent == 0 || c.Past && len(w.Counts.from(c.At)) > len(w.Counts.from(c.At.Add(time.Second))) {
 		return estimated
 	}
 	if to.add(c.At, n); !c.Past {
 		w.Unsure = c.Unsure
+	} else if c.At <= g.Strong.Add(lately) {
+		w.Worst.add(n)
 	}
 	return estimated
 }

@@ -67,7 +67,7 @@ func second(at clock.Time) float64 { return at.Sub(lab.VirtualStart).Seconds() }
 func targetsBut(sc *scenario.Scenario, router string) (kept []plan.Target) {
 	for i, target := range sc.Targets() {
 		if sc.Prefixes[i].Router != router {
-			kept = append(kept, plan.Target(target))
+			kept = append(kept, target)
 		}
 	}
 	return kept
@@ -246,6 +246,7 @@ func (c closer) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 		}
 		if second(cut.Now) > 70 {
 			cut.Silent, cut.Reports[i].Rates, c.ended[i] = nil, c.ended[i], nil
+			cut.Retired = func(string) bool { return true }
 		}
 	}
 	return c.Solver.Step(cut)

@@ -1,13 +1,11 @@
 package scripts
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/model/verdict"
 	solving "hopscope/internal/solve"
@@ -50,13 +48,4 @@ func TestALongLinkIsNotTakenForAnInheritedDelay(t *testing.T) {
 	if remeasured(t, verdict.Verdict{Symptom: verdict.Delay, AddedDelayMs: 50}, lengths...) {
 		t.Error("a link of 30 ms each way is measured as 50 ms slow")
 	}
-}
-
-func TestKnownAnInheritedDelayIsNotMeasuredWhileItLasts(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	if !remeasured(t, verdict.Verdict{Symptom: verdict.Delay, AddedDelayMs: 50}, between(0, 100, delay("a2-out", "a2", 50))) {
-		wrong = errors.New("it is not measured anew, so it goes after an hour")
-	}
-	knownbug.Shows(t, wrong)
 }

@@ -18,7 +18,7 @@ type retirer struct {
 
 func (r retirer) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	if int(second(cut.Now)) >= r.from {
-		cut.Silent = nil
+		cut.Silent, cut.Retired = nil, func(string) bool { return true }
 	}
 	return r.Solver.Step(cut)
 }

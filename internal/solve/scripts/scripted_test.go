@@ -4,6 +4,7 @@ package scripts
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -152,7 +153,8 @@ func checkOneWay(t *testing.T, name, got string) {
 			if got != want {
 				wrong = fmt.Errorf("named %q, want %q", got, want)
 			}
-			knownbug.Shows(t, wrong)
+			_, links, _ := strings.Cut(regexp.QuoteMeta(want), " ")
+			knownbug.Shows(t, `named "segment [^"]*`+strings.ReplaceAll(links, " ", `[^"]*`), wrong)
 		})
 	}
 }

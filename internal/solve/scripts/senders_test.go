@@ -90,14 +90,13 @@ func TestSendersThatTakeNoPlansGetTheirLinkNamed(t *testing.T) {
 	for s, verdicts := range fixedSenders(t, cores(t, between(20, end, loss("c1-d2", "c1", 0.03))), end, 0) {
 		for _, v := range verdicts {
 			if v.State == verdict.Named && v.Scope == verdict.ScopeReturnPath {
-				knownbug.MayShow(t, fmt.Errorf("at %d s a fault on the way out is named as a way back", s))
-				return
+				t.Fatalf("at %d s a fault on the way out is named as a way back", s)
 			} else if v.State == verdict.Named && len(v.Links) > 0 {
 				wrong = nil
 			}
 		}
 	}
-	knownbug.MayShow(t, wrong)
+	knownbug.MayShow(t, `35 s of loss got no name`, wrong)
 }
 
 // The new flows never see their round trips without the delay.

@@ -22,5 +22,5 @@ func TestKnownOneBranchOfAWayBackStaysUndetermined(t *testing.T) {
 	if got[0].Scope != verdict.ScopeReturnPath {
 		wrong = fmt.Errorf("it is %s: %s", got[0].State, got[0].Reason)
 	}
-	knownbug.Shows(t, wrong)
+	knownbug.MayShow(t, `it is undetermined`, wrong)
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,6 +43,35 @@ func (r *runner) settle() {
 		r.endDispute()
 		r.endDispute = nil
 	}
+}
+
+// undecided refuses a checkpoint while a copy here dissents, unless the disk needs one.
+// It would hold the twin's snapshot, and a replay from that can only agree with the twin.
+func (h *Host) undecided() error {
+	for _, id := range tier.All() {
+		if r := h.runner(id); r != nil && r.dissents.Load() && !h.ledger.Status().WantCheckpoint {
+			return fmt.Errorf("the copies of %v differ, and a replay has yet to decide", id)
+		}
+	}
+	return nil
+}
+
+// awaitCopies lets only one checkpoint get ahead of a copy here, which may yet dissent. One that stays behind soon loads again.
+func (h *Host) awaitCopies(ctx context.Context) error {
+	for _, id := range tier.All() {
+		r := h.runner(id)
+		if r == nil || !r.current.Load() {
+			continue
+		}
+		for r.unreached.Load() > 0 && r.current.Load() && r.ctx.Err() == nil && !h.ledger.Status().WantCheckpoint {
+			if !wait.Sleep(ctx, 5*time.Millisecond) {
+				return ctx.Err()
+			}
+		}
+		r.unreached.Add(1)
+		r.push(task{visit: func(*tier.Copy) { r.unreached.Add(-1) }})
+	}
+	return nil
 }
 
 // noteDisputes needs mu.

@@ -1,7 +1,9 @@
 package host
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"hopscope/internal/tier"
@@ -15,6 +17,8 @@ const (
 	handoverAfter = restartAfter / 2
 	// overruleEvery keeps two nodes that compute differently from overruling each other without end.
 	overruleEvery = 5 * time.Minute
+	// A shard that is wrecked again within rewindEvery may have the cause in its checkpoint.
+	rewindEvery = 5 * time.Minute
 )
 
 func (r *runner) disown(cause error) {
@@ -39,10 +43,21 @@ func (r *runner) replace(c *tier.Copy) {
 	r.publish()
 }
 
+// thirdCopy passes over the newest checkpoint if it can: a copy is spoilt some time before it shows, and may have been saved in between.
+// The one before may be far older, or no longer lead to this generation.
+func (r *runner) thirdCopy() (*tier.Copy, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, longestDispute/2)
+	defer cancel()
+	if c, err := r.host.replayed(ctx, r.id, beforeNewest, r.copy.Index); err == nil && (c.Unsound == nil || c.Seconds(r.copy)) {
+		return c, nil
+	}
+	return r.host.replayed(r.ctx, r.id, newest, r.copy.Index)
+}
+
 // judge has a third copy, from this node's disk, decide between one that dissents and the log.
 func (r *runner) judge() {
 	r.judged = r.copy.Unsound
-	third, err := r.host.replayed(r.ctx, r.id, r.copy.Index)
+	third, err := r.thirdCopy()
 	switch {
 	case r.ctx.Err() != nil:
 	case err == nil && third.Seconds(r.copy) && time.Since(r.upheldAt) > overruleEvery:
@@ -98,12 +113,36 @@ func (r *runner) revive() bool {
 		return false
 	}
 	r.revived = r.copy.Unsound
-	again, err := r.host.replayed(r.ctx, r.id, r.copy.Index)
+	again, err := r.host.replayed(r.ctx, r.id, newest, r.copy.Index)
 	if err != nil || again.Unsound != nil && !again.Listening {
-		return r.ctx.Err() != nil
+		return r.ctx.Err() != nil || r.rewind()
 	}
 	r.alarm()
 	r.replace(again)
+	return true
+}
+
+// rewind goes on from this node's last checkpoint, without the entries that wreck the shard.
+func (r *runner) rewind() bool {
+	h, saved := r.host, r.host.ledger.Checkpoints()
+	if len(saved) == 0 || time.Since(r.rewoundAt) < rewindEvery {
+		return false
+	}
+	r.rewoundAt = time.Now()
+	from, err := h.ReadCheckpoint(slices.Max(saved), 1<<r.id)
+	if err != nil {
+		return false
+	}
+	h.mu.Lock()
+	line := h.book.Shards[r.id]
+	h.mu.Unlock()
+	// What a shard held before it started afresh has been counted as unplaced already.
+	if from.Book.Shards[r.id].Forfeit != line.Forfeit || !r.copy.Rewind(tier.NewReplay(r.ctx, from, 1<<r.id, h.Shop).Copies[0], line.Held()) {
+		return false
+	}
+	h.Log.Error("the log makes a shard crash, so it goes on from the last checkpoint", "shard", r.id)
+	r.alarm()
+	r.publish()
 	return true
 }
 

@@ -7,6 +7,7 @@ package host
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -38,6 +39,7 @@ type Config struct {
 	// Latest returns the committed answer, and Settings the lists in force.
 	Latest   func() state.Solved
 	Settings func() tier.Settings
+	Past     Past
 	// Current reports that the node has caught up with the log since it started.
 	Current func() bool
 	// Behind reports that the log is reaching the node late, and that a checkpoint can wait for it.
@@ -46,8 +48,8 @@ type Config struct {
 	Solved func(time.Duration)
 	Failed func()
 	Log    *slog.Logger
-	// Tamper, if set, is how tests stall or spoil a copy. It returns the item to give it.
-	Tamper func(*tier.Copy, *tier.Item) *tier.Item
+	// Tamper, if set, is how tests stall or spoil a copy. It returns the item to give it. TamperReplay does so for one that is being rebuilt.
+	Tamper, TamperReplay func(*tier.Copy, *tier.Item) *tier.Item
 }
 
 // Host is one node's part of the tier. It is safe for concurrent use.
@@ -69,7 +71,7 @@ type Host struct {
 	version  uint64
 	runners  [tier.Count]*runner
 	backlog  backlog
-	rebuild  *rebuild
+	rebuilds [beforeNewest + 1]*rebuild
 	silences [tier.Count]silence
 	gate     tier.Gate
 	gateTerm uint64
@@ -145,6 +147,12 @@ func (h *Host) Apply(index uint64, s *state.State, out *state.Outcome) {
 	if it.Disputed|it.Settled != 0 {
 		h.noteDisputes(&it)
 	}
+	if list := out.Work.Coming; list != nil {
+		go h.Shop.ReadAhead(maps.Clone(s.Settings), *list)
+	}
+	if it.Addition != nil {
+		h.Past.Add(it.Addition)
+	}
 	if it.For != 0 {
 		h.backlog.note(&it)
 		h.deliver(it)
@@ -178,6 +186,7 @@ func (h *Host) Restore(index uint64, saved *tier.Saved) {
 	defer h.mu.Unlock()
 	h.book, h.backlog = saved.Book, backlog{}
 	h.noteApplied(index, saved.State)
+	h.Past.Add(&tier.Addition{Stamp: h.book.Stamp, Follows: h.book.Stamp})
 	for _, r := range h.runners {
 		if r != nil && (!r.stashed || r.from < index) {
 			h.drop(r.id)

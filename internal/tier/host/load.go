@@ -60,7 +60,7 @@ func (r *runner) replay() (*tier.Copy, error) {
 			}
 		}()
 	}
-	return r.host.replayed(ctx, r.id, r.from)
+	return r.host.replayed(ctx, r.id, newest, r.from)
 }
 
 // hasTwin reports whether another node seems to be running the shard.
@@ -84,6 +84,11 @@ func (r *runner) copyTwin(index uint64) *tier.Copy {
 	return c
 }
 
+// origin is the checkpoint that a rebuild starts from, counted back from the newest.
+type origin int
+
+const newest, beforeNewest origin = 0, 1
+
 // rebuild is one reading of this node's checkpoint and log. The rest may be read once done is closed.
 type rebuild struct {
 	wanted tier.Set
@@ -99,25 +104,25 @@ type rebuild struct {
 }
 
 // replayed makes a copy, as of index or later, from nothing but this node's disk.
-func (h *Host) replayed(ctx context.Context, id tier.ID, index uint64) (*tier.Copy, error) {
+func (h *Host) replayed(ctx context.Context, id tier.ID, o origin, index uint64) (*tier.Copy, error) {
 	h.mu.Lock()
 	if h.ctx == nil || h.ctx.Err() != nil {
 		h.mu.Unlock()
 		return nil, errNoCopy
 	}
-	if h.rebuild == nil {
-		h.rebuild = &rebuild{done: make(chan struct{})}
-		h.rebuild.ctx, h.rebuild.cancel = context.WithCancel(h.ctx)
-		h.jobs.Go(h.runRebuild)
+	if h.rebuilds[o] == nil {
+		h.rebuilds[o] = &rebuild{done: make(chan struct{})}
+		h.rebuilds[o].ctx, h.rebuilds[o].cancel = context.WithCancel(h.ctx)
+		h.jobs.Go(func() { h.runRebuild(o) })
 	}
-	job := h.rebuild
+	job := h.rebuilds[o]
 	job.wanted, job.upTo = job.wanted|1<<id, max(job.upTo, index)
 	job.waiting++
 	h.mu.Unlock()
 	defer func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if job.waiting--; job.waiting == 0 && job != h.rebuild {
+		if job.waiting--; job.waiting == 0 && job != h.rebuilds[o] {
 			job.cancel()
 		}
 	}()
@@ -132,11 +137,11 @@ func (h *Host) replayed(ctx context.Context, id tier.ID, index uint64) (*tier.Co
 	return job.copies[slices.IndexFunc(job.copies, func(c *tier.Copy) bool { return c.ID == id })], nil
 }
 
-func (h *Host) runRebuild() {
+func (h *Host) runRebuild(o origin) {
 	wait.Sleep(h.ctx, gatherFor)
 	h.mu.Lock()
-	job := h.rebuild
-	if h.rebuild = nil; job.waiting == 0 {
+	job := h.rebuilds[o]
+	if h.rebuilds[o] = nil; job.waiting == 0 {
 		job.cancel()
 	}
 	h.mu.Unlock()
@@ -144,7 +149,8 @@ func (h *Host) runRebuild() {
 	defer h.ledger.Hold()()
 	began := time.Now()
 	// An older checkpoint will do if the newest has rotted, and so will the log's start.
-	for _, from := range slices.Backward(append([]uint64{0}, h.ledger.Checkpoints()...)) {
+	starts := append([]uint64{0}, h.ledger.Checkpoints()...)
+	for _, from := range slices.Backward(starts[:max(1, len(starts)-int(o))]) {
 		replay, err := h.replayFrom(from, job)
 		if job.err = errors.Join(job.err, err); err == nil {
 			job.copies, job.err = replay.Copies, nil
@@ -164,6 +170,7 @@ func (h *Host) replayFrom(from uint64, job *rebuild) (*tier.Replay, error) {
 		return nil, err
 	}
 	replay := tier.NewReplay(job.ctx, saved, job.wanted, h.Shop)
+	replay.Tamper = h.TamperReplay
 	err = h.ReadLog(job.ctx, from+1, job.upTo, func(index uint64, entry []byte) error {
 		replay.Apply(index, entry)
 		return nil

@@ -52,6 +52,7 @@ func (h *Host) Handler() http.Handler {
 	handle("{shard}/answer", h.inOneHistory(h.serveAnswer))
 	handle("{shard}/atlas", h.inOneHistory(h.serveAtlas))
 	handle("plans", h.inOneHistory(h.servePlans))
+	handle("past", h.inOneHistory(func(w http.ResponseWriter, r *http.Request, _ tier.ID) error { return h.Past.ServePeer(w, r) }))
 	return mux
 }
 

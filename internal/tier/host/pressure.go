@@ -17,10 +17,14 @@ const (
 	loadingWait = 30 * time.Second
 	// A slow solver first gets fewer cuts. Much of its work goes with the evidence, though, and that must stop before reads are stale.
 	solverWait = state.StaleAfter
+	// A large fleet's solver is always some seconds behind, which must not keep backlogs out for good.
+	solverSlack = 15 * time.Second
 	// fullBytes of unreported batches, for each two nodes that host, show a flood before any wait does.
 	fullBytes = 64 << 20
 	// lightPressure holds nobody back.
 	lightPressure = 0.05
+	// A node that has not weighed its backlog for pausedAfter has stood still.
+	pausedAfter = 20 * reviewEvery
 )
 
 // backlog is what the shards that count have been given and have not reported. Every node sees it in the log, whoever hosts them.
@@ -33,6 +37,7 @@ type backlog struct {
 	// reported is given as of each shard's last report, and next is its place in cuts.
 	reported [tier.Count]uint64
 	next     [tier.Count]int
+	weighed  time.Time
 }
 
 type mark struct {
@@ -70,6 +75,17 @@ func (b *backlog) note(it *tier.Item) {
 	}
 }
 
+// skipPause takes the time for which the node has stood still out of each wait. An idle cluster would wake up overloaded.
+func (b *backlog) skipPause(now time.Time) {
+	if stood := now.Sub(b.weighed); !b.weighed.IsZero() && stood > pausedAfter {
+		for i := range b.cuts {
+			m := &b.cuts[i]
+			m.seen = m.seen.Add(min(stood, now.Sub(m.seen)))
+		}
+	}
+	b.weighed = now
+}
+
 // Pressure is how far behind inference is, where 1 is as far as it should ever get.
 func (h *Host) Pressure() float64 { return math.Float64frombits(h.pressure.Load()) }
 
@@ -77,7 +93,8 @@ func (h *Host) Pressure() float64 { return math.Float64frombits(h.pressure.Load(
 func (h *Host) weigh() {
 	var pressure, bytes float64
 	b := &h.backlog
-	if len(b.cuts) > 0 {
+	b.skipPause(time.Now())
+	if len(b.cuts) > 0 && time.Since(b.cuts[0].seen) > solverSlack {
 		pressure = time.Since(b.cuts[0].seen).Seconds() / solverWait.Seconds()
 	}
 	for _, id := range tier.Askable() {

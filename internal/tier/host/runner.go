@@ -47,6 +47,10 @@ type runner struct {
 
 	// sound is the copy, while it may be believed. Only Plan may be called on it.
 	sound atomic.Pointer[tier.Copy]
+	// dissents is set while the copy may be right against the log.
+	dissents atomic.Bool
+	// unreached counts the checkpoints that were saved ahead of the copy.
+	unreached atomic.Int32
 	// seq and time are those of its last output. current is set once it has caught up.
 	seq     atomic.Uint64
 	time    atomic.Int64
@@ -73,8 +77,8 @@ type runner struct {
 	copy  *tier.Copy
 	spent time.Duration
 	// judged is the last dissent that was looked into, and upheld the last that was seconded, at upheldAt.
-	judged, upheld error
-	upheldAt       time.Time
+	judged, upheld      error
+	upheldAt, rewoundAt time.Time
 	// endDispute is set while one that began at disputedAt lasts.
 	endDispute func()
 	disputedAt time.Time
@@ -220,6 +224,7 @@ func (r *runner) checkStep() {
 
 // publish shows the copy's state to other goroutines.
 func (r *runner) publish() {
+	r.dissents.Store(r.copy.Dissents())
 	if r.copy.Unsound != nil {
 		r.sound.Store(nil)
 		r.outbox.Store(nil)

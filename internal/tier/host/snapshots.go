@@ -245,7 +245,7 @@ func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size
 	fetches.SetLimit(fetchAhead)
 	for _, id := range tier.All() {
 		fetches.Go(func() error {
-			if err := fetching.Err(); err != nil {
+			if err := cmp.Or(fetching.Err(), h.undecided()); err != nil {
 				return err
 			}
 			s, err := h.anySnapshot(fetching, id, index)
@@ -261,9 +261,10 @@ func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size
 		return 0, cmp.Or(c.Err(), err)
 	}
 	last := slices.Max(indexes[:])
-	if err := h.awaitApplied(ctx, last); err != nil {
+	if err := cmp.Or(h.awaitApplied(ctx, last), h.awaitCopies(ctx), h.undecided()); err != nil {
 		return 0, err
 	}
+	h.Past.Flush(ctx) // After a restart it is given only what follows the checkpoint.
 	readLog := func(from, to uint64, visit func(uint64, []byte) error) error {
 		return h.ledger.ReadLog(ctx, from, to, visit)
 	}
@@ -279,7 +280,7 @@ func (h *Host) anySnapshot(ctx context.Context, id tier.ID, index uint64) (*snap
 	if r := h.runner(id); r != nil {
 		return h.ownSnapshot(ctx, id, index)
 	}
-	c, err := h.replayed(ctx, id, index)
+	c, err := h.replayed(ctx, id, newest, index)
 	if err != nil || c.Unsound != nil {
 		return nil, errors.Join(err, errNoCopy)
 	}

@@ -37,7 +37,7 @@ func (c *Crowd) Finish(ctx context.Context) error {
 	nodes := *c.servers.Load()
 	accounts := make([]record.Account, len(nodes))
 	// Links can be read only while the evidence is fresh, and an audit would take the cores that they need.
-	for _, read := range []func(context.Context, *record.Account) error{c.counts, c.audit} {
+	for _, read := range []func(context.Context, *record.Account) error{c.counts, c.audit, c.series} {
 		var reading errgroup.Group
 		for i, node := range nodes {
 			accounts[i].Node = node

@@ -119,6 +119,9 @@ func (c *checker) checkLinks(a *Account) {
 			c.find(ExactlyOnce, 0, "%s counts %d probes from %v to %v, and %d were sent", a.Node, got[l.Link].Sent, l.Near, l.Far, l.Sent)
 		}
 	}
+	if a.InSeries != nil && *a.InSeries != c.MarkedProbes() {
+		c.find(ExactlyOnce, 0, "the series of %s have %d marked probes, and %d were sent", a.Node, *a.InSeries, c.MarkedProbes())
+	}
 	c.report.LinksChecked = len(c.Links)
 	first := &c.Final[0]
 	for _, l := range first.Links {

@@ -26,6 +26,8 @@ type Record struct {
 	Made map[string]uint64
 	// Links are those that only the witnesses and imports cross, with the probes sent over each.
 	Links []LinkCount
+	// Flooded counts the probes that floods have sent to the same prefix as those.
+	Flooded uint64
 
 	Rounds []Round
 	// Down nodes were dead or paused. CutOff nodes ran, but could reach no majority.
@@ -103,6 +105,15 @@ type LinkCount struct {
 	Lost uint64 `json:"lost"`
 }
 
+// MarkedProbes counts all that were sent to the prefix behind the Links.
+func (r *Record) MarkedProbes() uint64 {
+	sum := r.Flooded
+	for _, l := range r.Links {
+		sum += l.Sent
+	}
+	return sum
+}
+
 // Account is all that one node says it has counted.
 type Account struct {
 	Node   string
@@ -110,6 +121,8 @@ type Account struct {
 	Agents []api.Agent
 	Links  []LinkCount
 	Audit  api.Audit
+	// InSeries is how many of the MarkedProbes its history has, if that was read.
+	InSeries *uint64
 }
 
 // Save writes the record as gzipped JSON.

@@ -160,7 +160,12 @@ func (b *builder) mark(place verdict.Place, f verdict.FlowEvidence, chain []*Nod
 			continue
 		}
 		n, addr := chain[i+1], f.Path[i]
-		n.Marked = true
+		if n.Marked = true; n.Kind == Limited {
+			// The key calls that shape not lossy.
+			hop := b.Hops[addr]
+			hop.RepliesPerS = 0
+			n.Kind, n.Title = Router, report.HopNotes(addr, hop)
+		}
 		far := slices.ContainsFunc(place.Links, func(l verdict.Link) bool { return l.Far == addr })
 		if far || slices.Contains(place.Routers, addr) || slices.ContainsFunc(place.Links, func(l verdict.Link) bool { return l.Near == addr }) {
 			n.Label = addr.String()
@@ -175,12 +180,16 @@ func (b *builder) mark(place verdict.Place, f verdict.FlowEvidence, chain []*Nod
 	}
 }
 
+// marksEnd leaves the ends of a way back alone, since they only suffer from it.
 func marksEnd(place verdict.Place, f verdict.FlowEvidence) bool {
-	return slices.ContainsFunc(place.Prefixes, func(p netip.Prefix) bool { return p.Contains(f.Dst.Addr()) })
+	return place.Scope != verdict.ScopeReturnPath && slices.ContainsFunc(place.Prefixes, func(p netip.Prefix) bool { return p.Contains(f.Dst.Addr()) })
 }
 
 func (b *builder) hop(key string, addr netip.Addr) *Node {
 	n, hop := b.node(key, Router, addr.String()), b.Hops[addr]
+	if n.Marked {
+		return n
+	}
 	if hop.RepliesPerS > 0 {
 		n.Kind = Limited
 	}

@@ -1,0 +1,50 @@
+package agent
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
+)
+
+// Each egress is one more Core, which knows nothing of the others: it has its own map, flows, plan and part of the rate.
+// All of a host's cores see every reply, and each knows its own by the probe's id. See journal/egresses.md.
+
+// DefaultEgressShare is the part of an agent's rate that all its egresses have together.
+const DefaultEgressShare = 0.25
+
+// egressFlush spaces the batches of an egress that has no orders. They hold few results, and no traffic waits on them.
+const egressFlush = time.Second
+
+// Vantages divides an agent among its ways out. The first is the agent itself, and the egresses follow in order.
+func (cfg Config) Vantages(egresses []string, share float64) []Config {
+	all := []Config{cfg}
+	if len(egresses) == 0 {
+		return all
+	}
+	all[0].Rate = cfg.Rate * (1 - share)
+	for _, name := range egresses {
+		e := cfg
+		e.Name, e.Rate, e.Incarnation = evidence.Vantage(cfg.Name, name), cfg.Rate*share/float64(len(egresses)), cfg.Incarnation^hashName(name)
+		// Only one core may answer for the host's addresses, or lend them.
+		e.ReflectPort, e.NoLending, e.BorrowSources = 0, true, nil
+		all = append(all, e)
+	}
+	return all
+}
+
+// withoutSharedPeers drops the peers that an egress would probe from the address that the agent itself does.
+// There are few ports for that, and a reflector would count two cores' probes of one five-tuple together.
+func (c *Core) withoutSharedPeers(u plan.Update, others []*vantage) plan.Update {
+	if u.Assignment == nil || len(others) == 0 {
+		return u
+	}
+	a := *u.Assignment
+	a.Peers = slices.DeleteFunc(slices.Clone(a.Peers), func(peer netip.AddrPort) bool {
+		return slices.ContainsFunc(others, func(v *vantage) bool { return v.core.source(peer.Addr()) == c.source(peer.Addr()) })
+	})
+	u.Assignment = &a
+	return u
+}

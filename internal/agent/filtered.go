@@ -1,0 +1,134 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
+
+// A new filter on a method that only probes use kills its flows, and harms no traffic.
+// A dead member of a bundle can look the same, so the old flows end only if fresh ones die too, while those of the other pass.
+
+const (
+	// Where flows die at random, filterPairs with at most filterSlack lost controls mislead under 1 time in 100,000.
+	filterPairs, filterSlack = 12, 2
+	// pairsAtOnce are enough for each further target, for filterRest after a filter was found.
+	pairsAtOnce = 3
+	filterRest  = 2 * time.Minute
+)
+
+// filterTest sends pairs of fresh flows, one of the dead method and one as a control.
+type filterTest struct {
+	old               uint8
+	pairs, controlled int
+	// refuted says that the dead method was answered.
+	refuted         bool
+	began, sent, at clock.Time
+}
+
+// methodOf returns the method that a flow uses, or -1.
+func methodOf(key evidence.Flow) int {
+	return slices.IndexFunc(methods[:], func(m method) bool {
+		return m.proto == key.Proto && (m.port == key.DstPort || m.proto == evidence.ICMP)
+	})
+}
+
+// reviewFilter takes t's test one step on, if it has dead flows of an earlier method, or has long been silent. Port 443 bears real traffic.
+func (c *Core) reviewFilter(t *target) {
+	test := &t.filterTest
+	if t.role != watched || c.now < test.at {
+		return
+	}
+	known := c.now < c.targets.filterKnownUntil
+	silent := !slices.ContainsFunc(t.flows, func(f *flow) bool { return !f.dead() || !known && c.now.Sub(f.heard) < moveOnAfter })
+	old := slices.IndexFunc(t.flows, func(f *flow) bool {
+		if !f.dead() || f.isExtra() || f.key.Dst != t.host.Addr {
+			return false
+		}
+		earlier := t.alive && !f.usesMethod(t.method)
+		return f.usesMethod(echoMethod) && earlier || f.usesMethod(resetMethod) && (earlier || silent && c.now.Sub(f.diedAt) > moveOnAfter/2)
+	})
+	switch {
+	case old < 0:
+		*test = filterTest{}
+	case c.now.Sub(test.sent) < time.Second:
+	case test.refuted || test.pairs-test.controlled > filterSlack:
+		*test = filterTest{at: c.now.Add(filterRest)}
+	case test.pairs == filterPairs, test.controlled >= pairsAtOnce && known:
+		c.dropFiltered(t, test.old)
+		*test = filterTest{}
+	default:
+		if test.pairs == 0 {
+			*test = filterTest{old: uint8(methodOf(t.flows[old].key)), began: c.now}
+		}
+		if !known {
+			c.sendFilterPairs(t)
+		} else if q := &c.targets.behindFilter; q.Len() < len(c.targets.list) {
+			q.Push(t)
+		}
+	}
+}
+
+// testBehindFilter goes through the targets that a known filter may stand before. They are too many for one tick's budget.
+func (c *Core) testBehindFilter() {
+	for q := &c.targets.behindFilter; q.Len() > 0 && c.canSend(); {
+		if t := q.Pop(); !t.dropped && t.filterTest.began != 0 {
+			c.sendFilterPairs(t)
+		}
+	}
+}
+
+// sendFilterPairs sets TCP against TCP, since a filter on all of it is a fault. If the target ignores port 443, its last router is asked.
+func (c *Core) sendFilterPairs(t *target) {
+	test, control, ttl, count := &t.filterTest, t.method, uint8(0), pairsAtOnce
+	if test.old == resetMethod && control != listenMethod {
+		if well := slices.IndexFunc(t.flows, func(f *flow) bool { return !f.dead() && f.usesMethod(t.method) && f.path.Reached() }); well >= 0 {
+			path := t.flows[well].path
+			ttl = path.Before(len(path) - 1).TTL
+		} else if t.alive && control != resetMethod {
+			return
+		}
+		control = listenMethod
+	}
+	if ttl != 0 || t.rationed {
+		count = 1
+	}
+	for ; count > 0 && test.pairs < filterPairs && c.canSend(); count-- {
+		for _, method := range [...]uint8{test.old, control} {
+			c.launch(c.newFlowBy(t, method), ttl, filterTesting)
+		}
+		test.pairs, test.sent = test.pairs+1, c.now
+	}
+}
+
+func (test *filterTest) hear(p *probe, r *reply) {
+	switch {
+	case r.refused || test.pairs == 0 || p.sent < test.began:
+	case p.flow.usesMethod(test.old):
+		test.refuted = true
+	default:
+		test.controlled++
+	}
+}
+
+// dropFiltered ends t's flows of a method, pinned or not.
+func (c *Core) dropFiltered(t *target, method uint8) {
+	if !t.alive || t.method == method {
+		t.searchAgain()
+		t.method = listenMethod
+	}
+	t.filtered |= 1 << method
+	for _, f := range slices.Backward(c.flows.list) {
+		if f.target.role == watched && f.key.Dst == t.host.Addr && f.usesMethod(method) {
+			c.retire(f)
+		}
+	}
+	c.targets.filterKnownUntil = c.now.Add(filterRest)
+}
+
+// isFiltered reports whether a flow's method is known to be.
+func (c *Core) isFiltered(key evidence.Flow, method int) bool {
+	return slices.ContainsFunc(c.targets.list, func(t *target) bool { return t.filtered>>method&1 != 0 && t.host.Addr == key.Dst })
+}

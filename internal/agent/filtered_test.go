@@ -1,0 +1,72 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+
+	"hopscope/internal/agent/packet"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
+)
+
+func TestOnlyAFilterOnTheProbePortEndsPinnedFlows(t *testing.T) {
+	t.Parallel()
+	var pinned []evidence.Flow
+	probePort := func(f evidence.Flow) bool { return methodOf(f) == int(resetMethod) }
+	for _, c := range []struct {
+		name  string
+		drops func(*packet.Packet) bool
+		ends  bool
+	}{
+		{"the probe port", func(p *packet.Packet) bool { return probePort(p.Flow) }, true},
+		{"the probe port, before hosts that ignore 443", func(p *packet.Packet) bool { return probePort(p.Flow) || p.Flow.Proto == evidence.TCP && p.TTL > 7 }, true},
+		{"all TCP", func(p *packet.Packet) bool { return p.Flow.Proto == evidence.TCP }, false},
+		{"most flows", func(p *packet.Packet) bool {
+			return p.Flow.SrcPort%4 != 0 || slices.ContainsFunc(pinned, func(f evidence.Flow) bool { return f.SrcPort == p.Flow.SrcPort })
+		}, false},
+	} {
+		sc, _, _, _ := line(1)
+		w, a := watch(t, sc, 20)
+		w.pin(a, func(f *evidence.Flow) bool { pinned = append(pinned, *f); return true })
+		send := a.send
+		a.send = func(at clock.Time, b []byte) bool {
+			var p packet.Packet
+			return p.Parse(b) == nil && c.drops(&p) || send(at, b)
+		}
+		// A trial goes on asking for siblings, which die later than the first flows.
+		for siblings := uint8(17); w.now < second(150); siblings++ {
+			focus := a.orders.focus
+			for _, target := range a.targets.list {
+				if len(target.flows) > 0 && probePort(target.flows[0].key) && c.name == "the probe port" {
+					focus.Orders = append(focus.Orders, plan.Order{Flow: target.flows[0].ref, Siblings: siblings})
+				}
+			}
+			a.Apply(w.now, plan.Update{Focus: &focus})
+			w.runUntil(w.now.Sub(epoch).Seconds() + 10)
+		}
+		if sent, lost := a.tally(135, 150); sent == 0 || (lost == 0) != c.ends {
+			t.Errorf("%s: lost %d of %d at the end", c.name, lost, sent)
+		}
+	}
+}
+
+// A search may start again, or be moved on by a filter, while one of its traces runs.
+func TestEveryTargetBehindAFilterEndsOnPort443(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := newWorld(t, chain(seed, 32, 1, 4))
+		cfg := w.config(0)
+		cfg.Rate = 100
+		a := w.add(NewCore(cfg, w.now))
+		send := a.send
+		a.send = func(at clock.Time, b []byte) bool {
+			var p packet.Packet
+			return at > second(30) && p.Parse(b) == nil && methodOf(p.Flow) == int(resetMethod) || send(at, b)
+		}
+		w.runUntil(220)
+		if i := slices.IndexFunc(a.flows.list, func(f *flow) bool { return !f.usesMethod(listenMethod) }); i >= 0 {
+			t.Errorf("seed %d: %+v is kept", seed, a.flows.list[i].key)
+		}
+	}
+}

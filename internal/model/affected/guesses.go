@@ -1,0 +1,79 @@
+package affected
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+)
+
+const (
+	// The solver cuts a segment down for two minutes. A later change is a repair of one part, whose rows must stay.
+	segmentNarrowsFor = 2*time.Minute + narrowsFor
+	mostGuesses       = 64
+)
+
+// Guesses are the places that have given rows to a verdict's record, and may yet prove healthy. The zero value has none.
+type Guesses []guess
+
+type guess struct {
+	verdict.Place
+	until clock.Time
+}
+
+func samePlace(a, b verdict.Place) bool {
+	return slices.Equal(a.Links, b.Links) && slices.Equal(a.Routers, b.Routers)
+}
+
+// After returns those that stand once the verdict has been surveyed.
+func (g Guesses) After(v *verdict.Verdict, now clock.Time) Guesses {
+	if v.State == verdict.Named {
+		name := guess{v.Place, now.Add(narrowsFor)}
+		if v.Scope == verdict.ScopeSegment {
+			name.until = now.Add(segmentNarrowsFor)
+		}
+		if len(g) > 0 && samePlace(g[0].Place, v.Place) {
+			name.until = min(name.until, g[0].until)
+		}
+		return Guesses{name}
+	}
+	for _, p := range Places(v) {
+		if len(g) < mostGuesses && !slices.ContainsFunc(g, func(old guess) bool { return samePlace(old.Place, p) }) {
+			g = append(slices.Clip(g), guess{p, math.MaxInt64})
+		}
+	}
+	return g
+}
+
+// Outdone returns a verdict that suspects the places which v's name has replaced, or nil if there are none.
+func (g Guesses) Outdone(v *verdict.Verdict, now clock.Time) *verdict.Verdict {
+	var places []verdict.Place
+	for _, old := range g {
+		if now < old.until && !samePlace(old.Place, v.Place) {
+			places = append(places, old.Place)
+		}
+	}
+	if v.State != verdict.Named || places == nil {
+		return nil
+	}
+	return &verdict.Verdict{State: verdict.Undetermined, Since: v.Began(), Candidates: places}
+}
+
+// Narrowed is Updates for a named record whose new name has replaced other places, given a survey of those too.
+// It drops only the rows that still cross them, so traffic that has been steered away stays listed. It uses up both sets.
+func Narrowed(old *Record, v *verdict.Verdict, found, outdone *Set, now clock.Time) []Update {
+	// The two share their numbering of the sites.
+	kept := Set{names: outdone.names, bits: outdone.bits, cells: map[netip.Prefix]cell{}}
+	old.addTo(&kept)
+	for prefix, c := range kept.cells {
+		gone := outdone.cells[prefix].all
+		if kept.cells[prefix] = (cell{c.all.without(gone), c.measured.without(gone)}); kept.cells[prefix].all == "" {
+			delete(kept.cells, prefix)
+		}
+	}
+	(&Record{Blocks: kept.blocks()}).addTo(found)
+	return updates(old, v, found, now, true)
+}

@@ -1,0 +1,4 @@
+package api
+
+// Names is the list that gives an address its router and interface.
+const Names Setting = "names"

@@ -1,0 +1,47 @@
+package maintenance
+
+import (
+	"net/netip"
+	"slices"
+
+	"hopscope/internal/model/verdict"
+)
+
+// Mapped is what two addresses do not say by themselves.
+type Mapped struct {
+	// Hops is set if traces meet one right after the other. They are then a near and a far address, even if they fit in one subnet.
+	Hops bool `json:"hops,omitempty"`
+	// Aliases gives each the other addresses of its router.
+	Aliases map[netip.Addr][]netip.Addr `json:"aliases,omitempty"`
+}
+
+// Joins reports whether the window's link was given by these two addresses.
+func (w *Window) Joins(a, b netip.Addr) bool {
+	return a != b && slices.Contains(w.Link, a) && slices.Contains(w.Link, b)
+}
+
+// isLink reports whether a link ends at one of the window's addresses, and starts at the other's router. The evidence may be nil.
+func (w *Window) isLink(l verdict.Link, e *verdict.Evidence) bool {
+	far := slices.Index(w.Link, l.Far)
+	if far < 0 || l.HiddenHops > 0 {
+		return false
+	}
+	other := w.Link[1-far]
+	if l.Near == other || slices.Contains(w.Mapped.Aliases[other], l.Near) {
+		return true
+	}
+	// Traces seldom show the near router's own address on the link, so the subnet must tell.
+	return slices.Contains(verdict.Mates(l.Far), other) && !w.Mapped.Hops && !w.tracedIn(e)
+}
+
+// tracedIn is Mapped.Hops for a link that came onto the map after its window was added.
+func (w *Window) tracedIn(e *verdict.Evidence) bool {
+	return e != nil && slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool {
+		for i := 1; i < len(f.Path); i++ {
+			if w.Joins(f.Path[i-1], f.Path[i]) {
+				return true
+			}
+		}
+		return false
+	})
+}

@@ -1,0 +1,108 @@
+// Package maintenance says which verdicts lie within planned work, and so do not page.
+package maintenance
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+)
+
+const (
+	// Longest keeps a mistyped year from muting a provider for good.
+	Longest      = 31 * 24 * time.Hour
+	maxTextBytes = 1000
+)
+
+// A Window is planned work on one AS, site or link.
+type Window struct {
+	ID    string     `json:"id,omitempty"`
+	From  clock.Time `json:"from,omitzero"`
+	Until clock.Time `json:"until,omitzero"`
+	ASN   uint32     `json:"asn,omitempty"`
+	Site  string     `json:"site,omitempty"`
+	// Link has the addresses at a link's two ends, or its near and far addresses as a verdict gives them.
+	Link []netip.Addr `json:"link,omitempty"`
+	// Mapped is what the cluster knew of Link when the window was added.
+	Mapped Mapped `json:"mapped,omitzero"`
+	Note   string `json:"note,omitempty"`
+	By     string `json:"by,omitempty"`
+}
+
+// Validate says what is wrong with a window, if anything.
+func (w *Window) Validate() error {
+	subjects := len(slices.DeleteFunc([]bool{w.ASN != 0, w.Site != "", len(w.Link) > 0}, func(given bool) bool { return !given }))
+	switch {
+	case subjects != 1:
+		return errors.New("a window is for one AS, one site or one link")
+	case len(w.Link) > 0 && (len(w.Link) != 2 || w.Link[0] == w.Link[1] || w.Link[0].BitLen() != w.Link[1].BitLen()):
+		return errors.New("a link is two different addresses of one family")
+	case w.From == 0 || w.Until <= w.From:
+		return errors.New("a window needs a start, and an end after it")
+	case w.Until > w.From.Add(Longest):
+		return fmt.Errorf("a window lasts at most %d days", Longest/(24*time.Hour))
+	case max(len(w.ID), len(w.Site), len(w.Note), len(w.By)) > maxTextBytes:
+		return fmt.Errorf("a note or name has at most %d bytes", maxTextBytes)
+	}
+	return nil
+}
+
+// Subject words what the work is on.
+func (w *Window) Subject() string {
+	switch {
+	case w.ASN != 0:
+		return fmt.Sprint("AS", w.ASN)
+	case w.Site != "":
+		return fmt.Sprintf("site %q", w.Site)
+	}
+	return fmt.Sprintf("link %v,%v", w.Link[0], w.Link[1])
+}
+
+// Covering returns the id of a window that holds a verdict's whole claim at its watermark, or "". before is that of its last version.
+func Covering(windows []Window, v *verdict.Verdict, before string) string {
+	if !v.Open() {
+		return before
+	}
+	// Work often drains the place, so that its name lapses.
+	lapsed := v.LastNamed != nil && !slices.ContainsFunc(v.Candidates, func(p verdict.Place) bool { return !within(p, v.LastNamed.Place) })
+	claim := *v
+	if lapsed && v.KeepsPlace() {
+		claim.Place = v.LastNamed.Place
+	}
+	for i := range windows {
+		w := &windows[i]
+		if w.From <= v.Watermark && v.Watermark < w.Until && (lapsed && w.ID == before || w.holds(&claim)) {
+			return w.ID
+		}
+	}
+	return ""
+}
+
+// holds reports whether the fault is part of the work, wherever in the claim it lies.
+func (w *Window) holds(v *verdict.Verdict) bool {
+	switch {
+	case w.Site != "":
+		return v.Site == w.Site && !v.BeyondSite()
+	case w.ASN == 0:
+		return len(v.Links) > 0 && len(v.Routers) == 0 && !slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return !w.isLink(l, v.Evidence) })
+	case !slices.Contains(v.ASNs, w.ASN):
+		return false
+	case len(v.Links) == 0 || len(v.Routers) > 0:
+		return len(v.ASNs) == 1 && len(v.Doubts) == 0
+	}
+	// A link at a border is both networks', unless its router in this one may be another's.
+	doubted := slices.ContainsFunc(v.Doubts, func(d verdict.Doubt) bool { return d.ASN != w.ASN })
+	return !slices.Contains(v.Bystanders, w.ASN) && (!doubted || len(v.ASNs) == 1 && len(v.Doubts) == 1)
+}
+
+func within(p, outer verdict.Place) bool {
+	return subset(p.Links, outer.Links) && subset(p.Routers, outer.Routers) && subset(p.Sites, outer.Sites) && subset(p.Prefixes, outer.Prefixes)
+}
+
+func subset[T comparable](some, all []T) bool {
+	return !slices.ContainsFunc(some, func(x T) bool { return !slices.Contains(all, x) })
+}

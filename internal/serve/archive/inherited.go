@@ -1,0 +1,177 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"hopscope/internal/base/wait"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/series"
+)
+
+// A cluster that has lost its log may still have a file that followed it. What that holds beyond the cluster's is inherited:
+// it is kept beside the periods that follow the log, and spreads to every node. Salvage and agents bring some of the same
+// probes again, so a read takes the larger of two rows, and never their sum.
+
+const shareEvery = 3 * time.Second
+
+func (p period) isInherited() bool { return level(p[0])&inherited != 0 }
+
+func (p period) heir() period {
+	p[0] |= byte(inherited)
+	return p
+}
+
+// beats orders inherited copies of a period, so that all nodes end with the same.
+func (s summary) beats(other summary) bool {
+	return cmp.Or(cmp.Compare(s.Sent, other.Sent), cmp.Compare(s.Stamp, other.Stamp)) > 0
+}
+
+func (t tx) inheritance() map[period]summary {
+	all := map[period]summary{}
+	for l := range recent {
+		maps.Insert(all, t.stored(l|inherited, 0, never))
+	}
+	return all
+}
+
+func digest(periods map[period]summary) (sum uint64) {
+	for p, s := range periods {
+		sum += uint64(checksum(p[:], s.bytes()))
+	}
+	return sum
+}
+
+// inherit keeps a period unless a fuller copy is kept.
+func (t tx) inherit(one packed) error {
+	if one.Period = one.Period.heir(); !one.Summary.beats(t.summary(one.Period)) {
+		return nil
+	}
+	return t.put(one)
+}
+
+func (t tx) expired(p period, s summary, now clock.Time) bool {
+	return now.Sub(s.Stamp) > t.life(p.level())
+}
+
+// bequeath moves periods that no longer follow the log. One transaction moves only so much.
+func (t tx) bequeath(periods []period) (done bool, _ error) {
+	for moved := 0; len(periods) > 0 && moved < parcelBytes; periods = periods[1:] {
+		one, size, err := t.packOne(periods[0])
+		if err == nil {
+			err = cmp.Or(t.inherit(one), t.drop(one.Period))
+		}
+		if moved += size; err != nil {
+			return false, err
+		}
+	}
+	return len(periods) == 0, nil
+}
+
+// displaced returns the periods of which a parcel would erase something. It leaves out the file's last hour: salvage brings that whole.
+func (t tx) displaced(in *parcel) []period {
+	all := slices.Clone(in.Surplus)
+	for _, one := range in.Periods {
+		switch p, own := one.Period, t.summary(one.Period); {
+		case p.isInherited() || own == summary{}:
+		case own.Sent > one.Summary.Sent || p.level() > hours && t.number(numOrigin) != in.Origin:
+			all = append(all, p)
+		}
+	}
+	end := floor(min(t.number(numStamp), in.Stamp), time.Hour)
+	return slices.DeleteFunc(all, func(p period) bool {
+		own := t.summary(p)
+		copied := own.Stamp > t.number(numStamp)
+		return p.level() == recent || own == summary{} || copied || p.level() <= hours && p.start() >= end || t.expired(p, own, in.Stamp)
+	})
+}
+
+// each is stored, with the inherited periods under the others' names.
+func (t tx) each(l level, from, to clock.Time) iter.Seq2[period, summary] {
+	all := map[period]summary{}
+	for p, s := range t.stored(l|inherited, from, to) {
+		all[l.at(p.start())] = s
+	}
+	if len(all) == 0 {
+		return t.stored(l, from, to)
+	}
+	for p, s := range t.stored(l, from, to) {
+		if s.beats(all[p]) {
+			all[p] = s
+		}
+	}
+	return func(yield func(period, summary) bool) {
+		for _, p := range slices.SortedFunc(maps.Keys(all), func(a, b period) int { return bytes.Compare(a[:], b[:]) }) {
+			if !yield(p, all[p]) {
+				return
+			}
+		}
+	}
+}
+
+// versionDays yields all periods of versions, the inherited first.
+func (t tx) versionDays(yield func(period, summary) bool) {
+	for _, layer := range []level{versions | inherited, versions} {
+		for p, s := range t.stored(layer, 0, never) {
+			if !yield(p, s) {
+				return
+			}
+		}
+	}
+}
+
+// scan is scanStored for a period that each has given.
+func (t tx) scan(p period, span series.Span, visit func(series.Row)) (int, error) {
+	if t.summary(p.heir()) == (summary{}) {
+		return t.scanStored(p, span, visit)
+	} else if t.summary(p) == (summary{}) {
+		return t.scanStored(p.heir(), span, visit)
+	}
+	cells := map[series.Key]series.Cell{}
+	for _, layer := range []period{p.heir(), p} {
+		if _, err := t.scanStored(layer, span, func(row series.Row) {
+			other := cells[row.Key]
+			if other.Sent > row.Sent {
+				row.Cell, other = other, row.Cell
+			}
+			row.Seen |= other.Seen
+			cells[row.Key] = row.Cell
+		}); err != nil {
+			return 0, err
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(cells)) {
+		visit(series.Row{Key: key, Cell: cells[key]})
+	}
+	return len(cells), nil
+}
+
+// Share copies what other nodes have inherited, until ctx ends.
+func (a *Archive) Share(ctx context.Context) {
+	for wait.Sleep(ctx, shareEvery) {
+		a.share(ctx)
+	}
+}
+
+// share takes a parcel of what each other node has inherited. Whatever fails is tried again.
+func (a *Archive) share(ctx context.Context) {
+	_, others := a.Cluster.Members()
+	for _, m := range others {
+		var own map[period]summary
+		if a.standing() != whole || a.view(func(t tx) error { own = t.inheritance(); return nil }) != nil {
+			return
+		}
+		got, err := a.ask(ctx, m.Addr, order{Need: never, Digest: true})
+		if err != nil || got.Digest == 0 || got.Digest == digest(own) {
+			continue
+		}
+		if got, err = a.ask(ctx, m.Addr, order{Have: own, OnlyInherited: true}); err == nil && len(got.Periods) > 0 {
+			_ = a.with(func(s *store) error { return s.update(func(t tx) error { return t.take(got) }) })
+		}
+	}
+}

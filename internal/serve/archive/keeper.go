@@ -1,0 +1,316 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"hopscope/internal/base/wait"
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/tier"
+)
+
+const (
+	// The oldest additions beyond queueBytes are dropped, and then copied from another node. A transaction takes up to batchBytes.
+	queueBytes, batchBytes = 256 << 20, 16 << 20
+	// A write is followed by a rest of so many times its length, since a larger batch costs little more.
+	restPerWork, leastRest, mostRest = 10, time.Second, 10 * time.Second
+	// A read waits readWait for the additions before it. It is then served unless they are over mostLag ahead of the file.
+	readWait, mostLag = 500 * time.Millisecond, 30 * time.Second
+	// flushWait keeps a hung file from stopping checkpoints.
+	flushWait     = 10 * time.Second
+	complainEvery = time.Minute
+)
+
+// Config describes a node's archive.
+type Config struct {
+	Path string
+	// Keep is how long history is kept, or 0 for DefaultKeep.
+	Keep    time.Duration
+	Cluster Cluster
+	Log     *slog.Logger
+}
+
+// Archive is a node's history. It is safe for concurrent use.
+type Archive struct {
+	Config
+	added, hurry wait.Signal
+	moved        wait.Beacon
+
+	// using is read-locked while the store is used, and only Run replaces that.
+	using sync.RWMutex
+	store *store
+
+	mu     sync.Mutex
+	queue  []*tier.Addition
+	queued int
+	// given is the stamp of the last addition, and saved the file's. The queue lacks none after missed.
+	given, saved, missed clock.Time
+	// confirmed is set once the log has given the file's stamp, and stuck while the log cannot bring it further.
+	confirmed, stuck bool
+	// quick is set if the last write took so little that a reader may ask for the next.
+	quick bool
+	// trouble is why the last step failed, and found is damage that a reader has met.
+	trouble, found error
+}
+
+// New returns an archive that takes additions. It opens its file in Run.
+func New(config Config) *Archive {
+	config.Keep = cmp.Or(config.Keep, DefaultKeep)
+	return &Archive{Config: config, added: wait.NewSignal(), hurry: wait.NewSignal()}
+}
+
+func sizeOf(a *tier.Addition) int {
+	const overhead, perVerdict = 128, 8 << 10
+	return overhead + len(a.Series) + perVerdict*len(a.Verdicts)
+}
+
+// Add never waits.
+func (a *Archive) Add(more *tier.Addition) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if more.Follows != a.given {
+		a.missed = more.Follows
+	}
+	a.queue, a.queued, a.given = append(a.queue, more), a.queued+sizeOf(more), more.Stamp
+	for a.queued > queueBytes && len(a.queue) > 1 {
+		a.missed = a.queue[0].Stamp
+		a.dequeue()
+	}
+	a.added.Raise()
+}
+
+func (a *Archive) dequeue() {
+	a.queued -= sizeOf(a.queue[0])
+	a.queue[0], a.queue = nil, a.queue[1:]
+}
+
+// Run keeps the file up to date until ctx ends.
+func (a *Archive) Run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	jobs.Go(func() { a.scrub(ctx) })
+	var complained time.Time
+	for a.added.Raise(); a.added.Wait(ctx); {
+		began := time.Now()
+		err := a.step(ctx)
+		if err != nil && ctx.Err() == nil && time.Since(complained) > complainEvery {
+			complained = time.Now()
+			a.Log.Warn("this node's history is not up to date", "cause", err)
+		}
+		rest := min(max(restPerWork*time.Since(began), leastRest), mostRest)
+		a.mu.Lock()
+		if a.trouble, a.quick = err, rest == leastRest; err != nil || a.stuck || len(a.queue) > 0 {
+			a.added.Raise()
+		}
+		if err != nil {
+			rest = leastRest
+		} else if a.stuck || a.queued > batchBytes {
+			rest = 0
+		}
+		a.mu.Unlock()
+		a.moved.Fire()
+		resting, cancel := context.WithTimeout(ctx, rest)
+		a.hurry.Wait(resting)
+		cancel()
+	}
+	jobs.Wait()
+	a.replace(nil)
+}
+
+// replace closes the store. One that is broken may fail to.
+func (a *Archive) replace(s *store) {
+	a.using.Lock()
+	defer a.using.Unlock()
+	if a.store != nil {
+		_ = safely(a.store.db.Close)
+	}
+	a.store = s
+}
+
+var errShort = errors.New("its disk is short of room")
+
+// step does the next thing that the file needs.
+func (a *Archive) step(ctx context.Context) (err error) {
+	defer func() { a.notice(err) }()
+	if a.Cluster.ShortOfDisk() {
+		return errShort
+	}
+	if err := a.repair(); err != nil {
+		return err
+	}
+	if a.store == nil {
+		opened, err := openStore(a.Path, a.Keep)
+		if err != nil {
+			return err
+		}
+		a.replace(opened)
+	}
+	var stamp, need clock.Time
+	var batch []*tier.Addition
+	var stuck bool
+	now, timed := a.Cluster.Now()
+	if err := a.store.view(func(t tx) error {
+		// A file from the future is of a history whose clocks were wrong, and the log would never reach it.
+		stamp = t.number(numStamp)
+		batch, need, stuck = a.next(stamp, t.number(numMixed) != 0 || timed && stamp.Sub(now) > time.Minute, t.passedOver)
+		return nil
+	}); err != nil {
+		return err
+	}
+	if stuck {
+		return a.catchUp(ctx, stamp, need)
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	unread, err := a.store.add(batch)
+	if err == nil {
+		a.next(batch[len(batch)-1].Stamp, false, func(clock.Time) bool { return false })
+	}
+	return errors.Join(unread, err)
+}
+
+// next drops the additions that a file with this stamp has, and returns some that follow it.
+// If it is stuck, a file of the stamp need or later could go on.
+func (a *Archive) next(stamp clock.Time, doubtful bool, passedOver func(clock.Time) bool) (batch []*tier.Addition, need clock.Time, stuck bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.confirmed = !doubtful && (a.confirmed && stamp == a.saved || stamp == a.given)
+	for ; len(a.queue) > 0 && a.queue[0].Stamp <= stamp && !doubtful && !passedOver(a.queue[0].Stamp); a.dequeue() {
+		a.confirmed = a.confirmed || a.queue[0].Stamp == stamp
+	}
+	if need = a.given; len(a.queue) > 0 {
+		need = a.queue[0].Follows
+	}
+	a.saved, a.stuck = stamp, doubtful || len(a.queue) > 0 && need != stamp
+	for size := 0; len(batch) < len(a.queue) && size < batchBytes && a.queue[len(batch)].Follows == stamp; {
+		more := a.queue[len(batch)]
+		batch, size, stamp = append(batch, more), size+sizeOf(more), more.Stamp
+	}
+	return batch, need, a.stuck
+}
+
+// notice has any damage that err tells of repaired.
+func (a *Archive) notice(err error) {
+	if _, damaged := errors.AsType[damage](err); damaged || errors.Is(err, errBroken) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.found = err
+		a.added.Raise()
+	}
+}
+
+// repair gets rid of damage, and leaves the file to be completed from another node.
+func (a *Archive) repair() error {
+	a.mu.Lock()
+	found := a.found
+	a.found, a.stuck = nil, a.stuck || found != nil
+	a.mu.Unlock()
+	if found == nil {
+		return nil
+	}
+	a.Log.Error("found damage in the history, which is copied again if another node has it", "error", found)
+	if d, damaged := errors.AsType[damage](found); damaged && a.store != nil {
+		return a.store.update(func(t tx) error {
+			if t.summaries.Get(d.period[:]) == nil && t.periods.Bucket(d.period[:]) == nil && t.number(numMixed) != 0 {
+				// Either it is gone already, or rot has put its name out of order, where it cannot be dropped.
+				if safely(func() error { t.manifest(); return nil }) == error(d) { //nolint:errorlint // It is bare.
+					return errBroken
+				}
+			}
+			return errors.Join(t.drop(d.period), t.setNumber(numMixed, max(t.number(numMixed), t.number(numStamp))))
+		})
+	}
+	a.replace(nil)
+	return os.Rename(a.Path, a.Path+".damaged")
+}
+
+var errClosed = errors.New("its file is not open")
+
+func (a *Archive) with(use func(*store) error) error {
+	a.using.RLock()
+	defer a.using.RUnlock()
+	if a.store == nil {
+		return errClosed
+	}
+	err := use(a.store)
+	a.notice(err)
+	return err
+}
+
+func (a *Archive) view(read func(tx) error) error {
+	return a.with(func(s *store) error { return s.view(read) })
+}
+
+// await waits until the file has all additions so far, or is held up.
+func (a *Archive) await(ctx context.Context, patience time.Duration, insist bool) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for want := never; ctx.Err() == nil; {
+		moved := a.moved.Next()
+		a.mu.Lock()
+		want = min(want, a.given)
+		done := a.follows() && (a.saved >= want || !insist && !a.quick)
+		done = done || insist && (a.stuck || a.trouble != nil)
+		if !done && a.trouble == nil {
+			a.hurry.Raise()
+		}
+		a.mu.Unlock()
+		if done {
+			return
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Flush returns once all additions so far are on disk, or cannot be.
+func (a *Archive) Flush(ctx context.Context) { a.await(ctx, flushWait, true) }
+
+// follows reports whether the queue leads from the file to the log's end. It needs mu.
+func (a *Archive) follows() bool { return a.confirmed && !a.stuck && a.saved >= a.missed }
+
+// Behind says why the node cannot answer from its history, or returns nil.
+func (a *Archive) Behind() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	near := len(a.queue) == 0 || a.trouble == nil && a.given.Sub(a.queue[0].Stamp) <= mostLag
+	if a.follows() && near {
+		return nil
+	}
+	why := "this node's history is catching up"
+	if a.trouble != nil {
+		why = fmt.Sprintf("this node's history is behind: %v", a.trouble)
+	}
+	return api.Errorf(api.NoQuorum, "%s", why)
+}
+
+// read is view for a reader who has seen the log's end.
+func (a *Archive) read(ctx context.Context, read func(tx) error) error {
+	a.await(ctx, readWait, false)
+	if err := a.Behind(); err != nil {
+		return err
+	}
+	return a.view(func(t tx) error {
+		if t.number(numMixed) != 0 {
+			return errors.New("this node's history is being repaired")
+		}
+		return read(t)
+	})
+}
+
+// Bytes is the size of the file.
+func (a *Archive) Bytes() int64 {
+	if info, err := os.Stat(a.Path); err == nil {
+		return info.Size()
+	}
+	return 0
+}

@@ -1,0 +1,134 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"hopscope/internal/model/clock"
+)
+
+// A parcel ends once it has both of these. The second is above the periods that change between two parcels, or none would be the last.
+const parcelBytes, parcelPeriods = 16 << 20, 16
+
+// order asks another node for the periods that differ.
+type order struct {
+	// Need is the least stamp that is of use.
+	Need clock.Time
+	Have map[period]summary
+	// Digest asks for that of the inherited periods, and OnlyInherited for no others.
+	Digest, OnlyInherited bool
+}
+
+// parcel answers an order.
+type parcel struct {
+	// Stamp is the sender's. If the sender is Stuck too, there is nothing else.
+	Stamp   clock.Time
+	Stuck   bool
+	Periods []packed
+	// Whole is set if the orderer has all as of Stamp, once it has taken the Periods and dropped the Surplus.
+	Whole   bool
+	Surplus []period
+	// Exported is how far the sender knows remote write to have got.
+	Exported clock.Time
+	Standing standing
+	Leaving  bool
+	Origin   clock.Time
+	Digest   uint64
+}
+
+type packed struct {
+	Period       period
+	Summary      summary
+	Keys, Values [][]byte
+}
+
+// unwanted returns the periods that an order does not ask for.
+func (t tx) unwanted(o order) map[period]summary {
+	if !o.OnlyInherited {
+		return o.Have
+	}
+	all := t.manifest()
+	maps.DeleteFunc(all, func(p period, _ summary) bool { return p.isInherited() })
+	maps.Copy(all, o.Have)
+	return all
+}
+
+// pack starts with the periods that have changed least lately.
+func (t tx) pack(have map[period]summary, most int) (*parcel, error) {
+	own, out := t.manifest(), &parcel{Stamp: t.number(numStamp), Origin: t.number(numOrigin)}
+	differing := slices.DeleteFunc(slices.Collect(maps.Keys(own)), func(p period) bool {
+		if p.isInherited() {
+			return !own[p].beats(have[p]) || t.expired(p, own[p], out.Stamp)
+		}
+		return own[p] == have[p]
+	})
+	slices.SortFunc(differing, func(a, b period) int { return cmp.Compare(own[a].Stamp, own[b].Stamp) })
+	for _, p := range differing {
+		if most <= 0 && len(out.Periods) >= parcelPeriods {
+			return out, nil
+		}
+		one, size, err := t.packOne(p)
+		if err != nil {
+			return nil, err
+		}
+		out.Periods, most = append(out.Periods, one), most-size
+	}
+	out.Whole, out.Surplus = true, slices.DeleteFunc(slices.Collect(maps.Keys(have)), func(p period) bool { return p.isInherited() || own[p] != summary{} })
+	return out, nil
+}
+
+func (t tx) packOne(p period) (one packed, size int, err error) {
+	one = packed{Period: p, Summary: t.summary(p)}
+	err = t.values(p, func(key, sealed []byte) {
+		one.Keys, one.Values, size = append(one.Keys, bytes.Clone(key)), append(one.Values, bytes.Clone(sealed)), size+len(sealed)
+	})
+	return one, size, err
+}
+
+// put replaces a period.
+func (t tx) put(one packed) error {
+	if err := t.drop(one.Period); err != nil {
+		return err
+	}
+	bucket, err := t.touch(one.Period, one.Summary)
+	for i := 0; err == nil && i < len(one.Keys); i++ {
+		err = bucket.Put(one.Keys[i], one.Values[i])
+	}
+	return err
+}
+
+func (t tx) take(in *parcel) (err error) {
+	for i := 0; err == nil && i < len(in.Periods); i++ {
+		if one := in.Periods[i]; one.Period.isInherited() {
+			err = t.inherit(one)
+		} else {
+			err = t.put(one)
+		}
+	}
+	return err
+}
+
+func (t tx) unpack(in *parcel) error {
+	saved, err := t.bequeath(t.displaced(in))
+	if saved {
+		err = t.take(in)
+	}
+	if err != nil {
+		return err
+	}
+	if !in.Whole || !saved {
+		return t.setNumber(numMixed, max(t.number(numMixed), in.Stamp))
+	}
+	for _, p := range in.Surplus {
+		err = errors.Join(err, t.drop(p))
+	}
+	return errors.Join(err, t.setNumber(numOrigin, in.Origin), t.settle(in.Stamp))
+}
+
+// settle takes the periods to be all that there is as of a stamp.
+func (t tx) settle(stamp clock.Time) error {
+	return errors.Join(t.setNumber(numMixed, 0), t.setNumber(numStamp, stamp))
+}

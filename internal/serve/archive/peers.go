@@ -1,0 +1,125 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"hopscope/internal/model/clock"
+)
+
+// parcelWait is enough for the largest parcel on a link that the log nearly fills.
+const parcelWait = 5 * time.Minute
+
+// Cluster is what an archive needs of its node.
+type Cluster interface {
+	Now() (now clock.Time, agreed bool)
+	ShortOfDisk() bool
+	// Leaving reports whether the node is being drained, or has been.
+	Leaving() bool
+	// Members lists the other nodes, those that are best asked first.
+	Members() (self string, others []Member)
+	// Ask calls ServePeer on one of them, and Reply sends the answer.
+	Ask(ctx context.Context, addr string, body []byte, read func(*http.Response) error) error
+	Reply(w http.ResponseWriter, r *http.Request, body []byte)
+}
+
+// Member is another node.
+type Member struct {
+	Addr  string
+	Voter bool
+}
+
+func encode(value any) []byte {
+	var out bytes.Buffer
+	if err := gob.NewEncoder(&out).Encode(value); err != nil {
+		panic(err) // Gob takes every field.
+	}
+	return out.Bytes()
+}
+
+func (a *Archive) ask(ctx context.Context, addr string, o order) (*parcel, error) {
+	ctx, cancel := context.WithTimeout(ctx, parcelWait)
+	defer cancel()
+	got := new(parcel)
+	return got, a.Cluster.Ask(ctx, addr, encode(o), func(r *http.Response) error { return gob.NewDecoder(r.Body).Decode(got) })
+}
+
+// catchUp takes one parcel from any node that follows the log. Only once every voter has said that it is stuck too,
+// the one that got furthest gives up what all have missed, or goes back to where the log is.
+func (a *Archive) catchUp(ctx context.Context, stamp, need clock.Time) error {
+	o := order{Need: need}
+	var mixed clock.Time
+	if err := a.store.view(func(t tx) error {
+		o.Have, mixed = t.manifest(), t.number(numMixed)
+		return nil
+	}); err != nil {
+		return err
+	}
+	var waiting error
+	self, others := a.Cluster.Members()
+	for _, m := range others {
+		got, err := a.ask(ctx, m.Addr, o)
+		switch {
+		case err == nil && (got.Whole || len(got.Periods) > 0):
+			return a.store.update(func(t tx) error { return t.unpack(got) })
+		case err == nil && (!got.Stuck || got.Stamp > stamp || got.Stamp == stamp && m.Addr < self):
+			waiting = fmt.Errorf("it waits for the history of %s", m.Addr)
+		case err != nil && m.Voter:
+			waiting = fmt.Errorf("it cannot copy the history: %w", err)
+		}
+	}
+	now, timed := a.Cluster.Now()
+	if !timed {
+		return errors.Join(waiting, errors.New("it has yet to catch up with the log"))
+	} else if waiting != nil {
+		return waiting
+	}
+	need = max(need, min(mixed, now))
+	if need < stamp {
+		return a.store.update(func(t tx) error {
+			err := t.rewind(need)
+			if err == nil && t.number(numStamp) <= need {
+				a.Log.Warn("the history was ahead of the log, and has gone back with it", "to", need.Std())
+			}
+			return err
+		})
+	} else if need > stamp {
+		a.Log.Error("no node has all of the history, so it has a gap", "from", stamp.Std(), "to", need.Std())
+	}
+	return a.store.update(func(t tx) error { return t.settle(need) })
+}
+
+// ServePeer answers another node's order.
+func (a *Archive) ServePeer(w http.ResponseWriter, r *http.Request) error {
+	var o order
+	if err := gob.NewDecoder(r.Body).Decode(&o); err != nil {
+		return err
+	}
+	if o.Need != never {
+		a.await(r.Context(), readWait, false)
+	}
+	a.mu.Lock()
+	out, sound := &parcel{Stamp: a.saved, Stuck: a.stuck}, a.follows()
+	a.mu.Unlock()
+	out.Standing, out.Leaving = a.standing(), a.Cluster.Leaving()
+	err := a.view(func(t tx) (err error) {
+		if o.Digest {
+			out.Digest = digest(t.inheritance())
+		}
+		if out.Exported = t.number(numExported); sound && t.number(numStamp) >= max(o.Need, out.Stamp) && t.number(numMixed) == 0 {
+			out, err = t.pack(t.unwanted(o), parcelBytes)
+		}
+		return err
+	})
+	// A node that started with a short disk has not opened its file, and can still say so.
+	if err != nil && (o.Need != never || !errors.Is(err, errClosed)) {
+		return err
+	}
+	a.Cluster.Reply(w, r, encode(out))
+	return nil
+}

@@ -1,0 +1,265 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"hopscope/internal/base/wait"
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/series"
+)
+
+const (
+	// remoteDelay is how long after its end a minute is sent. A receiver takes no corrections, so all shards must have given it out.
+	remoteDelay = 90 * time.Second
+	// After an outage they are behind, and have caught up once they have added nothing to its time for settleWait.
+	settleWait, longestStep = 5 * time.Second, 20 * time.Second
+	requestBytes            = 1 << 20
+	requestWait             = 30 * time.Second
+)
+
+// RemoteKinds names the kinds of series that can be sent.
+var RemoteKinds = map[string]series.Kind{"link": series.Link, "prefix": series.Prefix, "site": series.Site, "asn": series.Network}
+
+// Remote describes a receiver of Prometheus remote write, version 1.
+type Remote struct {
+	URL string
+	// Kinds are keys of RemoteKinds, and Cluster is a label of every series.
+	Kinds   []string
+	Cluster string
+}
+
+// Validate checks the URL, if there is one.
+func (r *Remote) Validate() error {
+	if u, err := url.Parse(r.URL); r.URL != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
+		return errors.New("--remote-write must be a URL that starts with http:// or https://")
+	}
+	return nil
+}
+
+// Export sends each minute's series while this node leads, which is when present returns true.
+// Meanwhile it learns how far the leader has got, so that it can go on from there.
+func (a *Archive) Export(ctx context.Context, to Remote, present func(context.Context) (Present, bool)) {
+	var complained time.Time
+	var resumed, last clock.Time
+	for wait.Sleep(ctx, time.Second) {
+		now, leads := present(ctx)
+		done, err := a.exported(ctx)
+		// The watermark leaps at a start, a change of leader and the end of an outage.
+		if now.Watermark.Sub(last) > longestStep {
+			resumed = now.Watermark
+		}
+		if last = now.Watermark; leads && !a.settled(ctx, resumed, last) {
+			continue
+		}
+		for ; leads && err == nil; done = done.Add(time.Minute) {
+			if now.Watermark.Sub(done) < time.Minute+remoteDelay {
+				break
+			}
+			err = a.exportMinute(ctx, to, now, done)
+		}
+		if err != nil && leads && ctx.Err() == nil && time.Since(complained) > complainEvery {
+			complained = time.Now()
+			a.Log.Warn("remote write has failed", "error", err)
+		}
+	}
+}
+
+// settled reports whether shards have given out what they held when inference resumed.
+func (a *Archive) settled(ctx context.Context, resumed, watermark clock.Time) bool {
+	if watermark.Sub(resumed) > remoteDelay {
+		return true
+	}
+	changed := resumed
+	a.Flush(ctx)
+	err := a.read(ctx, func(t tx) error {
+		for _, s := range t.stored(minutes, 0, floor(resumed, time.Minute)) {
+			changed = max(changed, s.Stamp)
+		}
+		return nil
+	})
+	return err == nil && watermark.Sub(changed) > settleWait
+}
+
+// Exported is the time up to which remote write has sent the series, or 0.
+func (a *Archive) Exported() (done clock.Time) {
+	_ = a.view(func(t tx) error { // A closed file knows of nothing.
+		done = t.number(numExported)
+		return nil
+	})
+	return done
+}
+
+// exported returns the furthest that any node is known to have got. At first that is now.
+func (a *Archive) exported(ctx context.Context) (clock.Time, error) {
+	now, timed := a.Cluster.Now()
+	own := a.Exported()
+	if err := a.Behind(); err != nil || !timed {
+		return never, err
+	}
+	done := own
+	_, others := a.Cluster.Members()
+	for _, m := range slices.DeleteFunc(others, func(m Member) bool { return !m.Voter }) {
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		got, _ := a.ask(asking, m.Addr, order{Need: never}) // At worst some minutes are sent again.
+		cancel()
+		done = max(done, got.Exported)
+	}
+	if done = floor(min(max(cmp.Or(done, now), now.Add(-briefly[minutes])), now), time.Minute); done == own {
+		return done, nil
+	}
+	return done, a.noteExported(done)
+}
+
+func (a *Archive) noteExported(done clock.Time) error {
+	return a.with(func(s *store) error { return s.update(func(t tx) error { return t.setNumber(numExported, done) }) })
+}
+
+var errRejected = errors.New("the receiver will never take some samples")
+
+func (a *Archive) exportMinute(ctx context.Context, to Remote, now Present, minute clock.Time) error {
+	var requests [][]byte
+	if err := a.read(ctx, func(t tx) (err error) {
+		requests, err = t.requests(to, now, minute)
+		return err
+	}); err != nil {
+		return err
+	}
+	var rejected error
+	for _, body := range requests {
+		if err := post(ctx, to.URL, body); errors.Is(err, errRejected) {
+			rejected = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return errors.Join(rejected, a.noteExported(minute.Add(time.Minute)))
+}
+
+// requests returns the compressed bodies that hold one minute.
+func (t tx) requests(to Remote, now Present, minute clock.Time) (bodies [][]byte, err error) {
+	g := grid{api.Period{From: minute, To: minute.Add(time.Minute), Step: time.Minute}, minutes}
+	harm := map[uint32][]series.Cell{}
+	for v := range now.versions {
+		for _, asn := range v.ASNs {
+			if harm[asn] == nil && v.Watermark >= minute && err == nil {
+				harm[asn], err = t.harm(g, now, asn)
+			}
+		}
+	}
+	var body []byte
+	flush := func(least int) {
+		if len(body) > least {
+			bodies, body = append(bodies, bytes.Clone(snappy.Encode(nil, body))), body[:0]
+		}
+	}
+	for p := range t.each(minutes, g.From, g.To) {
+		for _, kind := range to.Kinds {
+			_, failure := t.scan(p, series.Key(RemoteKinds[kind]).Under(), func(row series.Row) {
+				value := point(g.To, row.Cell)
+				if row.Key.Kind() == series.Network {
+					asn, _ := row.Key.ASN()
+					value = networkPoint(g.To, row.Cell, cmp.Or(harm[asn]...))
+				}
+				body = appendPoint(body, kind, labelsOf(row.Key, to.Cluster), value)
+				flush(requestBytes)
+			})
+			err = errors.Join(err, failure)
+		}
+	}
+	flush(0)
+	return bodies, err
+}
+
+// labelsOf returns names and values, in the order of the names.
+func labelsOf(k series.Key, cluster string) []string {
+	switch k.Kind() {
+	case series.Link:
+		near, far := k.Ends()
+		if !near.IsValid() {
+			return []string{"cluster", cluster, "far", far.String()}
+		}
+		return []string{"cluster", cluster, "far", far.String(), "near", near.String()}
+	case series.Prefix:
+		return []string{"cluster", cluster, "prefix", k.Prefix().String()}
+	case series.Network:
+		asn, _ := k.ASN()
+		return []string{"asn", fmt.Sprint(asn), "cluster", cluster}
+	default:
+		return []string{"cluster", cluster, "site", strings.ToValidUTF8(k.Site(), "?")}
+	}
+}
+
+func appendPoint(body []byte, kind string, labels []string, p api.Point) []byte {
+	add := func(name string, value float64) {
+		body = appendSample(body, append([]string{"__name__", "hopscope_" + kind + "_" + name}, labels...), p.Time, value)
+	}
+	add("sent", float64(p.Sent))
+	add("lost", float64(p.Lost))
+	if p.RTTMs != nil {
+		add("rtt_seconds", *p.RTTMs/1000)
+		add("added_seconds", *p.AddedMs/1000)
+	}
+	if p.LostAnywhere != nil {
+		add("lost_anywhere", float64(*p.LostAnywhere))
+	}
+	return body
+}
+
+// appendSample adds a TimeSeries to a WriteRequest. The generated types would bring in the whole of Prometheus's module.
+func appendSample(body []byte, labels []string, at clock.Time, value float64) []byte {
+	field := func(dst []byte, number protowire.Number, content []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(dst, number, protowire.BytesType), content)
+	}
+	one, part := make([]byte, 0, 256), make([]byte, 0, 64)
+	for pair := range slices.Chunk(labels, 2) {
+		one = field(one, 1, field(field(part, 1, []byte(pair[0])), 2, []byte(pair[1])))
+	}
+	part = protowire.AppendFixed64(protowire.AppendTag(part, 1, protowire.Fixed64Type), math.Float64bits(value))
+	part = protowire.AppendVarint(protowire.AppendTag(part, 2, protowire.VarintType), uint64(at.Std().UnixMilli()))
+	return field(body, 1, field(one, 2, part))
+}
+
+func post(ctx context.Context, address string, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestWait)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	if err != nil {
+		return errors.New("its address is no URL")
+	}
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Header.Set("Content-Encoding", "snappy")
+	request.Header.Set("User-Agent", "hopscope")
+	request.Header.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
+	// A redirect may turn the POST into a GET, whose 200 would pass for a receipt.
+	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	response, err := client.Do(request)
+	if failure, quotesURL := errors.AsType[*url.Error](err); quotesURL {
+		return failure.Err // The address may hold a secret.
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 256))
+	switch code := response.StatusCode; {
+	case code/100 == 2:
+		return nil
+	case code == http.StatusBadRequest, code == http.StatusConflict:
+		return fmt.Errorf("%w: %q", errRejected, text)
+	}
+	return fmt.Errorf("the receiver answers %s: %q", response.Status, text)
+}

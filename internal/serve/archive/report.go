@@ -1,0 +1,169 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/series"
+	"hopscope/internal/model/verdict"
+)
+
+// Report sums up the harm that was placed in a network.
+func (a *Archive) Report(ctx context.Context, now Present, asn uint32, p api.Period) (*api.Report, error) {
+	r := &api.Report{ASN: asn, From: p.From, To: p.To}
+	var watched, all, inside, unplanned []verdict.Spell
+	err := a.read(ctx, func(t tx) (err error) {
+		if r.Incidents, err = t.incidents(now, asn, p); err == nil {
+			watched, err = t.watched(asn, p)
+		}
+		for i := 0; err == nil && i < len(r.Incidents); i++ {
+			err = t.addEvidence(&r.Incidents[i].Verdict)
+		}
+		return err
+	})
+	for i := range r.Incidents {
+		in := &r.Incidents[i]
+		in.From, in.To = max(in.From, p.From), min(in.To, p.To)
+		in.Minutes, all = minutesOf([]verdict.Spell{in.Spell}, p), append(all, in.Spell)
+		if len(in.Verdict.ASNs) == 1 {
+			inside = append(inside, in.Spell)
+		}
+		unplanned = append(unplanned, in.Unplanned...)
+	}
+	r.WatchedMinutes = minutesOf(append(watched, all...), p)
+	r.Minutes, r.InsideMinutes, r.UnplannedMinutes = minutesOf(all, p), minutesOf(inside, p), minutesOf(unplanned, p)
+	return r, err
+}
+
+// minutesOf returns how much of a period any of the spells covers.
+func minutesOf(spells []verdict.Spell, p api.Period) float64 {
+	slices.SortFunc(spells, func(a, b verdict.Spell) int { return cmp.Compare(a.From, b.From) })
+	var sum time.Duration
+	for _, s := range spells {
+		if from, to := max(s.From, p.From), min(s.To, p.To); from < to {
+			sum, p.From = sum+to.Sub(from), to
+		}
+	}
+	return math.Round(sum.Minutes()*100) / 100
+}
+
+// watched returns the times in which a probe across the network was answered.
+func (t tx) watched(asn uint32, during api.Period) (spells []verdict.Spell, _ error) {
+	for p := range t.each(tenMinutes, during.From, during.To) {
+		if _, err := t.scan(p, series.Watched.Of(asn).Under(), func(row series.Row) {
+			for at, seen := p.start(), row.Seen; seen != 0; at, seen = at.Add(series.Narrow), seen>>1 {
+				if n := len(spells); seen&1 != 0 && n > 0 && spells[n-1].To == at {
+					spells[n-1].To = at.Add(series.Narrow)
+				} else if seen&1 != 0 {
+					spells = append(spells, verdict.Spell{From: at, To: at.Add(series.Narrow)})
+				}
+			}
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return spells, nil
+}
+
+// incidents returns the whole spells of a network's harm that overlap a period, oldest first.
+func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, error) {
+	lives, err := t.lives(now, asn)
+	all := []api.Incident{}
+	for _, life := range lives {
+		for len(life) > 0 {
+			n := 1
+			for n < len(life) && sameSpell(&life[n-1], &life[n]) {
+				n++
+			}
+			spell, failure := t.untilSucceeded(now, life[:n])
+			err = cmp.Or(err, failure)
+			if in, placed := incidentOf(spell, asn); placed && in.From < p.To && in.To > p.From {
+				all = append(all, in)
+			}
+			life = life[n:]
+		}
+	}
+	slices.SortFunc(all, func(a, b api.Incident) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Verdict.ID, b.Verdict.ID))
+	})
+	return all, err
+}
+
+// sameSpell also tells apart two verdicts with one id, as a log that has gone back gives it out again.
+func sameSpell(v, next *verdict.Verdict) bool {
+	return v.Recurrences == next.Recurrences && (next.Shown <= v.Watermark || next.Since <= v.Watermark)
+}
+
+// withdrawals are the reasons for which a name is taken back, and does not just lack fresh proof. A merged verdict counts under its heir.
+var withdrawals = []verdict.ReasonCode{verdict.Refuted, verdict.NoFault, verdict.Merged, verdict.MayBeEcho, verdict.MayBeLimit, verdict.OnWayBack}
+
+// incidentOf takes the versions of one spell. It is a network's if the last name is, and was not taken back.
+func incidentOf(spell []verdict.Verdict, asn uint32) (in api.Incident, placed bool) {
+	last := &spell[len(spell)-1]
+	clearedInPlace := last.State == verdict.Cleared && last.Scope != ""
+	var mostLoss, mostDelay float64
+	for i := range spell {
+		switch v := &spell[i]; {
+		case v.State == verdict.Named:
+			mostLoss, mostDelay = max(mostLoss, v.Loss), max(mostDelay, v.AddedDelayMs)
+			in.Verdict, placed = *v, slices.Contains(v.ASNs, asn) && !slices.Contains(v.Bystanders, asn)
+		case v.ReasonCode == verdict.Refuted && clearedInPlace && v.Watermark > lastHarm(last):
+			// The name stood for as long as the harm did. A repaired place explains no later loss.
+		case slices.Contains(withdrawals, v.ReasonCode):
+			placed = false
+		}
+	}
+	named := &in.Verdict
+	named.Loss, named.AddedDelayMs = worst(cmp.Or(last.Loss, named.Loss), mostLoss), worst(cmp.Or(last.AddedDelayMs, named.AddedDelayMs), mostDelay)
+	if named.Impact = cmp.Or(last.Impact, named.Impact); evidenceKey(last) == evidenceKey(named) {
+		named.Evidence = cmp.Or(named.Evidence, last.Evidence)
+	}
+	in.From, in.To, in.End = last.Since, lastHarm(last), "unseen"
+	if n := len(last.Spells); n > 0 {
+		in.From = last.Spells[n-1].From
+	}
+	if last.Ended != 0 {
+		// A relapse that proved to be another fault ends where the spell before it did.
+		in.End, placed = "repaired", placed && last.Ended >= in.From
+	} else if last.Open() && !last.OutOfSight() {
+		in.End = "ongoing"
+	}
+	in.To = max(in.To, in.From+1)
+	named.Since, named.SinceUnknown, named.Measured = in.From, last.SinceUnknown, in.To
+	in.Unplanned = outsideWindows(spell, in.Spell)
+	return in, placed
+}
+
+// worst prefers the last measure, which rests on the most probes, unless the fault has plainly eased.
+func worst(last, most float64) float64 {
+	if most > headroom*last {
+		return most
+	}
+	return last
+}
+
+// outsideWindows cuts a spell of harm where its name entered or left a maintenance window. The first name speaks for the time before it.
+func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []verdict.Spell) {
+	names := slices.DeleteFunc(slices.Clone(versions), func(v verdict.Verdict) bool { return v.State != verdict.Named })
+	for i, v := range names {
+		part := harm
+		if i > 0 {
+			part.From = max(part.From, v.Watermark)
+		}
+		if i+1 < len(names) {
+			part.To = min(part.To, names[i+1].Watermark)
+		}
+		if v.Maintenance == "" && part.From < part.To {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// lastHarm never counts time in which nobody saw the fault.
+func lastHarm(v *verdict.Verdict) clock.Time { return cmp.Or(v.Ended, v.Measured) }

@@ -1,0 +1,78 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"hopscope/internal/base/wait"
+)
+
+// repairWait is how long a check waits for damage to be copied again.
+const repairWait = 10 * time.Second
+
+// checkAfter checks the period that follows a name, and returns its name, or nil after the last.
+func (a *Archive) checkAfter(before []byte) (name []byte, bytes int64, err error) {
+	err = a.view(func(t tx) error {
+		key, _ := t.summaries.Cursor().Seek(append(before, 0))
+		if name = append(name, key...); key == nil {
+			t.manifest() // This finds a period that has lost its summary.
+			return nil
+		}
+		return t.values(period(key), func(_, sealed []byte) { bytes += int64(len(sealed)) })
+	})
+	return name, bytes, err
+}
+
+// scrub checks one period a second, so that rot is found while other nodes still have good copies.
+func (a *Archive) scrub(ctx context.Context) {
+	for name := []byte(nil); wait.Sleep(ctx, time.Second); {
+		name, _, _ = a.checkAfter(name) // It notices what matters.
+	}
+}
+
+// Check goes through the whole file at once. It returns the damage that was copied again from another node, and the rest.
+func (a *Archive) Check(ctx context.Context, checked func(bytes int64)) (repaired, left []error) {
+	for before := []byte(nil); ctx.Err() == nil; {
+		name, bytes, err := a.checkAfter(before)
+		checked(bytes)
+		if d, damaged := errors.AsType[damage](err); damaged && a.awaitRepair(ctx, d.mended) {
+			repaired = append(repaired, d)
+		} else if damaged {
+			left = append(left, d)
+		} else if errors.Is(err, errBroken) {
+			// The whole file is set aside. Only another node's copy brings its periods back.
+			if _, others := a.Cluster.Members(); len(others) > 0 && a.awaitRepair(ctx, func(t tx) bool { return len(t.manifest()) > 0 }) {
+				return append(repaired, errBroken), left
+			}
+			return repaired, append(left, errBroken)
+		}
+		if string(name) <= string(before) {
+			break
+		}
+		before = name
+	}
+	return repaired, left
+}
+
+// awaitRepair reports whether the file is whole again, and passes a check.
+func (a *Archive) awaitRepair(ctx context.Context, passes func(tx) bool) (sound bool) {
+	ctx, cancel := context.WithTimeout(ctx, repairWait)
+	defer cancel()
+	for !sound && wait.Sleep(ctx, leastRest/10) {
+		a.mu.Lock()
+		busy := a.found != nil || !a.follows()
+		a.mu.Unlock()
+		if !busy {
+			_ = a.view(func(t tx) error { // It is not sound unless this says so.
+				sound = passes(t)
+				return nil
+			})
+		}
+	}
+	return sound
+}
+
+func (d damage) mended(t tx) bool {
+	return t.summary(d.period) != summary{} && t.values(d.period, func(_, _ []byte) {}) == nil
+}

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"context"
+	"net/netip"
+	"testing"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/series"
+)
+
+// Rot in a page's count hides values whose own bytes are sound.
+func TestWhatRotHasHiddenIsMissedAndCopiedAgain(t *testing.T) {
+	hour, today := hours.at(epoch), versions.at(epoch)
+	hide := func(b *bolt.Bucket, nth int) error {
+		cursor := b.Cursor()
+		key, _ := cursor.Last()
+		for range nth {
+			key, _ = cursor.Prev()
+		}
+		return b.Delete(key)
+	}
+	for name, spoil := range map[string]func(tx) error{
+		"the last chunk": func(t tx) error { return hide(t.periods.Bucket(hour[:]), 0) },
+		"a middle chunk": func(t tx) error { return hide(t.periods.Bucket(hour[:]), 2) },
+		"a summary":      func(t tx) error { return t.summaries.Delete(hour[:]) },
+		"a period":       func(t tx) error { return t.periods.DeleteBucket(hour[:]) },
+		"a sum":          func(t tx) error { return t.summaries.Put(hour[:], make([]byte, 20)) },
+		"a version":      func(t tx) error { return hide(t.periods.Bucket(today[:]), 1) },
+	} {
+		for _, finder := range []string{"read", "check"} {
+			c := newCluster(t, 2)
+			var keys []series.Key
+			for i := range 5000 {
+				keys = append(keys, series.PrefixKey(nthPrefix(i)))
+			}
+			c.count(epoch, false, series.Cell{Sent: 1}, keys...)
+			c.commit(nil, life("v-1", 10, 20, []uint32{1}, repaired)...)
+			c.settle()
+			n := c.nodes[0]
+			read := func() error {
+				got, err := n.series(api.Query{Prefix: netip.MustParsePrefix("10.0.0.0/8")}, 0, time.Hour, time.Hour)
+				if err != nil {
+					return err
+				}
+				r, err := n.Report(c.hasty, present, 1, api.Period{From: epoch, To: epoch.Add(day)})
+				if err == nil && (sent(got) != 5000 || r.Minutes != 10) {
+					t.Errorf("without %s it gives %d probes and %v minutes", name, sent(got), r.Minutes)
+				}
+				return err
+			}
+			must(0, n.store.update(spoil))
+			if finder == "check" && !n.checkFindsDamage() || finder == "read" && read() == nil {
+				t.Errorf("a %s does not miss %s", finder, name)
+			}
+			if c.settle(); read() != nil {
+				t.Errorf("%s is not repaired: %v", name, read())
+			}
+		}
+	}
+}
+
+// checkFindsDamage waits for no repair, since nothing steps the node meanwhile.
+func (n *node) checkFindsDamage() bool {
+	ctx, cancel := context.WithCancel(n.c.Context())
+	defer cancel()
+	_, left := n.Check(ctx, func(int64) {
+		if n.found != nil {
+			cancel()
+		}
+	})
+	return len(left) > 0
+}

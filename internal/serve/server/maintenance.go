@@ -1,0 +1,141 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"hopscope/internal/engine"
+	"hopscope/internal/ledger/state"
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/auth"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/maintenance"
+)
+
+// mapWait is how long a new window waits for the map.
+const mapWait = 2 * time.Second
+
+func (n *Node) handleMaintenance() {
+	n.Handle("GET "+api.PathMaintenance, auth.Reader, n.listWindows)
+	n.Handle("POST "+api.PathMaintenance, auth.Admin, n.addWindow)
+	n.Handle("DELETE "+api.PathMaintenance+"/{id}", auth.Admin, n.removeWindow)
+}
+
+// windows returns those that have not ended, and the cluster's time.
+func (n *Node) windows() (windows []maintenance.Window, now clock.Time) {
+	n.inspect(func(s *state.State) { windows, now = append([]maintenance.Window{}, s.Windows...), s.Time() })
+	return slices.DeleteFunc(windows, func(w maintenance.Window) bool { return w.Until <= now }), now
+}
+
+func (n *Node) listWindows(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
+	if _, err := n.ReadAs(r.Context(), caller); err != nil {
+		return err
+	}
+	windows, _ := n.windows()
+	return WriteJSON(w, windows)
+}
+
+func (n *Node) addWindow(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
+	command, err := n.beginCommand(r, caller, state.ListSubject(api.Maintenance))
+	if err != nil {
+		return err
+	}
+	return n.withBody(w, r, commandBody, new(bytes.Buffer), func(body []byte) error {
+		var added maintenance.Window
+		in := json.NewDecoder(bytes.NewReader(body))
+		in.DisallowUnknownFields()
+		if err := in.Decode(&added); err != nil {
+			return api.Errorf(api.Invalid, `the body must be such as {"asn": 64500, "until": "2027-01-09T04:00:00Z"}: %v`, err)
+		}
+		windows, now := n.windows()
+		// Every try of a command gives the same id.
+		added.ID = cmp.Or(added.ID, fmt.Sprintf("m-%08x", uint32(xxhash.Sum64(fmt.Append(nil, command.After, string(body))))))
+		added.From, added.By = cmp.Or(added.From, now), closer(caller, added.By)
+		if err := added.Validate(); err != nil {
+			return api.Errorf(api.Invalid, "%v", err)
+		} else if added.Until <= now {
+			return api.Errorf(api.Invalid, "the window has already ended")
+		}
+		if err := n.mapLink(r.Context(), &added); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(windows, func(w maintenance.Window) bool { return w.ID == added.ID }) {
+			windows = append(windows, added)
+		} else if !n.overtaken(command) {
+			return api.Errorf(api.Invalid, "there is a window %q already", added.ID)
+		}
+		if err := n.saveWindows(r, named(command, r, body), windows); err != nil {
+			return err
+		}
+		return WriteJSON(w, added)
+	})
+}
+
+// mapLink notes what the map knows of a window's link, since the log's state, which applies windows, has no map.
+func (n *Node) mapLink(ctx context.Context, w *maintenance.Window) error {
+	if w.Mapped = (maintenance.Mapped{}); len(w.Link) == 0 {
+		return nil
+	}
+	v, err := n.Read(ctx)
+	if err != nil {
+		return err
+	}
+	lists, err := n.host.Shop.Lists(n.host.Settings())
+	if err != nil {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, mapWait)
+	defer cancel()
+	// Work must be announced even while inference is down. A verdict's own paths then stand in for the map.
+	atlas, _ := v.Atlas(asking)
+	links, _, _ := glance(asking, v, "links for windows", func(e engine.Lookup) []api.MapLink { return e.Survey().Links })
+	w.Mapped.Hops = slices.ContainsFunc(links, func(l api.MapLink) bool { return w.Joins(l.Near, l.Far) })
+	aliases := map[netip.Addr][]netip.Addr{}
+	for _, end := range w.Link {
+		if others := atlas.AliasesOf(end, lists.Aliases); len(others) > 0 {
+			aliases[end], w.Mapped.Aliases = others, aliases
+		}
+	}
+	return nil
+}
+
+func (n *Node) removeWindow(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
+	command, err := n.beginCommand(r, caller, state.ListSubject(api.Maintenance))
+	if err != nil {
+		return err
+	}
+	id := r.PathValue("id")
+	windows, _ := n.windows()
+	kept := slices.DeleteFunc(windows, func(w maintenance.Window) bool { return w.ID == id })
+	if len(kept) == len(windows) && !n.overtaken(command) {
+		return api.Errorf(api.NotFound, "there is no window %q, or it has ended", id)
+	}
+	return n.confirm(w, r, caller, n.saveWindows(r, named(command, r, []byte(id)), kept))
+}
+
+// overtaken reports whether a command can no longer take effect. The log then says whether an earlier try of it did.
+func (n *Node) overtaken(command state.Command) (is bool) {
+	n.inspect(func(s *state.State) { is = s.Overtaken(command) })
+	return is
+}
+
+// saveWindows fails if another command has changed the list since this one began, so no edit is lost.
+func (n *Node) saveWindows(r *http.Request, command state.Command, windows []maintenance.Window) error {
+	var text bytes.Buffer
+	if err := maintenance.Write(&text, windows); err != nil {
+		return err
+	}
+	if _, err := state.CheckSetting(api.Maintenance, string(api.Maintenance), text.Bytes()); err != nil {
+		return err
+	}
+	return n.saveSetting(r.Context(), command, api.Maintenance, text.Bytes())
+}

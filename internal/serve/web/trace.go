@@ -1,0 +1,65 @@
+package web
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/auth"
+	"hopscope/internal/serve/server"
+)
+
+type traceForm struct {
+	api.TraceRequest
+	Sites []string
+	// Result or Refusal is set once the form has been sent.
+	Result  *api.Trace
+	Refusal *api.Error
+}
+
+func newTraceForm(r *http.Request) *traceForm {
+	return &traceForm{TraceRequest: api.TraceRequest{Site: r.FormValue("site"), Target: strings.TrimSpace(r.FormValue("target"))}}
+}
+
+func (f *traceForm) fill(p *page, v *server.View) {
+	for _, a := range v.Roster() {
+		if a.Site != "" {
+			f.Sites = append(f.Sites, a.Site)
+		}
+	}
+	slices.Sort(f.Sites)
+	f.Sites, p.Template, p.Data = slices.Compact(f.Sites), "trace", f
+}
+
+func showTraceForm(p *page, r *http.Request, v *server.View) error {
+	newTraceForm(r).fill(p, v)
+	return nil
+}
+
+func runTrace(node *server.Node) server.Handler {
+	const formBytes = 4096
+	return func(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
+		r.Body = http.MaxBytesReader(w, r.Body, formBytes)
+		form, status := newTraceForm(r), http.StatusOK
+		result, err := node.Trace(w, r, caller, form.TraceRequest)
+		if err == nil {
+			err = json.Unmarshal(result, &form.Result)
+		}
+		if errors.As(err, &form.Refusal) {
+			status = form.Refusal.HTTPStatus()
+		} else if err != nil {
+			return err
+		}
+		view, err := node.ReadAs(r.Context(), caller)
+		if err != nil {
+			return err
+		}
+		p := &page{Tab: "Trace", Title: "Trace", Node: node.Addr()}
+		p.describe(view)
+		form.fill(p, view)
+		return p.write(w, status)
+	}
+}

@@ -1,0 +1,230 @@
+package shard
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/shard/topo"
+)
+
+// A Branch is two nodes between which some flow goes by way of a fault.
+// A route is the cheapest between any two of its nodes, so any flow that passes both could have been hashed onto that way.
+type Branch [2]Node
+
+// anywhere stands for the start of any branch.
+const anywhere Node = 0
+
+// Vicinity is what the map shows of the ways across a fault.
+type Vicinity struct {
+	Branches map[Branch]bool
+	// Before has the fewest hops from each node to the fault's far end, and After those from there on, by any of the map's links.
+	Before, After map[Node]uint8
+	// Flows counts those across it.
+	Flows int
+}
+
+// NewVicinity returns an empty one.
+func NewVicinity() *Vicinity {
+	return &Vicinity{map[Branch]bool{}, map[Node]uint8{}, map[Node]uint8{}, 0}
+}
+
+// Add takes in another shard's part.
+func (v *Vicinity) Add(part *Vicinity) {
+	if part == nil {
+		return
+	}
+	v.Flows += part.Flows
+	maps.Copy(v.Branches, part.Branches)
+	for node, hops := range part.Before {
+		lower(v.Before, node, hops)
+	}
+	for node, hops := range part.After {
+		lower(v.After, node, hops)
+	}
+}
+
+func lower(distances map[Node]uint8, node Node, hops uint8) bool {
+	old, known := distances[node]
+	if known && old <= hops {
+		return false
+	}
+	distances[node] = hops
+	return true
+}
+
+// vicinity goes by all flows across the links, by whatever egress.
+func (r *courses) vicinity(links map[topo.LinkID][]int, since clock.Time) *Vicinity {
+	v := NewVicinity()
+	if len(links) == 0 {
+		return v
+	}
+	r.spread(v.Before, links, true)
+	r.spread(v.After, links, false)
+	for id := range flowsIn(r.across(links)) {
+		if !r.current(id, since) {
+			continue
+		}
+		flow := &r.topo.Flows[id]
+		c := r.of(flow)
+		for i, l := range flow.Path.Links() {
+			if links[l] != nil && !r.mistraced(l) {
+				v.cross(c, flow.Path.TTL[i])
+			}
+		}
+	}
+	return v
+}
+
+// mistraced reports whether one flow alone joins two busy addresses, of which the far one is reached from another router by many.
+// A rare trace has a wrong hop, and would put all the traffic of that hop's router beside the fault.
+func (r *courses) mistraced(id topo.LinkID) bool {
+	const busy = 128
+	l := &r.topo.Links[id]
+	if len(r.topo.LinkFlows(id)) > 1 || l.Hidden > 0 || l.Near == 0 {
+		return false
+	}
+	others, router := 0, r.chart.Router(r.topo.Addr(l.Near))
+	for _, in := range r.topo.In(l.Far) {
+		switch other := &r.topo.Links[in]; {
+		case in == id || other.Hidden > 0:
+		case r.chart.Router(r.topo.Addr(other.Near)) == router:
+			return false
+		default:
+			others += len(r.topo.LinkFlows(in))
+		}
+	}
+	return others >= busy && r.topo.AddrFlows(l.Near).GetCardinality() >= busy
+}
+
+// spread walks the map away from the links, upstream or downstream.
+func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, upstream bool) {
+	const farthest = 8
+	addrs := map[Node][]topo.AddrID{}
+	for id := topo.AddrID(1); int(id) < len(r.topo.Addrs); id++ {
+		addrs[r.router(id)] = append(addrs[r.router(id)], id)
+	}
+	var queue []Node
+	reach := func(addr topo.AddrID, hops uint8) {
+		if addr != 0 && hops <= farthest && lower(distances, r.router(addr), hops) {
+			queue = append(queue, r.router(addr))
+		}
+	}
+	for id := range links {
+		if l := &r.topo.Links[id]; !upstream {
+			reach(l.Far, 0)
+		} else if !r.isUplink(id) {
+			reach(l.Near, 1+l.Hidden)
+		}
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		for _, addr := range addrs[queue[0]] {
+			hops := distances[queue[0]] + 1
+			if upstream {
+				for _, id := range r.topo.In(addr) {
+					reach(r.topo.Links[id].Near, hops+r.topo.Links[id].Hidden)
+				}
+			} else {
+				for _, id := range r.topo.Out(addr) {
+					reach(r.topo.Links[id].Far, hops+r.topo.Links[id].Hidden)
+				}
+			}
+		}
+	}
+}
+
+// isUplink reports whether a link starts within a site. The ways that lead there end there.
+func (r *courses) isUplink(link topo.LinkID) bool {
+	flows := r.topo.LinkFlows(link)
+	if len(flows) == 0 {
+		return r.topo.FindLink(0, r.topo.Links[link].Near, 0) != 0
+	}
+	// Only its own shard knows where a guest's site ends.
+	return !slices.ContainsFunc(flows, func(id topo.FlowID) bool {
+		f := &r.topo.Flows[id]
+		return !f.Guest && slices.Index(f.Path.Links(), link) > r.egresses.wayOut(f).inside
+	})
+}
+
+// cross adds a course that meets the fault on its way into a TTL.
+func (v *Vicinity) cross(c Course, ttl uint8) {
+	v.Flows++
+	at := slices.IndexFunc(c, func(h Hop) bool { return h.TTL >= ttl })
+	for i := range at {
+		for j := at; j < len(c); j++ {
+			if b := (Branch{c[i].Node, c[j].Node}); !v.Branches[b] {
+				v.Branches[b], v.Branches[Branch{anywhere, b[1]}] = true, true
+				lower(v.Before, c[i].Node, ttl-c[i].TTL)
+				lower(v.After, c[j].Node, c[j].TTL-ttl)
+			}
+		}
+	}
+}
+
+// Fork returns the last node of a course from which a way leads across the fault to a later one, or -1.
+// Such a way is one that a flow has taken, or one that just fits where its packets are sprayed.
+func (v *Vicinity) Fork(c Course) int {
+	for i, from := range slices.Backward(c) {
+		before, leads := v.Before[from.Node]
+		for j := i + 1; leads && j < len(c); j++ {
+			after, follows := v.After[c[j].Node]
+			if !follows {
+				continue
+			}
+			if v.Branches[Branch{from.Node, c[j].Node}] || j == i+1 && c[j].Sprayed && before+after == c[j].TTL-from.TTL && v.mayLeadTo(c[j].Node) {
+				return i
+			}
+		}
+	}
+	return -1
+}
+
+// mayLeadTo reports whether a flow goes on from the fault to a node, or too few are traced across it to tell.
+func (v *Vicinity) mayLeadTo(node Node) bool {
+	const enough = 32
+	return v.Flows < enough || v.Branches[Branch{anywhere, node}]
+}
+
+// Ties reports whether the map has a way across the fault between two nodes of a course that takes just as many hops, and so may cost the same.
+func (v *Vicinity) Ties(c Course) bool {
+	// Longer ways mostly match by chance.
+	const longest = 6
+	for i, from := range c {
+		for _, to := range c[i+1:] {
+			if hops := v.hops(from.Node, to.Node); hops <= longest && hops == int(to.TTL)-int(from.TTL) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Touches reports whether a course passes one of the fault's routers, or the one before them.
+func (v *Vicinity) Touches(c Course) bool {
+	return slices.ContainsFunc(c, func(h Hop) bool {
+		before, leads := v.Before[h.Node]
+		after, follows := v.After[h.Node]
+		return leads && before <= 2 || follows && after == 0
+	})
+}
+
+// Hides reports whether a way across the fault fits into a hole of a course, which has so many unknown hops at its end.
+func (v *Vicinity) Hides(c Course, gap uint8) bool {
+	for i, to := range c[1:] {
+		if v.hops(c[i].Node, to.Node) <= int(to.TTL-c[i].TTL) {
+			return true
+		}
+	}
+	before, leads := v.Before[c[len(c)-1].Node]
+	return leads && before <= gap
+}
+
+// hops is the length of the shortest way across the fault between two nodes.
+func (v *Vicinity) hops(from, to Node) int {
+	before, leads := v.Before[from]
+	if after, follows := v.After[to]; leads && follows {
+		return int(before + after)
+	}
+	return math.MaxInt
+}

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
+
+// A Stray is a trace that arrived before its flow's definition. An agent reports a move only once,
+// so it waits as long as the results do that it places. Its time is the cluster's.
+type Stray struct {
+	Start   start
+	Trace   evidence.Trace
+	Arrived clock.Time
+	// Presumed is how it was dated.
+	evidence.Presumed
+}
+
+func (s *Shard) awaitTrace(b *evidence.Batch, trace evidence.Trace, date dating) {
+	who := start{b.ID.Agent, b.ID.Incarnation}
+	if len(s.Strays) >= maxOrphans {
+		s.doubtPaths(who)
+		return
+	}
+	trace.Time, trace.Hops = date.of(trace.Time), slices.Clone(trace.Hops)
+	s.Strays = append(s.Strays, Stray{Start: who, Trace: trace, Presumed: date.Presumed})
+}
+
+// settleStrays queues the traces whose flows have been defined since.
+func (s *Shard) settleStrays(now clock.Time) {
+	// A crash must not leave any both queued and waiting.
+	waiting := s.Strays
+	s.Strays = nil
+	waiting = slices.DeleteFunc(waiting, func(stray Stray) bool {
+		who := stray.Start
+		refs := s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation)
+		if refs.Get(stray.Trace.Flow) == 0 {
+			return s.hopeless(who, now.Sub(cmp.Or(stray.Arrived, now)))
+		}
+		b := evidence.Batch{ID: evidence.BatchID{Agent: who.Agent, Incarnation: who.Incarnation}, Traces: []evidence.Trace{stray.Trace}}
+		date := dating{Presumed: evidence.Presumed{Unproved: stray.Unproved}}
+		s.addTraces(&b, refs, date)
+		s.sendMirrors(&b, refs, date)
+		return true
+	})
+	for i := len(waiting) - 1; i >= 0 && waiting[i].Arrived == 0; i-- {
+		waiting[i].Arrived = now
+	}
+	if len(waiting) > 0 {
+		s.Strays = waiting
+	}
+}

@@ -1,0 +1,91 @@
+package solve
+
+import (
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/solve/incident"
+)
+
+// Flows that were well for long while a fault went on do not cross it, either way. What they suffer later is no echo of it, however alike.
+
+// wellUntil returns a time until which a harm's flows are known to have been well, or 0.
+func (v *view) wellUntil(w *harm) clock.Time {
+	// A gauge dates a delay only if it has so many late replies that it could not have missed them.
+	const plainShare = 0.15
+	if v.Symptom == loss && w.News {
+		return w.Began.From
+	}
+	if g := v.gauges.nearest(v.Suspect); g != nil && v.Symptom == delay && v.Live {
+		if m := &g.Meters[delay].Gross; m.Rose != 0 && m.least() > plainShare {
+			return min(w.Began.From, m.Rose)
+		}
+	}
+	return 0
+}
+
+// spared reports whether a harm's flows suffer on top of a problem's loss or in its pauses, or stayed well on the same routes for longer than those last.
+func (p *problem) spared(w *harm) bool {
+	const long = 20 * time.Second
+	since := p.Began.To
+	if !p.Bursts {
+		since = max(since, p.Worsened) // Each burst may pass for a turn for the worse.
+	}
+	return w.Over == p.ID || slices.Contains(w.Outlasts, p.ID) || w.WellUntil.Sub(since) > long && p.life.Pause < long/2 && !w.Rerouted
+}
+
+// outlasts returns the earlier faults that come and go, and in whose pauses a harm's flows lose as much as ever.
+// It reads other trials' counts, so no look may call it.
+func (s *Solver) outlasts(t *trial, w *harm) (ids []string) {
+	for _, p := range s.Problems {
+		if w.Symptom != loss || p.Symptom != loss || !p.InNetwork || !p.Bursts && p.life.Pause == 0 || w.Began.From <= p.First.To {
+			continue
+		}
+		if finder := s.finder(p); s.pausedUnder(p, w) || finder != nil && s.losesInPauses(s.courseOf(t), s.courseOf(finder), t.Base, p.Rate) {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+// pausedUnder reports whether a problem's witnesses have been well for some seconds in which a steady harm went on.
+func (s *Solver) pausedUnder(p *problem, w *harm) bool {
+	calm := max(p.life.LastHurt, slotTime(w.Counted))
+	return p.life.Phase == incident.HoldDown && !w.Bursts && min(w.Seen, p.life.ReadAt).Sub(calm) > s.params.Patience
+}
+
+// losesInPauses reports whether one course has its usual loss at the times when another plainly lacks a fault of the given rate.
+func (s *Solver) losesInPauses(harm, fault map[int64]count, base, rate float64) bool {
+	const around, fewestSlots = 2, 6
+	var all, paused count
+	slots := 0
+	for at, c := range harm {
+		var near count
+		for i := at - around; i <= at+around; i++ {
+			near.add(fault[i], 1)
+		}
+		if all.add(c, 1); fault[at].N > 0 && fault[at+1].N > 0 && near.rate() <= 2*mostBase && near.versus(mostBase, rate) >= s.params.Margin {
+			paused.add(c, 1)
+			slots += int(oneIf(c.K > 0))
+		}
+	}
+	return slots >= fewestSlots && aboutAsMuch*paused.rate() > all.rate() && paused.rate() > 2*base && paused.versus(paused.rate(), base) >= s.params.Hurt
+}
+
+// courseOf sums the end-to-end probes across a trial's suspect by slot.
+func (s *Solver) courseOf(t *trial) map[int64]count {
+	course, across := map[int64]count{}, s.crossing(t.Suspect)
+	for _, m := range t.Members {
+		if len(m.Arms) == 0 || m.Arms[0].TTL > 0 || !across(m.Flow) {
+			continue
+		}
+		for _, slot := range m.Arms[0].Slots {
+			c := course[slot.At]
+			c.add(slot.Both, 1)
+			c.add(slot.OneWay, 1)
+			course[slot.At] = c
+		}
+	}
+	return course
+}

@@ -1,0 +1,50 @@
+package solve
+
+import (
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/solve/incident"
+)
+
+// A sample is an order for new flows across the place of an incident whose dead flows are gone.
+type sample struct {
+	ID    seam.TrialID
+	Asked clock.Time
+	// Rounds counts the calls so far. Each asks beside other flows, and waits longer.
+	Rounds int
+
+	calls []seam.Siblings
+}
+
+// sample gives each incident the new flows that it has asked for, and calls for more while it lacks them.
+func (s *Solver) sample(panels map[seam.TrialID][]*seam.Panel, world *incident.World) {
+	const bases, each = 8, 6
+	for _, p := range s.Problems {
+		m := &p.Sample
+		var flows []*seam.Flow
+		for _, panel := range panels[m.ID] {
+			for _, d := range panel.Drawn {
+				flows = append(flows, d.Flow)
+			}
+		}
+		p.life.Sample(flows, world, s.Now)
+		beside := p.life.ToSample(s.Now)
+		if m.calls = nil; len(beside) == 0 {
+			*m = sample{}
+			continue
+		}
+		if s.Now.Sub(m.Asked) < min(time.Duration(2+m.Rounds)*time.Second, time.Minute) {
+			continue
+		}
+		if m.ID == 0 {
+			s.LastTrial++
+			m.ID = s.LastTrial
+		}
+		for i := range min(bases, len(beside)) {
+			m.calls = append(m.calls, seam.Siblings{Flow: beside[(m.Rounds*bases+i)%len(beside)].ID, Count: each})
+		}
+		m.Asked, m.Rounds = s.Now, m.Rounds+1
+	}
+}

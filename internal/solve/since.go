@@ -1,0 +1,51 @@
+package solve
+
+import (
+	"time"
+
+	"hopscope/internal/model/clock"
+)
+
+// A verdict's since has two sources, which err in different ways. Its flows' past holds few probes, so stray losses
+// move it by many seconds. A gauge sees all probes, but dates a fault late if another trial has quieted it.
+// A date counts as known only where one bears out the other. Otherwise it is the later, by which the fault had surely begun:
+// the past may hold other faults' losses, and a provider is charged from this date.
+
+// onsetOf returns the since to show for harm of some rate that the trial's flows date as given, and whether it is known.
+func (t *trial) onsetOf(began period, rate float64) (at clock.Time, known bool) {
+	const near = 3 * time.Second
+	prompt := t.Opened.Sub(t.Onset) <= pastStep
+	switch {
+	case !t.Live:
+		return began.At, began.From != 0
+	case t.Symptom == delay:
+		return began.At, began.From != 0 && !t.Retry && prompt
+	case began.From == 0:
+	case t.Finding.Bursts || t.Harm != nil && t.Harm.Bursts:
+		return min(began.At, t.Onset), false // Either may have missed the first bursts.
+	case rate >= heavy && began.To.Sub(began.From) <= 2*pastStep:
+		return began.At, true
+	case t.Onset.Sub(began.At).Abs() <= 2*near && prompt:
+		return min(max(t.Onset, began.At.Add(-near)), began.At.Add(near)), true
+	}
+	if t.Retry {
+		return max(began.At, min(t.Onset, began.To)), false
+	}
+	return max(began.At, t.Onset), false
+}
+
+// showOnset dates the present spell by a trial's harm. A guess replaces no earlier date.
+func (p *problem) showOnset(t *trial, began period, rate float64, now clock.Time) {
+	at, known := t.onsetOf(began, rate)
+	if p.Ended != nil && at <= p.Ended.To {
+		at, known = p.Spell, false // That is the onset of an earlier spell.
+	}
+	if p.Spell == now || known && at <= p.Spell && (p.verdict().SinceUnknown || !p.placed() && p.life.Pause == 0) {
+		p.life.Date(at, !known)
+	}
+}
+
+// datedByBurst reports whether an unplaced problem may have its date from one of a named fault's bursts, and not from the harm that it shows now.
+func (s *Solver) datedByBurst(p *problem) bool {
+	return !p.placed() && p.Symptom == loss && s.burstsBehind(&harm{Symptom: loss, Began: p.Began}) != nil
+}

@@ -1,0 +1,37 @@
+package solve
+
+import (
+	"slices"
+
+	"hopscope/internal/solve/incident"
+)
+
+// A link may lose a little of all flows and most of a few, as when a bundle has a dead member and the others are full.
+// A trial sets those few aside. They must still be witnesses, or the end of the lesser loss would pass for a repair.
+
+// farWorse returns a few of the flows that lose far more than the fault explains, and may do so at its place:
+// their targets answer other flows far better, and no router past the place has.
+func (v *view) farWorse(on []crossing) []*witness {
+	const most = 4
+	var worse []*witness
+	for _, c := range on {
+		if v.Symptom != loss || !v.Live || v.Finding.Kind != inNetwork || !v.otherwiseHurt(c.witness) || c.rate() < incident.LeastWorse {
+			continue
+		}
+		better := func(o count) bool { return o.versus(c.rate()/4, min(c.rate(), 0.95)) >= v.Witness }
+		spared := func(o *witness) bool { return o.Flow.Tuple.Dst == c.Flow.Tuple.Dst && better(o.count) }
+		passes := false
+		for ttl := c.within.to; ttl <= len(c.Flow.Hops); ttl++ {
+			passes = passes || better(c.hopAt(ttl))
+		}
+		if !passes && v.plainlyOver(c.count) && (slices.ContainsFunc(v.panel, spared) || slices.ContainsFunc(v.others, spared)) {
+			worse = append(worse, c.witness)
+		}
+	}
+	return spread(worse, most)
+}
+
+// plainlyOver reports whether a flow's loss is no run of bad luck under the fault.
+func (v *view) plainlyOver(c count) bool {
+	return !v.bursts && c.versus(min(c.rate(), 0.99), v.over(v.p)) >= v.Hurt
+}

@@ -1,0 +1,15 @@
+# Closing a delay hid the next one
+
+**Found by** a tester, before release. The fix in [a harmless longer way back](bug-longer-way-back-stayed-critical.md) made it.
+
+**How it showed.** A 150 ms delay began as an unrelated link was drained, and was closed by hand. It ended, and came back 50 s later. All read `healthy` from then on.
+
+**Cause.** A `close` of a delay with no place that began as routes changed muted delays of that size for 200 s, in which flows learnt them as usual.
+
+**Fix.** That exception is gone. A `close` makes no harm usual.
+
+**Test.** `TestClosingADelayHidesNoLaterOne`. `TestALongerWayBackStaysClosedByHand` asserted the exception, and `TestALongerWayBackThatIsClosedByHandEndsOnlyOnceRoutersShowIt` replaces it.
+
+**Cost.** A harmless longer way back that no router shows gets a new verdict after each `close`. The muting remains where routers do show a longer way.
+
+**Left.** On 3 seeds of 20 the second delay still has no verdict after a minute; on the one that was run on, it came after 70 s. Those fail with no `close` too, for a cause not yet found: `TestKnownADelayThatReturnsAfterARerouteIsSeenLate`.

@@ -1,0 +1,24 @@
+# A filter on the probe port paged as total loss for good
+
+**Found by** a tester (model-run), on Linux routers.
+
+**How it showed.** A router began to drop TCP port 33434 alone. Agents moved to port 443 after a minute and lost nothing there, but the critical verdict was still open after 400 s.
+
+**Cause.** The old port's flows were kept, and pinned as the verdict's witnesses.
+
+**Fix** (`agent/filtered.go`). When a target has been silent on port 33434 for a minute, or has moved on from that port or from ping, twelve pairs of fresh flows are sent. If none of the old method is answered and ten of the controls are, the old flows end, and their pins are refused.
+The control for TCP is always port 443, at the last router if the host ignores it, so a filter on all TCP stays a fault.
+
+**Considered, not built.** Ending the old flows as soon as another method works. A dead member of a bundle would then lose its only witnesses.
+
+Three pairs then do for each further target.
+
+**Tried.** At first the test waited for the search to find another method. But each dead sibling that a trial orders puts the search off by a minute, and most flows were still there after 250 s. In virtual time the verdict now clears 105 s after the filter begins.
+
+On Linux one target in 48 then still kept its dead flows. Its search had started again while a trace on port 443 was running, and took that trace's answer for port 33434's. A search now settles on the method that was answered.
+
+**Tests.** `TestOnlyAFilterOnTheProbePortEndsPinnedFlows` and `TestEveryTargetBehindAFilterEndsOnPort443`.
+
+**Cost.** Up to 24 probes for each such target, and 6 every two minutes for one that is really dead. The loss is still reported for 70 to 100 s.
+
+**Still open.** In 1 run of 4 on Linux, on a crowded machine, the verdict was still open and critical 170 s after the filter, for want of probes across its place. The cause was not found, and no test shows it: the emulator has no filter by port.

@@ -1,0 +1,15 @@
+# A router's own delay got a healthy link named
+
+**Found by** a tester (model-run).
+
+**How it showed.** Beside a 30 ms link, a router that answered 70 ms late got the link before it named. One that had been 22 ms late when it was timed got the link after it named. Each did in 5 runs of 5.
+
+**Cause.** Any reply from a third to three times as late as the flows counted as hurt, and any under that as well.
+
+**Fix** (`slowrouter.go`). A link's delay comes in whole crossings. A router whose replies are mostly late by another amount is not heard, and the claim is the segment through it.
+
+**What failed.** Only dropping its replies: the verdict then stayed `undetermined`, waiting to hear from that router.
+
+**Tests.** `slowrouter.txt`.
+
+**Cost.** A segment in place of a link. **Left.** A router whose own delay has changed by within a tenth of the link's, or of half or twice that, still misleads.

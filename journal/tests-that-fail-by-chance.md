@@ -1,0 +1,38 @@
+# Which tests fail by chance
+
+CI must pass in one run, and several tests draw fresh seeds on the wall clock. A run of the fault tests or of the Linux routers costs over 1,200 CPU-s, so four cores could repeat few.
+Playing the same networks in virtual time found more, for far less.
+
+| test | how it was tried | failed |
+| --- | --- | --- |
+| `TestHabitsOnLinux/linux-defaults` | Virtual time | 3 of 120, and 0 of 60 after [a fix](rationed-routers.md#holes-that-wait-for-a-ration-held-up-the-direction) |
+| The fault tests' verdicts, at 20,000 results/s | Their networks and senders in virtual time, for 240 s with short outages | 1 of 30 at 27c33ede. 0 of 24 of those seeds at 83f7e35f, that one included. |
+| The same at 5,000 | 110 s | 0 of 50 |
+| The demo | Virtual time | 0 of 30 |
+| `test/realinput`; two tests of alerts in `test/oncall` | Wall clock | 0 of 4; 0 of 2 |
+| The server's, alerts', ledger's, transport's and host's own tests | Wall clock | 0 of 3 |
+| `test/linuxrouters`, less the controller | Once, on overloaded cores | `listeners`: 8,078 SYNs got 8,042 SYN-ACKs. Not traced. |
+| Twins | Fresh seeds, which CI does not draw | 1 of 7. That seed passes with f57cb1b2. |
+
+The fault tests' one failure was a false all-clear, as loss passed from one parallel link to another. CI plays about three such networks, and these few runs cannot rule out a chance of several percent.
+
+**Load explains other failures, as far as we can tell.** At a load average of 400, refusals took 2.0 to 2.6 s, though a node gives up after 1.25 s.
+Another time two separate clusters stalled together and elected leaders within 0.25 s of each other, which points to the disk that they share.
+
+**A wrong guess** was that the Linux labs mostly wait. Five with slow links filled four cores, so running many at once measures only the overload.
+
+## An idle cluster woke up overloaded
+
+`TestAFirstBatchThatWaitedIsNotFresh` pauses all nodes for 65 s. In one whole run the next batch got "the cluster is overloaded".
+Pressure grows with the age of the oldest unreported cut, so a cut that is under way as the pause begins gives 13 times the limit on waking.
+That is read from the code: the run kept no figures. A node now leaves its own pauses out of those waits, as it did for a shard's silence.
+
+## Failures whose cause is not mended
+
+| test | what was seen |
+| --- | --- |
+| `TestRealisticNetworkIsMapped` | Its holes were 12.1%, 13.5% and 12.9% on three builds, against a limit of 13%. Other seeds move by 3 points either way between those builds, so it passes by luck. |
+| `TestAnUnplacedFaultClearsThoughSomeOfItsRepliesCrossALaterOne/15` | One build left a third, undetermined verdict. Later changes moved the seed, and it passes. Not traced. |
+| `TestLinuxAndTheEmulatorShareTheirQuirks/syns_apart` | Linux's second SYN-ACK was missing once, at a load average over 100. Not traced. |
+| `TestBorrowingNamesALoneUplinksDirection/IPv6` | In one whole run of CI, a true segment of two links had not narrowed to the uplink after 60 s. 28 more runs took 6 to 18 s. Its network in virtual time, with STAMP let through, took over 21 s on 1 seed of 150: 52 s on seed 101. The slowest ten were the same before the latest fixes. Start from that seed. |
+| `TestEveryScreenBlamesALossyRouterAndNothingElse` | It waited 45 s on the wall clock for a router that loses 15% to be named, and in 1 run of 4 it was not. It had never landed, and was taken out after 3a7f0130. Bring it back on a recorded verdict. Until then a router's screens have no test in Chromium. |

@@ -1,0 +1,35 @@
+//go:build long
+
+package accuracy
+
+import (
+	"testing"
+
+	"hopscope/internal/lab/day"
+	"hopscope/internal/lab/gen"
+)
+
+// TestMendedClaimsOnGeneratedDays replays the days that first showed a cause of false blame.
+func TestMendedClaimsOnGeneratedDays(t *testing.T) {
+	t.Parallel()
+	for cause, seed := range map[string]uint64{
+		"a lossy host after a long fault on its way": 1090074,
+		"a rehash beside a dead branch with no name": 92035,
+		"an unseen move between two parallel links":  92135,
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			check(t, wrongClaims(dayFailures(t, seed)))
+		})
+	}
+}
+
+func dayFailures(t *testing.T, seed uint64) []string {
+	d, err := day.New(seed, "tiny", gen.Realistic)
+	check(t, err)
+	result, err := d.Run(t.Context(), nil)
+	if check(t, err); result.Crash != "" {
+		t.Fatal(result.Crash)
+	}
+	return result.Failures()
+}

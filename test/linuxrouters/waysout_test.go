@@ -1,0 +1,56 @@
+//go:build long
+
+package linuxrouters
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"hopscope/internal/agent/packet"
+	"hopscope/internal/agent/rawsock"
+	agentwire "hopscope/internal/agent/wire"
+	"hopscope/internal/lab/netns"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
+
+// The host has two uplinks that lead nowhere, and counts the probes on each.
+func TestAHostsOwnRulesRouteEachEgressAndBorrowedSourcesLeave(t *testing.T) {
+	t.Parallel()
+	host := must(netns.New())
+	defer host.Close()
+	must(host.Output(t.Context(), `
+		for n in 1 2; do
+			ip link add up$n type veth peer name end$n; ip link set up$n arp off up; ip link set end$n up
+			ip address add 198.18.$n.1/24 dev up$n; ip address add 2001:db8:$n::1/64 dev up$n nodad
+			nft "table netdev n$n { chain c { type filter hook egress device up$n priority 0; udp dport 33434 counter; }; }"
+		done
+		ip route add default via 198.18.1.9; ip route add default via 198.18.2.9 table 2
+		ip -6 route add default via fe80::9 dev up1; ip -6 route add default via fe80::9 dev up2 table 2
+		for v in -4 -6; do ip $v rule add fwmark 7 lookup 2; ip $v rule add tos 0x10 lookup 2; done
+		ip rule add from 198.18.2.1 lookup 2; ip -6 rule add from 2001:db8:2::1 lookup 2
+		while ip -6 address show scope global tentative | grep -q .; do sleep 0.1; done`, "sh", "-e"))
+	addr := netip.MustParseAddr
+	egresses := []rawsock.Egress{{Mark: 7}, {DSCP: 4}, {Src4: addr("198.18.2.1"), Src6: addr("2001:db8:2::1")}}
+	must(0, host.Do(func() error {
+		conn := must(rawsock.Open(rawsock.Options{Rate: 100, Egresses: egresses, Borrows: true}))
+		for dst, borrowed := range map[netip.Addr]netip.Addr{addr("198.19.0.1"): addr("198.18.9.1"), addr("2001:db8:9::1"): addr("2001:db8:8::1")} {
+			send := func(by agentwire.Sender, src netip.Addr) {
+				if !by.Send(clock.Now(), packet.AppendProbe(nil, &evidence.Flow{Src: src, Dst: dst, Proto: evidence.UDP, SrcPort: 61000, DstPort: 33434}, 64, 1)) {
+					t.Errorf("from %v: %v", src, agentwire.SendError(by))
+				}
+			}
+			send(conn, borrowed)
+			for i, e := range egresses {
+				if send(agentwire.Egress(conn, i), e.Source(dst)); e.Source(dst) != egresses[2].Source(dst) {
+					t.Errorf("%+v sends from %v", e, e.Source(dst))
+				}
+			}
+		}
+		return conn.Close()
+	}))
+	if got := (&rig{t: t}).counters(host); !slices.Equal(got, []int{2, 6}) {
+		t.Errorf("the uplinks carried %v probes", got)
+	}
+}
