@@ -215,6 +215,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
+- [A voter read as joined before its disk could vouch for the log](bug-joined-before-its-disk-knew.md)
 - [A backlog from old starts cut an agent off its plan](bug-old-starts.md)
 - [A blackhole route is taken for a fault on the way back](bug-blackhole-route-taken-for-a-way-back.md)
 - [A changed solver could not replay the last release's log](bug-upgrade-handover.md)

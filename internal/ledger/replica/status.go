@@ -103,7 +103,9 @@ func (c *Core) member(addr string) Member {
 		m.Reachable, m.ClockOffset, m.ClockKnown = c.recent(p), p.offset, p.hasOffset && c.recent(p)
 	}
 	if h != nil {
-		m.Joining, m.Last, m.Checkpoint, m.ShortOfDisk, m.Leaving = h.Rejoining, h.Last.Index, h.Checkpoint, h.Short, h.Leaving
+		// Until its disk has noted that it caught up, a restart would count the voter as blank again.
+		m.Joining = h.Rejoining || m.Voter && h.Blank
+		m.Last, m.Checkpoint, m.ShortOfDisk, m.Leaving = h.Last.Index, h.Checkpoint, h.Short, h.Leaving
 	}
 	return m
 }

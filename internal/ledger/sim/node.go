@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"hopscope/internal/ledger/replica"
@@ -179,9 +180,15 @@ func (l *life) trim() {
 	l.backfill()
 	status := l.core.Status()
 	must(l.store.Trim(l.world.now, min(status.Covered, status.Needed), min(l.applier.Applied, l.core.Committed())))
-	if !status.Joining && l.caughtUpAt == 0 {
+	if !l.joining() && l.caughtUpAt == 0 {
 		l.caughtUpAt = l.world.acked + 1
 	}
+}
+
+// joining is what the node's status tells an operator about it.
+func (l *life) joining() bool {
+	status := l.core.Status()
+	return status.Joining || slices.ContainsFunc(status.Members, func(m replica.Member) bool { return m.Addr == l.addr && m.Joining })
 }
 
 func (l *life) dispatch() {
