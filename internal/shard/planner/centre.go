@@ -19,9 +19,10 @@ type Centre struct {
 	targets   []plan.Target
 	forbidden []netip.Prefix
 	pool      pool
-	expected  *Prepared
-	byName    map[memberKey]*member
-	sites     map[string]*site
+	// prepared is what the pool was made from.
+	prepared, expected *Prepared
+	byName             map[memberKey]*member
+	sites              map[string]*site
 	// hosts counts each shard's agents at an address.
 	hosts map[netip.Addr]byShard
 	// dealt counts each shard's agents that were dealt a target.

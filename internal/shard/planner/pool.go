@@ -88,49 +88,82 @@ func renumber(old, now []poolTarget) []int32 {
 	return moved
 }
 
-// newPool returns the part of one that never changes.
-func newPool(list []plan.Target, shunned []netip.Prefix) pool {
+// A ranking is the part of making a pool that the do-not-probe list has no part in, and nearly all of its time.
+// It has every listed target, in the order of their hashes.
+type ranking []rankedTarget
+
+type rankedTarget struct {
+	hash   uint64
+	weight float64
+	// first numbers its first address.
+	listed, first         int32
+	is4, searched, bySite bool
+}
+
+func rank(list []plan.Target) ranking {
+	ranked, firsts := make(ranking, len(list)), make(map[[16]byte]int32, len(list))
+	var key []byte
+	for i, t := range list {
+		key, _ = t.Prefix.AppendBinary(key[:0]) // Neither can fail.
+		key, _ = t.Addr.AppendBinary(key)
+		first, known := firsts[t.First().As16()]
+		if !known {
+			first, firsts[t.First().As16()] = int32(i), int32(i)
+		}
+		ranked[i] = rankedTarget{hashOf(key), t.Weight, int32(i), first, t.Prefix.Addr().Is4() || t.Addr.Is4(), !t.Addr.IsValid(), false}
+		for range t.Sites.All() {
+			ranked[i].bySite = true
+		}
+	}
+	slices.SortFunc(ranked, func(a, b rankedTarget) int {
+		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.listed, b.listed))
+	})
+	return ranked
+}
+
+// allowed marks the targets that may be probed, and sums their weights.
+func allowed(list []plan.Target, shunned []netip.Prefix) (may []bool, total float64) {
 	var forbidden bart.Lite
 	for _, prefix := range shunned {
 		forbidden.Insert(prefix)
 	}
-	targets := make([]poolTarget, 0, len(list))
-	var total float64
-	var key []byte
-	for i, t := range list {
-		if forbidden.LookupPrefix(t.Prefix) || forbidden.Contains(t.Addr) {
-			continue
+	may = make([]bool, len(list))
+	for i := range list {
+		if t := &list[i]; !forbidden.LookupPrefix(t.Prefix) && !forbidden.Contains(t.Addr) {
+			may[i], total = true, total+t.Weight
 		}
-		key, _ = t.Prefix.AppendBinary(key[:0]) // Neither can fail.
-		key, _ = t.Addr.AppendBinary(key)
-		is4 := t.Prefix.Addr().Is4() || t.Addr.Is4()
-		targets = append(targets, poolTarget{hash: hashOf(key), listed: int32(i), is4: is4})
-		total += t.Weight
 	}
-	slices.SortFunc(targets, func(a, b poolTarget) int {
-		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.listed, b.listed))
-	})
-	targets = slices.CompactFunc(targets, func(a, b poolTarget) bool { return a.hash == b.hash })
-	served := map[string][]servedTarget{}
-	type sums struct{ joint, searched float32 }
-	at := make(map[[16]byte]sums, len(targets))
-	first := func(i int) [16]byte { return list[targets[i].listed].First().As16() }
-	for i := range targets {
-		targets[i].share = 1 / float32(len(targets))
+	return may, total
+}
+
+// newPool returns the part of one that never changes.
+func newPool(list []plan.Target, ranked ranking, shunned []netip.Prefix) pool {
+	may, total := allowed(list, shunned)
+	kept := make([]int32, 0, len(ranked))
+	for i := range ranked {
+		if may[ranked[i].listed] && (len(kept) == 0 || ranked[kept[len(kept)-1]].hash != ranked[i].hash) {
+			kept = append(kept, int32(i))
+		}
+	}
+	targets, served := make([]poolTarget, len(kept)), map[string][]servedTarget{}
+	sums := make([]struct{ joint, searched float32 }, len(list))
+	for i, at := range kept {
+		r, share := &ranked[at], 1/float32(len(kept))
 		if total > 0 {
-			targets[i].share = float32(list[targets[i].listed].Weight / total)
+			share = float32(r.weight / total)
 		}
-		for site, weight := range list[targets[i].listed].Sites.All() {
-			targets[i].share, served[site] = 0, append(served[site], servedTarget{int32(i), float32(weight / cmp.Or(total, 1))})
+		if r.bySite {
+			for site, weight := range list[r.listed].Sites.All() {
+				share, served[site] = 0, append(served[site], servedTarget{int32(i), float32(weight / cmp.Or(total, 1))})
+			}
 		}
-		sum := at[first(i)]
-		if sum.joint += targets[i].share; !list[targets[i].listed].Addr.IsValid() {
-			sum.searched += targets[i].share
+		if sums[r.first].joint += share; r.searched {
+			sums[r.first].searched += share
 		}
-		at[first(i)] = sum
+		targets[i] = poolTarget{hash: r.hash, share: share, listed: r.listed, is4: r.is4}
 	}
-	for i := range targets {
-		sum := at[first(i)]
+	for i, at := range kept {
+		sum := sums[ranked[at].first]
 		targets[i].joint, targets[i].searched = sum.joint, sum.searched
 	}
 	for _, some := range served {

@@ -11,12 +11,14 @@ import (
 type Prepared struct {
 	targets   []plan.Target
 	forbidden []netip.Prefix
+	ranked    ranking
 	pool      pool
 }
 
 // Prepare keeps its arguments. It needs no Centre, and so may run beside one.
 func Prepare(targets []plan.Target, forbidden []netip.Prefix) *Prepared {
-	return &Prepared{targets, forbidden, newPool(targets, forbidden)}
+	ranked := rank(targets)
+	return &Prepared{targets, forbidden, ranked, newPool(targets, ranked, forbidden)}
 }
 
 // Expect offers the next SetLists a pool, or nil. That changes only how long it takes.
@@ -24,9 +26,16 @@ func (c *Centre) Expect(p *Prepared) { c.expected = p }
 
 func (c *Centre) fillPool() {
 	p := c.expected
-	if p == nil || !slices.Equal(p.targets, c.targets) || !slices.Equal(p.forbidden, c.forbidden) {
+	switch {
+	case p != nil && slices.Equal(p.targets, c.targets):
+	case c.prepared != nil && slices.Equal(c.prepared.targets, c.targets):
+		p = c.prepared
+	default:
 		p = Prepare(c.targets, c.forbidden)
 	}
-	c.pool, c.expected = p.pool, nil
+	if !slices.Equal(p.forbidden, c.forbidden) {
+		p = &Prepared{p.targets, c.forbidden, p.ranked, newPool(p.targets, p.ranked, c.forbidden)}
+	}
+	c.pool, c.prepared, c.expected = p.pool, p, nil
 	c.pool.watchers, c.pool.marks = make([]int32, len(p.pool.targets)), make([]uint32, len(p.pool.targets))
 }

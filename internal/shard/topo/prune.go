@@ -48,9 +48,7 @@ type IDs struct {
 func (m *Map) Prune() (gone IDs) {
 	m.reviewHomes()
 	gone.Links = m.spentLinks()
-	for _, id := range gone.Links {
-		m.removeLink(id)
-	}
+	m.removeLinks(gone.Links)
 	for id := AddrID(1); int(id) < len(m.Addrs); id++ {
 		if m.Addrs[id].Idle.age(m.CountFlows(id) > 0) && len(m.in[id]) == 0 {
 			m.removeAddr(id)
@@ -105,9 +103,12 @@ func (m *Map) spentLinks() []LinkID {
 	if !found {
 		return nil
 	}
+	seen := make([]bool, len(m.Addrs))
 	keepWayInto := func(addr AddrID) {
-		for len(m.in[addr]) > 0 && !slices.ContainsFunc(m.in[addr], func(l LinkID) bool { return !spent[l] }) {
-			spent[m.in[addr][0]], addr = false, m.Links[m.in[addr][0]].Near
+		for !seen[addr] {
+			if seen[addr] = true; len(m.in[addr]) > 0 && !slices.ContainsFunc(m.in[addr], func(l LinkID) bool { return !spent[l] }) {
+				spent[m.in[addr][0]], addr = false, m.Links[m.in[addr][0]].Near
+			}
 		}
 	}
 	for id := range m.Links {
@@ -124,14 +125,24 @@ func (m *Map) spentLinks() []LinkID {
 	return ids
 }
 
-func (m *Map) removeLink(id LinkID) {
-	l := m.Links[id]
-	m.links.remove(l.key().hash(), id)
-	m.in[l.Far], m.out[l.Near] = without(m.in[l.Far], id), without(m.out[l.Near], id)
-	if l.Hidden == 0 {
-		m.prev[l.Far] = without(m.prev[l.Far], l.Near)
+// removeLinks goes through each address's lists once, however many of its links go.
+func (m *Map) removeLinks(ids []LinkID) {
+	ends := map[AddrID]bool{}
+	for _, id := range ids {
+		l := m.Links[id]
+		m.links.remove(l.key().hash(), id)
+		m.Links[id], m.linkFlows[id], ends[l.Near], ends[l.Far] = Link{Idle: freed}, nil, true, true
 	}
-	m.Links[id], m.linkFlows[id] = Link{Idle: freed}, nil
+	free := func(l LinkID) bool { return m.Links[l].Idle.Free() }
+	for addr := range ends {
+		m.in[addr], m.out[addr], m.prev[addr] = slices.DeleteFunc(m.in[addr], free), slices.DeleteFunc(m.out[addr], free), m.prev[addr][:0]
+		for _, l := range m.in[addr] {
+			if m.Links[l].Near != 0 && m.Links[l].Hidden == 0 {
+				m.prev[addr] = append(m.prev[addr], m.Links[l].Near)
+			}
+		}
+		slices.Sort(m.prev[addr])
+	}
 }
 
 func (m *Map) removeAddr(id AddrID) {

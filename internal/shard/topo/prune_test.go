@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
@@ -113,5 +114,22 @@ func TestARefFollowsItsLastDefinition(t *testing.T) {
 		if m.Remove(first); before != second || m.Refs(agent, 1).Get(7) != second {
 			t.Errorf("the ref does not stay with flow %d", second)
 		}
+	}
+}
+
+// Freeing takes less time than adding.
+func TestFreeingARoutersLinksDoesNotGrowWithTheirSquare(t *testing.T) {
+	m, began := topo.New(), time.Now()
+	flow, path := define(m, "ams", 1), trace("ab")
+	for i := range 600_000 {
+		path.Hops[1].Addr = netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)})
+		m.LinksThen(flow, path, 1)
+	}
+	for range topo.KeepIdle {
+		m.Prune()
+	}
+	adding, began := time.Since(began), time.Now()
+	if gone := m.Prune(); len(gone.Links) < 600_000 || time.Since(began) > 8*adding {
+		t.Errorf("freeing %d links took %v, and adding them %v", len(gone.Links), time.Since(began), adding)
 	}
 }
