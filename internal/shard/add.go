@@ -23,7 +23,7 @@ const (
 	restateAfter = 3 * time.Second
 )
 
-// Orphan is a result that arrived before its flow's definition. Its time is the cluster's.
+// Orphan is a result that arrived before its flow's definition, or before its clock was known. Its time is the cluster's.
 type Orphan struct {
 	Agent       topo.AgentID
 	Incarnation uint64
@@ -71,13 +71,14 @@ func (s *Shard) add(b *evidence.Batch, date dating, route Route) {
 	if route.First() == s.config.Index {
 		s.Results += b.Results()
 	}
-	if b.Recorded {
+	if s.inHand.batch, s.inHand.taken = b, 0; b.Recorded {
 		s.topo.Retrace(func() { s.addRecorded(b, date) })
-		return
+	} else {
+		before := s.planner.Incarnation(b.ID.Agent)
+		s.tryPlanner(func() { s.planner.Observe(b, date.offset) })
+		s.topo.Retrace(func() { s.addLive(b, date, route, before) })
 	}
-	before := s.planner.Incarnation(b.ID.Agent)
-	s.tryPlanner(func() { s.planner.Observe(b, date.offset) })
-	s.topo.Retrace(func() { s.addLive(b, date, route, before) })
+	s.inHand.batch = nil
 }
 
 // AddEncoded is Add for a batch as it is sent.
@@ -126,6 +127,7 @@ func (s *Shard) addRecorded(b *evidence.Batch, date dating) {
 		if id := refs.Get(p.Flow); id != 0 {
 			s.tally.AddOrdered(s.topo.Flows[id].Agent, id, p, date.of(p.Time), order)
 		}
+		s.inHand.taken++
 	}
 }
 
@@ -154,15 +156,17 @@ func (s *Shard) addLive(b *evidence.Batch, date dating, route Route, before uint
 	}
 	room := -1
 	for i, id := range s.ids {
-		if p := &b.Probes[i]; id != 0 && date.Unproved {
-			s.tally.AddPresumed(agent, id, p, uint32(len(p.RTTs)), date.of(p.Time), date.Doubt)
-		} else if id != 0 {
-			s.tally.AddOrdered(agent, id, p, date.of(p.Time), order)
-		} else {
+		switch p := &b.Probes[i]; {
+		case id == 0 || date.Doubt > 0:
 			o := Orphan{Agent: agent, Incarnation: b.ID.Incarnation, Probes: *p, Everywhere: route == Everywhere}
 			o.Probes.Time, o.Presumed = date.of(p.Time), date.Presumed
 			room = s.await(o, s.orphanRoom(room))
+		case date.Unproved:
+			s.tally.AddPresumed(agent, id, p, uint32(len(p.RTTs)), date.of(p.Time), 0)
+		default:
+			s.tally.AddOrdered(agent, id, p, date.of(p.Time), order)
 		}
+		s.inHand.taken++
 	}
 	for _, ref := range b.Retired {
 		if id := refs.Get(ref); id != 0 {
@@ -211,23 +215,26 @@ func (s *Shard) addTraces(b *evidence.Batch, refs *topo.Refs, date dating) {
 	for i := 0; i < len(b.Flows) && !b.Recorded; i++ {
 		defined[b.Flows[i].Ref] = true
 	}
-	restated := date.of
+	var restated restatement
 	if len(defined) > 0 {
-		restated = s.restatedDating(b, date)
+		restated = s.restatementOf(b, date)
 	}
 	for i := range b.Traces {
 		t := &b.Traces[i]
 		at, origin := date.of(t.Time), topo.Origin(0)
 		if topo.Amends(t) && defined[t.Flow] {
-			at, origin = restated(t.Time), topo.Restated
+			at, origin = restated.date(at), topo.Restated
 		}
 		if delete(defined, t.Flow); date.Unproved {
 			origin |= topo.Presumed
 		}
-		if id := refs.Get(t.Flow); id != 0 {
+		id := refs.Get(t.Flow)
+		switch waits := !b.Recorded && (id == 0 || date.Doubt > 0) && s.awaitTrace(b, *t, date, origin); {
+		case waits || id == 0:
+		case origin&topo.Restated != 0 && restated.unknownClock:
+			s.tally.AddUndated(id, t, at, restated.latest(), origin)
+		default:
 			s.tally.AddTraceOf(id, t, at, origin)
-		} else if !b.Recorded {
-			s.awaitTrace(b, *t, date)
 		}
 	}
 }
@@ -269,14 +276,21 @@ func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID
 	*orphans = nil
 	for i := range waiting {
 		o := &waiting[i]
-		if id := s.topo.Refs(o.Agent, o.Incarnation).Get(o.Probes.Flow); id != 0 && o.Unproved {
-			s.tally.AddPresumed(o.Agent, id, &o.Probes, o.Replies+uint32(len(o.Probes.RTTs)), o.Probes.Time.Add(-o.Span), o.Span+o.Doubt)
-			continue
-		} else if id != 0 {
-			queue(id, o)
+		s.inHand.orphans = [2][]Orphan{kept, waiting[i:]}
+		waited, who := now.Sub(o.Arrived), start{s.topo.Agents[o.Agent].Name, o.Incarnation}
+		if id := s.topo.Refs(o.Agent, o.Incarnation).Get(o.Probes.Flow); id != 0 {
+			switch first := o.Probes.Time.Add(-o.Span); {
+			case !o.Unproved:
+				queue(id, o)
+			case o.Doubt > 0 && s.awaitsClock(who, waited):
+				kept = append(kept, *o)
+			case o.Doubt > 0 && s.amidProved(id, first) && s.succeeded(id, who):
+				s.giveUp(o)
+			default:
+				s.tally.AddPresumed(o.Agent, id, &o.Probes, o.Replies+uint32(len(o.Probes.RTTs)), first, o.Span+o.Doubt)
+			}
 			continue
 		}
-		waited, who := now.Sub(o.Arrived), start{s.topo.Agents[o.Agent].Name, o.Incarnation}
 		if waited > orphanWait {
 			if s.hopeless(who, waited) {
 				s.giveUp(o)
@@ -291,6 +305,6 @@ func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID
 		kept = append(kept, *o)
 	}
 	clear(waiting[len(kept):])
-	*orphans = kept
+	*orphans, s.inHand.orphans = kept, [2][]Orphan{}
 	return overdue
 }

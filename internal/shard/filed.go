@@ -34,7 +34,7 @@ func (s *Shard) file(id topo.FlowID) {
 	if len(s.Shelf.Filed) >= maxFiled {
 		return
 	}
-	kept := Filed{s.pack(id), s.tally.Outline(id), s.tally.Unrecorded(id, len(s.Shelf.Filed))}
+	kept := Filed{s.pack(id), s.tally.Outline(id, len(s.Shelf.Filed)), s.tally.Unrecorded(id, len(s.Shelf.Filed))}
 	kept.Since = max(kept.Since, kept.Outline.Until)
 	if s.Shelf.Filed == nil {
 		s.Shelf.Filed = map[FiledName]Filed{}
@@ -52,4 +52,15 @@ func (s *Shard) defineRecorded(def *evidence.FlowDef) topo.FlowID {
 		s.tally.RecallUnrecorded(id, kept.Unrecorded)
 	}
 	return id
+}
+
+// forgetFiledLinks follows the freeing of some links' ids.
+func (s *Shard) forgetFiledLinks(gone []topo.LinkID) {
+	if len(gone) == 0 {
+		return
+	}
+	for name, kept := range s.Shelf.Filed {
+		kept.Outline = kept.Outline.Without(gone)
+		s.Shelf.Filed[name] = kept
+	}
 }

@@ -46,6 +46,8 @@ type Run struct {
 	// Offset is that of its clock, as of the batch that came last. It is Guessed if that was in doubt.
 	Offset  time.Duration
 	Guessed bool
+	// Clockless is set once the wait for its clock has been given up.
+	Clockless bool
 }
 
 // take relies on the log to give no number twice.
@@ -225,4 +227,14 @@ func (s *Shard) markUnsure() (overdue []start) {
 		}
 	}
 	return overdue
+}
+
+// askForRestedPaths gets back the hops that quick moves have hidden.
+func (s *Shard) askForRestedPaths() {
+	for id := range s.tally.Restless {
+		f := &s.topo.Flows[id]
+		if who := (start{s.topo.Agents[f.Agent].Name, f.Incarnation}); f.Rested(s.tally.Now) && !f.Retired && s.Shelf.Starts[who].Last != 0 {
+			s.doubtPaths(who)
+		}
+	}
 }

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
 )
@@ -41,4 +43,30 @@ func (s *Shard) redateWaiting(agent topo.AgentID, who start, offset time.Duratio
 			t.Trace.Time, t.Offset, t.Doubt = t.Trace.Time.Add(offset-t.Offset), offset, 0
 		}
 	}
+}
+
+// awaitsClock reports whether evidence in doubt waits on for a batch that shows its clock. A start is waited for only once.
+func (s *Shard) awaitsClock(who start, waited time.Duration) bool {
+	run := s.Shelf.Starts[who]
+	if run.Guessed && s.hopeless(who, waited) {
+		run.Clockless = true
+		s.Shelf.Starts[who] = run
+	}
+	return run.Guessed && !run.Clockless
+}
+
+// Evidence that stays in doubt must not land among probes of proved age, since one agent's starts do not overlap.
+// It comes after them. But if another start has been heard since, they may lie on both sides of it, and it has no place.
+
+func (s *Shard) provedUntil(id topo.FlowID) clock.Time {
+	s.tally.Grow()
+	return (s.tally.Flows[id].Newest + 1).Time()
+}
+
+func (s *Shard) amidProved(id topo.FlowID, at clock.Time) bool { return at < s.provedUntil(id) }
+
+func (s *Shard) succeeded(id topo.FlowID, who start) bool {
+	return slices.ContainsFunc(s.topo.Names(id), func(name topo.Name) bool {
+		return s.Shelf.Starts[start{who.Agent, name.Incarnation}].Heard > s.Shelf.Starts[who].Heard
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/planner/chart"
 )
 
@@ -14,13 +15,14 @@ import (
 const mostSalvages, salvageSpan = 8, 5 * time.Minute
 
 // Salvage returns a shard with the map and the counts of one that has panicked, which must not be used again.
-// It lacks the evidence that was being handled, and all that can be learnt again. Its reports count only after Resume.
+// The probes that were being handled are unplaced, and it lacks all that can be learnt again. Its reports count only after Resume.
 func (s *Shard) Salvage() (*Shard, error) {
 	now := s.tally.Now
 	s.Salvaged = append(slices.DeleteFunc(slices.Clone(s.Salvaged), func(at clock.Time) bool { return now.Sub(at) > salvageSpan }), now)
 	if len(s.Salvaged) > mostSalvages {
 		return nil, errors.New("it keeps crashing")
 	}
+	s.dropInHand()
 	s.tally.Abandon()
 	s.desk.Abandon()
 	s.chart.State = chart.State{}
@@ -36,4 +38,35 @@ func (s *Shard) Salvage() (*Shard, error) {
 	kept := saved.Start(s.config, s.lists)
 	kept.tryPlanner(kept.chart.Refresh)
 	return kept, nil
+}
+
+// inHand is the evidence that a panic would drop: a batch from its first result that is not taken, and results that are being settled.
+type inHand struct {
+	batch   *evidence.Batch
+	taken   int
+	orphans [2][]Orphan
+}
+
+func (s *Shard) dropInHand() {
+	for _, o := range slices.Concat(s.inHand.orphans[:]...) {
+		if o.Probes.TTL == 0 {
+			s.tally.Unplace(o.Probes.Sent)
+		}
+	}
+	b := s.inHand.batch
+	if b == nil {
+		return
+	}
+	elsewhere := map[evidence.Ref]bool{}
+	for _, def := range b.Flows {
+		elsewhere[def.Ref] = b.Recorded && !s.owns(def.Site)
+	}
+	for _, p := range b.Probes[s.inHand.taken:] {
+		if p.TTL == 0 && !elsewhere[p.Flow] {
+			s.tally.Unplace(p.Sent)
+		}
+	}
+	if who := (start{b.ID.Agent, b.ID.Incarnation}); len(b.Traces) > 0 && s.Shelf.Starts[who].Last != 0 {
+		s.doubtPaths(who)
+	}
 }

@@ -39,3 +39,27 @@ func TestACrashInACutLosesOnlyTheResultThatCausedIt(t *testing.T) {
 		a.check()
 	}
 }
+
+func TestWhatACrashDropsIsUnplaced(t *testing.T) {
+	a := newAbsence(t)
+	before := a.Cut(a.now).Unplaced
+	// It crashes as it settles the result whose agent is not on the map.
+	a.Sums = []Orphan{{Agent: 1, Incarnation: 99, Probes: evidence.Probes{Sent: 3}}}
+	a.Waiting = []Orphan{a.Sums[0], {Agent: 99, Probes: evidence.Probes{Sent: 5}}, a.Sums[0]}
+	if err := a.crashAtCut(); err != nil {
+		t.Fatal(err)
+	}
+	func() {
+		names := a.topo.Agents
+		defer func() { _, a.topo.Agents = recover(), names }()
+		a.topo.Agents = nil
+		a.probe()
+	}()
+	kept, err := a.Salvage()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := kept.Cut(a.now).Unplaced - before; got != 3+5+3+1 {
+		t.Errorf("%d probes are unplaced", got)
+	}
+}

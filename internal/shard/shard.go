@@ -64,6 +64,7 @@ type Shard struct {
 	// summed is built from Sums likewise, and shelved from the shelf.
 	summed  map[sumKey]int
 	shelved map[owned][]FlowName
+	inHand  inHand
 	// These are scratch space.
 	batch evidence.Batch
 	ids   []topo.FlowID
@@ -217,6 +218,8 @@ func (s *Shard) forget(prune bool) {
 			s.rollup.Rename(s.lists)
 		}
 		s.tidyShelf()
+		s.askForRestedPaths()
+		s.forgetFiledLinks(gone.Links)
 		s.Traced = s.chart.Tests.Review(s.tally.Now) || s.Traced
 	}
 }

@@ -53,3 +53,37 @@ func TestAStartThatDoesNotLeadYetMayLackTraces(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The restatement comes before the trace that it repeats, and perhaps before all of that start.
+func TestAPathRestatedBeforeItsTraceMovesNoProbes(t *testing.T) {
+	auditSeeds(t, 0.02, func(f *forked) {
+		const tick, restart = 500 * time.Millisecond, 60
+		old := oneOf(f, -20*time.Second, -5*time.Second, -1500*time.Millisecond, -time.Second)
+		skew, traced, moved, cut := old, f.now.Add(old-tick), oneOf(f, 45, 50, 55), oneOf(f, 0, 40)
+		id := evidence.BatchID{Agent: forkedDef.Agent, Incarnation: 1}
+		var spool []*evidence.Batch
+		for at := range 80 {
+			if at == restart {
+				id.Incarnation, id.Seq, skew = 2, 0, 0
+			}
+			id.Seq++
+			b, began := &evidence.Batch{ID: id}, f.now.Add(skew-tick)
+			if id.Seq == 1 {
+				b.Hello, b.Flows = &evidence.Hello{Site: forkedDef.Site, Rate: 100}, []evidence.FlowDef{forkedDef}
+				b.Traces = append(b.Traces, f.trace(traced, evidence.Inferred*evidence.HopFlags(min(at, 1))))
+			} else if at == moved {
+				f.move()
+				traced, b.Traces = began, append(b.Traces, f.trace(began, 0))
+			}
+			if b.Probes = append(b.Probes, f.probe(began.Add(tick/2), false)); at >= cut && at < restart {
+				spool = append(spool, b)
+			} else {
+				f.site.shard.Add(b, -skew, shard.Everywhere)
+			}
+			f.pass(tick)
+		}
+		for _, b := range spool {
+			f.site.shard.Add(b, -old, shard.Everywhere)
+		}
+	})
+}

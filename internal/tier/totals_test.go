@@ -283,6 +283,7 @@ func TestALateFileFillsNoForgottenPath(t *testing.T) {
 }
 
 // traceAfterProbes imports a flow's first trace with its probes, and later the trace of a move among them.
+// Other traffic keeps the first path on the map meanwhile.
 func traceAfterProbes(pause time.Duration) error {
 	f := newForked(0)
 	start := f.now.Add(-time.Hour)
@@ -292,15 +293,35 @@ func traceAfterProbes(pause time.Duration) error {
 	f.branch = 1
 	second.Traces, first.Probes = []evidence.Trace{f.trace(start.Add(time.Minute), 0)}, append(first.Probes, f.probe(start.Add(time.Minute), false))
 	f.site.shard.Add(&first, 0, shard.Everywhere)
+	other := evidence.Batch{Recorded: true, Flows: []evidence.FlowDef{forkedDef}, Traces: first.Traces}
+	other.Flows[0].Flow.SrcPort++
+	for ; pause > 30*time.Minute; pause -= 30 * time.Minute {
+		f.site.shard.Add(&other, 0, shard.Everywhere)
+		f.pass(30 * time.Minute)
+	}
 	f.pass(pause)
 	f.site.shard.Add(&second, 0, shard.Everywhere)
 	_, _, err := f.audit()
 	return err
 }
 
-func TestKnownATraceCannotTakeBackProbesThatAreForgotten(t *testing.T) {
-	if err := traceAfterProbes(14 * time.Minute); err != nil {
-		t.Fatal(err)
+func TestALateTraceTakesBackTheProbesOfAFlowThatLeftTheMap(t *testing.T) {
+	for _, pause := range []time.Duration{14 * time.Minute, 20 * time.Minute, 23 * time.Hour} {
+		if err := traceAfterProbes(pause); err != nil {
+			t.Errorf("after %v: %v", pause, err)
+		}
 	}
-	knownbug.Shows(t, `branch 0 shows 1 lost of 8, but had {sent:4 lost:0}`, traceAfterProbes(20*time.Minute))
+	auditSeeds(t, 0.5, func(f *forked) {
+		turn := 12 * (1 + f.IntN(4))
+		f.imported(40+f.IntN(300), 17*time.Minute, func(step int, trace bool) int {
+			if trace {
+				return step / turn % 3
+			}
+			return 0
+		})
+	})
+}
+
+func TestKnownATraceCannotTakeBackProbesThatAreForgotten(t *testing.T) {
+	knownbug.Shows(t, `branch 0 shows 1 lost of 8, but had {sent:4 lost:0}`, traceAfterProbes(25*time.Hour))
 }

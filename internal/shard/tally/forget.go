@@ -79,13 +79,56 @@ type Outline struct {
 	Traced  Shares
 	Until   clock.Time
 	Sighted []Sighting
+	// Paid is what its links were given from Known on, which a late trace takes back. Link 0 stands for one that has left the map.
+	Paid  []Straddle
+	Known clock.Time
 }
 
-// Outline is for a flow that is about to leave the map.
-func (t *Tally) Outline(id topo.FlowID) Outline {
+// Without returns the outline with some links, in id order, gone from the map.
+func (o Outline) Without(gone []topo.LinkID) Outline {
+	isGone := func(l topo.LinkID) bool { _, found := slices.BinarySearch(gone, l); return found }
+	if !slices.ContainsFunc(o.Paid, func(s Straddle) bool { return slices.ContainsFunc(s.Links, isGone) }) {
+		return o
+	}
+	o.Paid = slices.Clone(o.Paid)
+	for i := range o.Paid {
+		links := slices.Clone(o.Paid[i].Links)
+		for at, l := range links {
+			if isGone(l) {
+				links[at] = 0
+			}
+		}
+		o.Paid[i].Links = links
+	}
+	return o
+}
+
+// paid lists what a flow has given its links or owes them, more coarsely once many flows have left the map.
+func (t *Tally) paid(id topo.FlowID, left int) []Straddle {
+	const finelyKept, coarseShares = 1 << 12, 4
+	if !t.Flows[id].Answered {
+		return nil
+	}
+	p, room := t.past(id), 2*mostShares
+	if left > finelyKept {
+		room = coarseShares
+	}
+	present := stintOn(&t.m.Flows[id].Path, p.Until)
+	present.Paid = t.owedShares(id)
+	paid := slices.Clone(p.Straddling)
+	for _, stint := range append(slices.Clip(p.Stints), present) {
+		for _, s := range slices.Clone(stint.Paid).condense(max(1, room/(len(p.Stints)+1))) {
+			paid = append(paid, Straddle{s, stint.Links, !stint.Partial})
+		}
+	}
+	return paid
+}
+
+// Outline is for a flow that is about to leave the map, after so many others.
+func (t *Tally) Outline(id topo.FlowID, left int) Outline {
 	const mostSpans = 8
 	p := t.past(id)
-	o := Outline{Until: p.Until}
+	o := Outline{Until: p.Until, Paid: t.paid(id, left), Known: p.Known}
 	for i, stint := range p.Stints {
 		span := Share{From: stint.From, To: stint.From}
 		if stint.Partial && !stint.Untraced {
@@ -108,10 +151,13 @@ func (t *Tally) Outline(id topo.FlowID) Outline {
 
 // RecallOutline gives it back. The results of those times are unplaced, unless new traces show their paths.
 func (t *Tally) RecallOutline(id topo.FlowID, o Outline) {
-	if t.keepSightings(id, o.Sighted); len(o.Traced) == 0 {
+	if t.keepSightings(id, o.Sighted); len(o.Traced)+len(o.Paid) == 0 {
 		return
 	}
-	p := Past{Known: o.Traced[0].From, Until: o.Until}
+	p := Past{Known: o.Known, Until: o.Until, Straddling: slices.Clone(o.Paid)}
+	if len(o.Traced) > 0 {
+		p.Known = o.Traced[0].From
+	}
 	for _, span := range o.Traced {
 		end := min(span.To+1, o.Until)
 		if n := len(p.Stints); n > 0 && span.From <= p.Stints[n-1].From {

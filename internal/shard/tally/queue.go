@@ -57,6 +57,8 @@ type QueuedTrace struct {
 	Hops    int
 	Reached bool
 	Origin  topo.Origin
+	// Surely, if set, is as in AddUndated.
+	Surely clock.Time
 }
 
 // Queue holds evidence until a cut says what time it is. Only then can
@@ -96,6 +98,7 @@ func (t *Tally) Saved() State {
 }
 
 // Abandon follows a crash. It leaves in the queue what the cut had not started on, so nothing counts twice or crashes again.
+// The result that it was counting is unplaced.
 func (t *Tally) Abandon() {
 	q := &t.Queue
 	q.Results, t.pieces = t.Saved().Queue.Results, nil
@@ -104,6 +107,9 @@ func (t *Tally) Abandon() {
 	}
 	for _, result := range q.Results[:t.begun.results] {
 		q.RTTs = q.RTTs[result.timed():]
+	}
+	if n := t.begun.results; n > 0 && q.Results[n-1].TTL == 0 && q.Results[n-1].Agent != 0 && int(q.Results[n-1].Whole) <= len(q.Wholes) {
+		t.Unplaced += uint64(q.sent(&q.Results[n-1]))
 	}
 	q.Traces, q.Results = q.Traces[t.begun.traces:], q.Results[t.begun.results:]
 }
@@ -115,10 +121,17 @@ func (t *Tally) AddTrace(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 
 // AddTraceOf is AddTrace for one that may be restated, or of unproved age.
 func (t *Tally) AddTraceOf(id topo.FlowID, trace *evidence.Trace, at clock.Time, origin topo.Origin) {
-	t.Queue.Traces = append(t.Queue.Traces, QueuedTrace{at, id, len(trace.Hops), trace.Reached, origin})
+	t.Queue.Traces = append(t.Queue.Traces, QueuedTrace{at, id, len(trace.Hops), trace.Reached, origin, 0})
 	n := len(t.Queue.Hops)
 	t.Queue.Hops = topo.Grown(t.Queue.Hops, n+len(trace.Hops))
 	copy(t.Queue.Hops[n:], trace.Hops)
+}
+
+// AddUndated is AddTraceOf for a path whose time is by an unknown clock, but which surely held at some later one.
+// If it is its flow's first, it stands for the probes from then on.
+func (t *Tally) AddUndated(id topo.FlowID, trace *evidence.Trace, at, surely clock.Time, origin topo.Origin) {
+	t.AddTraceOf(id, trace, at, origin)
+	t.Queue.Traces[len(t.Queue.Traces)-1].Surely = surely
 }
 
 // AddProbes queues a result of the agent's flow, which may have overtaken a trace.

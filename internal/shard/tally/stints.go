@@ -70,9 +70,11 @@ func (p Past) clone() Past {
 type Straddle struct {
 	Share
 	Links []topo.LinkID
+	// Placed marks one that had a whole path, whose stint is forgotten.
+	Placed bool
 }
 
-func (s *Straddle) way() Way { return Way{s.Links, true} }
+func (s *Straddle) way() Way { return Way{s.Links, !s.Placed} }
 
 func (t *Tally) straddle(id topo.FlowID, p *Past, s Straddle) {
 	if len(p.Straddling) >= mostShares {
@@ -84,7 +86,7 @@ func (t *Tally) straddle(id topo.FlowID, p *Past, s Straddle) {
 		}
 		other := p.Straddling[nearest]
 		t.debit(id, other.way(), other.Sent, other.Lost)
-		s, p.Straddling = Straddle{s.join(other.Share), s.way().or(other.way()).Links}, slices.Delete(p.Straddling, nearest, nearest+1)
+		s, p.Straddling = Straddle{Share: s.join(other.Share), Links: s.way().or(other.way()).Links}, slices.Delete(p.Straddling, nearest, nearest+1)
 	}
 	t.credit(id, s.way(), s.Sent, s.Lost)
 	p.Straddling = append(p.Straddling, s)
@@ -179,7 +181,7 @@ func (t *Tally) placeInPast(id topo.FlowID, s Share) bool {
 		first := p.at(s.From)
 		stint, way := &p.Stints[first], t.wayDuring(id, &p, first, s.To)
 		if way.Partial && s.To >= p.end(first) {
-			t.straddle(id, &p, Straddle{s, way.Links})
+			t.straddle(id, &p, Straddle{Share: s, Links: way.Links})
 		} else {
 			t.credit(id, way, s.Sent, s.Lost)
 			stint.Paid = stint.Paid.with(s)

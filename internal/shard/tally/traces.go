@@ -17,7 +17,11 @@ func (t *Tally) applyTraces() {
 				t.m.Heard(t.m.Flows[queued.Flow].Agent, at)
 			}
 			t.Flows[queued.Flow].Active = uint32(SecondOf(t.Now))
-			t.applyTrace(queued.Flow, &trace, topo.Stamp{At: queued.At, Cut: t.Now, Origin: queued.Origin})
+			stamp := topo.Stamp{At: queued.At, Cut: t.Now, Origin: queued.Origin}
+			if queued.Surely > queued.At && t.m.Flows[queued.Flow].Traced == 0 {
+				stamp.At, stamp.Cut = queued.Surely, at // The path is no fresher for that.
+			}
+			t.applyTrace(queued.Flow, &trace, stamp)
 			t.News.Traced = append(t.News.Traced, queued.Flow)
 		}
 	}

@@ -75,7 +75,7 @@ func (m *Map) Apply(id FlowID, t *evidence.Trace, stamp Stamp) Change {
 	if overtaken && (outdated || !f.takeOvertaken(stated, differs, at)) {
 		return Ignored
 	}
-	f.settle(differs, at)
+	f.settle(differs, stamp)
 	restless := f.Path.Restless
 	switch {
 	case first, overtaken:
@@ -126,10 +126,16 @@ func (s Stamp) leavesRestless(guessed bool, unmarked uint64) bool {
 
 // settle forgets a live flow's moves as it leaves a path that has held.
 // An agent seldom reports a trace that moves nothing, so only time tells its moves from a balancer's.
-func (f *Flow) settle(differs uint64, at clock.Time) {
-	if !f.Recorded && differs != 0 && at.Sub(f.Since) >= settledAfter {
+func (f *Flow) settle(differs uint64, stamp Stamp) {
+	at := stamp.ByCut()
+	if !f.Recorded && differs != 0 && at.Sub(f.Since) >= settledAfter || f.Rested(at) || stamp.Origin == Restated && f.Rested(stamp.Cut) {
 		f.Moves = 0
 	}
+}
+
+// Rested reports whether a live flow that passed for a balancer's has since gone on with no word of a move.
+func (f *Flow) Rested(now clock.Time) bool {
+	return f.Path.Restless && !f.Recorded && now.Sub(f.Traced) >= settledAfter
 }
 
 // date notes the time of the flow's newest trace, and reports whether that renews its path.
