@@ -11,6 +11,8 @@ import (
 const (
 	maxChanges = 10_000
 	maxPast    = 500
+	// The history gets a version of a name whose size has grown by this factor, since a network is charged by the worst.
+	swelling = 1.25
 )
 
 // follow returns an answer's verdicts with their course so far, and notes in the history what has changed.
@@ -40,17 +42,38 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 			window = old.Maintenance
 		}
 		if v.Maintenance = maintenance.Covering(s.Windows, v, window); !same || v.Maintenance != window {
-			change := *v
-			change.Evidence, change.Held, change.Record = nil, nil, nil
-			s.Changes = s.remember(s.Changes, change, maxChanges)
+			s.Changes = s.remember(s.Changes, s.versionOf(v), maxChanges)
+		} else if v.State == verdict.Named && !s.earlier() && sizeOf(v) > swelling*s.Sizes[v.ID] {
+			s.versions = append(s.versions, s.versionOf(v))
 		}
 	}
 	for _, old := range s.Committed.Verdicts {
 		if old.Record = nil; gone[old.ID] != nil {
 			s.Past = s.remember(s.Past, old, maxPast)
+			delete(s.Sizes, old.ID)
 		}
 	}
 	return verdicts
+}
+
+func sizeOf(v *verdict.Verdict) float64 {
+	if v.Symptom == verdict.Delay {
+		return v.AddedDelayMs
+	}
+	return v.Loss
+}
+
+// versionOf returns what the history keeps of a verdict, and notes its size.
+func (s *State) versionOf(v *verdict.Verdict) verdict.Verdict {
+	if !s.earlier() {
+		if s.Sizes == nil {
+			s.Sizes = map[string]float64{}
+		}
+		s.Sizes[v.ID] = sizeOf(v)
+	}
+	version := *v
+	version.Evidence, version.Held, version.Record = nil, nil, nil
+	return version
 }
 
 // carryOver gives a verdict what it keeps from its last version, which may be nil.

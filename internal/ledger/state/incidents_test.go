@@ -60,3 +60,14 @@ func TestAFaultThatLeavesItsSiteIsLoggedOnce(t *testing.T) {
 		t.Errorf("the changes are %+v", l.Changes)
 	}
 }
+
+func TestTheHistoryGetsAFaultAtItsWorst(t *testing.T) {
+	s := New()
+	s.Version = version4 + 1
+	for _, loss := range []float64{0.1, 0.11, 0.5, 0.1, 0.5, 0.1} {
+		s.Committed.Verdicts = s.follow([]verdict.Verdict{{ID: "v-1", State: verdict.Named, Symptom: verdict.Loss, Loss: loss}})
+	}
+	if len(s.Changes) != 1 || len(s.versions) != 2 || s.versions[1].Loss != 0.5 {
+		t.Errorf("there are %d changes, and the versions are %+v", len(s.Changes), s.versions)
+	}
+}

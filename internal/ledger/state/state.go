@@ -52,6 +52,8 @@ type data struct {
 	Changes    []verdict.Verdict
 	// Past holds the verdicts that have left the answer, oldest first.
 	Past []verdict.Verdict
+	// Sizes holds the loss or delay in the last version of each verdict in the answer.
+	Sizes map[string]float64
 	// Affected holds what each incident has hurt, by id. It is replaced, never changed.
 	Affected map[string]*affected.Record
 

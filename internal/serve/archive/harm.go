@@ -59,6 +59,16 @@ func (t tx) charge(g grid, now Present, in *api.Incident, earlier []api.Incident
 			}
 		}
 		baseline := usualLoss(calm)
+		if left, tooHigh := leftOver(in, during, cells, baseline); tooHigh {
+			// Some other fault filled the time before, and has ended.
+			long := grid{api.Period{From: max(floor(began, time.Hour).Add(-day), 0), To: floor(began, time.Hour), Step: time.Hour}, hours}
+			if calm, err = t.sum(long, now.link(l.Near, l.Far)); err != nil {
+				return err
+			}
+			if usualLoss(calm) < baseline/headroom {
+				baseline = left
+			}
+		}
 		for i, c := range cells {
 			sum, sent := &harm[g.index(during.From.Add(time.Duration(i)*width))], float64(c.Sent)
 			if v.Symptom == verdict.Delay {
@@ -73,6 +83,21 @@ func (t tx) charge(g grid, now Present, in *api.Incident, earlier []api.Incident
 		}
 	}
 	return nil
+}
+
+// leftOver returns the share of probes that were lost beyond an incident's measured size, and whether a baseline leaves it under half of that size.
+func leftOver(in *api.Incident, during grid, cells []series.Cell, baseline float64) (share float64, tooHigh bool) {
+	var sent, lost, own float64
+	for i, c := range cells {
+		from := during.From.Add(time.Duration(i) * during.Step)
+		part := float64(min(from.Add(during.Step), in.To)-max(from, in.From)) / float64(during.Step)
+		expected := in.Verdict.Loss * float64(c.Sent) * part
+		if expected > 0 && plainlyAbove(float64(c.Lost), baseline*float64(c.Sent)+expected/2) {
+			return 0, false // It had that size then, and eased.
+		}
+		sent, lost, own = sent+float64(c.Sent), lost+float64(c.Lost), own+expected
+	}
+	return max(lost-own, 0) / max(sent, 1), plainlyAbove(baseline*sent+own/2, lost)
 }
 
 // plainlyAbove reports whether chance does not explain how far one count of lost probes exceeds another.

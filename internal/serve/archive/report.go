@@ -75,15 +75,18 @@ func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, er
 	lives, err := t.lives(now, asn)
 	all := []api.Incident{}
 	for _, life := range lives {
-		for len(life) > 0 {
+		for cleared := clock.Time(0); len(life) > 0; {
 			n := 1
 			for n < len(life) && sameSpell(&life[n-1], &life[n]) {
 				n++
 			}
 			spell, failure := t.untilSucceeded(now, life[:n])
 			err = cmp.Or(err, failure)
-			if in, placed := incidentOf(spell, asn); placed && in.From < p.To && in.To > p.From {
+			if in, placed := incidentOf(spell, asn, cleared); placed && in.From < p.To && in.To > p.From {
 				all = append(all, in)
+			}
+			if cleared = 0; life[n-1].State == verdict.Cleared {
+				cleared = life[n-1].Ended
 			}
 			life = life[n:]
 		}
@@ -94,16 +97,17 @@ func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, er
 	return all, err
 }
 
-// sameSpell also tells apart two verdicts with one id, as a log that has gone back gives it out again.
+// sameSpell also tells apart two verdicts with one id, as a log that has gone back gives it out again. The first release counted no recurrences.
 func sameSpell(v, next *verdict.Verdict) bool {
-	return v.Recurrences == next.Recurrences && (next.Shown <= v.Watermark || next.Since <= v.Watermark)
+	recurs := v.Recurrences != next.Recurrences || v.State == verdict.Cleared && next.Open()
+	return !recurs && (next.Shown <= v.Watermark || next.Since <= v.Watermark)
 }
 
 // withdrawals are the reasons for which a name is taken back, and does not just lack fresh proof. A merged verdict counts under its heir.
 var withdrawals = []verdict.ReasonCode{verdict.Refuted, verdict.NoFault, verdict.Merged, verdict.MayBeEcho, verdict.MayBeLimit, verdict.OnWayBack}
 
-// incidentOf takes the versions of one spell. It is a network's if the last name is, and was not taken back.
-func incidentOf(spell []verdict.Verdict, asn uint32) (in api.Incident, placed bool) {
+// incidentOf takes the versions of one spell, and the end of the spell before. It is a network's if the last name is, and was not taken back.
+func incidentOf(spell []verdict.Verdict, asn uint32, lastEnd clock.Time) (in api.Incident, placed bool) {
 	last := &spell[len(spell)-1]
 	clearedInPlace := last.State == verdict.Cleared && last.Scope != ""
 	var mostLoss, mostDelay float64
@@ -126,6 +130,8 @@ func incidentOf(spell []verdict.Verdict, asn uint32) (in api.Incident, placed bo
 	in.From, in.To, in.End = last.Since, lastHarm(last), "unseen"
 	if n := len(last.Spells); n > 0 {
 		in.From = last.Spells[n-1].From
+	} else if in.From < lastEnd {
+		in.From = spell[0].Watermark
 	}
 	if last.Ended != 0 {
 		// A relapse that proved to be another fault ends where the spell before it did.

@@ -163,3 +163,37 @@ func TestAFaultThatEasesKeepsItsEarlierLosses(t *testing.T) {
 		t.Errorf("it is charged %d probes, at a loss of %v", lost, r.Incidents[0].Verdict.Loss)
 	}
 }
+
+// The first release reopened a verdict with its first onset, and counted no recurrences.
+func TestEverySpellOfTheFirstReleaseIsCharged(t *testing.T) {
+	c, own := newCluster(t, 1), []uint32{1}
+	versions := append(life("v-1", 10, 13, own, repaired), life("v-1", 50, 52, own, repaired)...)
+	versions[2].Since, versions[3].Since = minute(10), minute(10)
+	c.commit(nil, versions...)
+	c.settle()
+	if r := must(c.nodes[0].Report(c.hasty, present, 1, api.Period{From: epoch, To: epoch.Add(day)})); len(r.Incidents) != 2 || r.Minutes != 5 {
+		t.Errorf("it is charged %v minutes in %d incidents", r.Minutes, len(r.Incidents))
+	}
+}
+
+// All probes lose 1% somewhere. Another network adds 10% for half an hour, and then the provider does for 5 minutes.
+func TestALikeFaultJustBeforeIsNoBaseline(t *testing.T) {
+	for _, otherEnds := range []int{70, 120} {
+		c := newCluster(t, 1)
+		for n := range 120 {
+			cell := series.Cell{Sent: 1000, Lost: 10}
+			if n >= 40 && n < otherEnds {
+				cell.Lost += 100
+			}
+			if n >= 70 && n < 75 {
+				cell.Lost += 100
+			}
+			c.count(minute(n), true, cell, series.Network.Of(1), series.LinkKey(hop(1), hop(2)))
+		}
+		c.commit(nil, life("own", 70, 75, []uint32{1}, repaired)...)
+		c.settle()
+		if lost := must(c.nodes[0].series(api.Query{ASN: 1}, time.Hour, 2*time.Hour, time.Hour)).Points[0].Lost; lost != 500 {
+			t.Errorf("beside a fault that ends in minute %d, it is charged %d probes", otherEnds, lost)
+		}
+	}
+}
