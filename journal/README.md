@@ -215,6 +215,15 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
+- [Forbidding an address, or freeing a router's links, stopped the watermark](bug-two-stalls-of-a-shard.md)
+- [A network's series lacked some of its loss, and a report some spells](bug-series-lacked-a-networks-loss.md)
+- [A voter that began empty did not wait for one that was added again](bug-wiped-voter-forgave-a-returning-one.md)
+- [One fast clock blocked `cluster recover`](bug-fast-clock-blocked-a-recovery.md)
+- [What a shard's crash dropped was not counted as unplaced](bug-crash-dropped-probes-uncounted.md)
+- [Four quick moves hid a flow's hops for good](bug-quick-moves-hid-hops-for-good.md)
+- [A trace that was imported late took no probes back](bug-late-trace-takes-nothing-back.md)
+- [A path that was restated before its trace took earlier probes](bug-restatement-before-its-trace.md)
+- [A start's first batch was dated by a guess](bug-first-batch-dated-by-a-guess.md)
 - [A voter read as joined before its disk could vouch for the log](bug-joined-before-its-disk-knew.md)
 - [A backlog from old starts cut an agent off its plan](bug-old-starts.md)
 - [A blackhole route is taken for a fault on the way back](bug-blackhole-route-taken-for-a-way-back.md)

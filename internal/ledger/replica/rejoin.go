@@ -214,7 +214,11 @@ func (c *Core) tickRejoin() {
 func (c *Core) markCaughtUp() {
 	if _, durable := c.store.Durable(); c.state.Partial && c.rejoin.admitted && !c.rejoin.onOrder && !durable.Before(c.rejoin.floor) {
 		c.state.Partial = false
-		c.queueWrite(Write{Update: store.Update{State: c.state}})
+		update := store.Update{State: c.state}
+		if c.owner.Version == 0 && len(c.known.Former) > 0 {
+			update.Version = c.known.Version // Those voters left before this start, so one that is listed later is coming back.
+		}
+		c.queueWrite(Write{Update: update})
 	}
 }
 

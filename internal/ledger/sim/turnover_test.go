@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/ledger/replica"
 )
 
@@ -16,7 +15,7 @@ func TestTurnover(t *testing.T) {
 	sweep(t, world, turnOver, (*seeds+1)/2, "added", "added again", "listed first", "removed", "left in --peers", "wipe", "power loss", "rolled back")
 }
 
-// A disk that was empty at its last start does not know whether the removal came before that.
+// A disk that was empty at its last start must still know that the removal came before that.
 func TestAVoterThatIsAddedAgainGuardsAgainstOldDisks(t *testing.T) {
 	served := func(wiped bool) (wrong error) {
 		if err := NewWorld(1, 3, 0, nil).Play(func(w *World) {
@@ -48,7 +47,9 @@ func TestAVoterThatIsAddedAgainGuardsAgainstOldDisks(t *testing.T) {
 	if err := served(false); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, `old disks elected a leader`, served(true))
+	if err := served(true); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // turnover is an operator who changes the voters by the manual.
@@ -122,7 +123,7 @@ func (o *turnover) add() {
 // isNewTo reports whether a disk can tell a voter that is listed now from one that is gone and was left in --peers.
 func (o *turnover) isNewTo(n, fresh *node) bool {
 	last := n.life.store.Owner()
-	return !slices.Contains(last.Peers, fresh.addr) && (o.sawGo[fresh] == nil || last.Version > 0 && !slices.Contains(o.sawGo[fresh], n.life))
+	return !slices.Contains(last.Peers, fresh.addr) && (o.sawGo[fresh] == nil || !slices.Contains(o.sawGo[fresh], n.life))
 }
 
 // list puts a voter in --peers for the next start.

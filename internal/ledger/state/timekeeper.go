@@ -120,6 +120,17 @@ func (k *Timekeeper) Vote(voters []string, logged map[string]time.Duration) {
 	k.median, k.ready, k.votedAt = min(max(guess, low), high), true, k.heardAt
 }
 
+// Likeliest is Median as it would be after a Vote. It is false unless the node can tell a slow clock from a fast one.
+func (k *Timekeeper) Likeliest(voters []string, logged map[string]time.Duration, at clock.Time) (clock.Time, bool) {
+	// A clock that is behind by less than this may have stood still through an outage.
+	const longestOutage = 30 * 24 * time.Hour
+	trial := *k
+	if _, earlier, later := k.poll(voters, logged); k.Kept() || k.floor != 0 && later-earlier > longestOutage {
+		trial.Vote(voters, logged)
+	}
+	return trial.Median(at)
+}
+
 // steadier breaks a tie against the clock that has moved, by a step or by drifting.
 // The median goes towards the nearer one, and no faster than a sound clock could.
 func (k *Timekeeper) steadier(earlier, later time.Duration) time.Duration {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/model/clock"
+
 	"hopscope/internal/base/knownbug"
 )
 
@@ -66,4 +68,19 @@ func TestAFastClockInATieGivesClusterTimeNoLead(t *testing.T) {
 		wrong = fmt.Errorf("cluster time is %v ahead", now.Sub(epoch))
 	}
 	knownbug.Shows(t, `cluster time is 1h0m0s ahead`, wrong)
+}
+
+func TestTheLikeliestTimeOfTwoClocksAfterAReboot(t *testing.T) {
+	const day, year = 24 * time.Hour, 365 * 24 * time.Hour
+	cut := clock.FromSeconds(1.8e9)
+	now := cut.Add(2 * day)
+	for off, tells := range map[time.Duration]bool{3 * year: true, -3 * year: true, -day: false, day: false} {
+		var k Timekeeper
+		k.SawCut(cut, now)
+		k.Hear("a", now, now)
+		k.Hear("b", now.Add(off), now)
+		if at, known := k.Likeliest([]string{"a", "b", "c"}, nil, now); known != tells || known && at != now {
+			t.Errorf("beside a clock that is %v off, it is %v off, and known is %v", off, at.Sub(now), known)
+		}
+	}
 }

@@ -39,7 +39,7 @@ type Owner struct {
 	Growing bool `json:"growing,omitempty"`
 	// Newcomers are those peers, each with the Version of the last start that did not list it. Format 2 has none.
 	Newcomers map[string]uint64 `json:"newcomers,omitempty"`
-	// Version is that of the membership at its start.
+	// Version is that of the membership at its start, or as it caught up from an empty disk.
 	Version uint64 `json:"version,omitempty"`
 	// Cluster is the one that it belonged to at its start, if it knew.
 	Cluster uint64 `json:"cluster,omitempty"`

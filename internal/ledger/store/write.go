@@ -31,6 +31,8 @@ type Update struct {
 	// Install, if set, replaces the log with a checkpoint given to ReceiveCheckpoint.
 	Install Position
 	Entries []*pb.Entry
+	// Version, if higher, replaces that of the Owner.
+	Version uint64
 }
 
 // Write makes a run of updates durable, with as few fsyncs as it can.
@@ -44,6 +46,9 @@ func (s *Store) Write(now clock.Time, updates []Update) (err error) {
 	state, _ := s.Durable()
 	var entries []*pb.Entry
 	for _, u := range updates {
+		if err := s.raiseVersion(now, u.Version); err != nil {
+			return err
+		}
 		if u.State != (State{}) {
 			state = u.State
 		}
@@ -69,6 +74,17 @@ func (s *Store) Write(now clock.Time, updates []Update) (err error) {
 		entries = entries[len(part):]
 	}
 	return nil
+}
+
+func (s *Store) raiseVersion(now clock.Time, version uint64) (err error) {
+	if old := s.owner.Version; version > old {
+		state, last := s.Durable()
+		s.owner.Version = version
+		if err = s.rotate(now, segmentHeader{State: state, Prev: last}); err != nil {
+			s.owner.Version = old
+		}
+	}
+	return err
 }
 
 // writeState skips the disk if only the commit index moved, which Raft can

@@ -21,6 +21,27 @@ func (c *clocks) median() (time.Time, bool) {
 	return now.Std(), known
 }
 
+// likeliestTime stands in for the median while clocks that disagree wait for a quorum. It is the time that the cluster would resume at.
+func (n *Node) likeliestTime() (now clock.Time, known bool) {
+	var voters []string
+	for _, m := range n.ledger.Status().Members {
+		if m.Voter {
+			voters = append(voters, m.Addr)
+		}
+	}
+	logged := n.loggedOffsets()
+	n.clocks.with(func(k *state.Timekeeper) { now, known = k.Likeliest(voters, logged, n.clocks.steady(clock.Now())) })
+	return now, known
+}
+
+// likelyValid reports whether a majority's clocks have been heard, and clear the caller.
+func (n *Node) likelyValid(caller auth.Principal) bool {
+	if now, known := n.likeliestTime(); known {
+		return !caller.ExpiredBy(now.Std())
+	}
+	return n.mostClocksClear(caller)
+}
+
 // lapsed reports whether a command that is under way has lost its authority.
 func (n *Node) lapsed(id string) bool { return n.revoked(id) || n.guard != nil && n.guard.Expired(id) }
 
@@ -35,7 +56,7 @@ func (n *Node) doubtExpiry(caller auth.Principal) error {
 	}
 	latest := clock.Now().Add(n.config.Ledger.ClockSkew)
 	n.inspect(func(s *state.State) { latest = max(latest, s.Time()) })
-	if caller.ExpiredBy(latest.Std()) {
+	if caller.ExpiredBy(latest.Std()) && !n.likelyValid(caller) {
 		return errUnjudged(caller)
 	}
 	return nil
@@ -46,7 +67,7 @@ func (n *Node) judgeExpiry(ctx context.Context, caller auth.Principal) error {
 	ctx, done := n.awaitQuorum(ctx)
 	defer done()
 	for {
-		if _, known := n.clocks.median(); known || caller.Expires.IsZero() || n.mostClocksClear(caller) {
+		if _, known := n.clocks.median(); known || caller.Expires.IsZero() || n.likelyValid(caller) {
 			return n.recheck(caller)
 		}
 		if !wait.Sleep(ctx, 10*time.Millisecond) {
@@ -55,7 +76,7 @@ func (n *Node) judgeExpiry(ctx context.Context, caller auth.Principal) error {
 	}
 }
 
-// mostClocksClear is for clocks that disagree, which have no median until there is a quorum.
+// mostClocksClear is for clocks of which either may be right.
 func (n *Node) mostClocksClear(caller auth.Principal) bool {
 	var voters, heard, clearing int
 	for _, m := range n.ledger.Status().Members {

@@ -119,3 +119,32 @@ func TestAClientWithOneServerShunsAnExpiredNode(t *testing.T) {
 		t.Errorf("a client gets %v", err)
 	}
 }
+
+// One of the two survivors comes back with a clock that is ten years off.
+func TestOneWrongClockNeitherBlocksNorAllowsARecovery(t *testing.T) {
+	const decade = 10 * 365 * 24 * time.Hour
+	secret := must(auth.Parse(bytes.Repeat([]byte{1}, 32)))
+	for asked, skew := range []time.Duration{decade, decade, -decade} {
+		t.Run(fmt.Sprint(skew), func(t *testing.T) {
+			c := startCluster(t, 3, Config{Credential: secret})
+			for _, m := range c {
+				eventually(t, "a cut", func() bool { return cluster{m}.settle().Watermark != 0 })
+			}
+			for _, m := range c {
+				m.stop()
+			}
+			c[0].settings.Ledger.ClockSkew = skew
+			c[0].start()
+			c[1].start()
+			recoverUntil := func(expires time.Time) error {
+				one := must(client.New([]string{c[asked%2].addr}, must(secret.IssueAt(auth.Admin, "ops", "", expires))))
+				defer one.Close()
+				return one.Call(t.Context(), client.Request{Method: http.MethodPost, Path: api.PathRecover, Timeout: time.Minute}, nil)
+			}
+			if recoverUntil(time.Now().Add(-time.Minute)) == nil {
+				t.Fatal("an expired credential accepted the loss")
+			}
+			eventually(t, "a good credential to recover", func() bool { return recoverUntil(time.Now().Add(time.Hour)) == nil })
+		})
+	}
+}
