@@ -60,7 +60,14 @@ func (c *Core) probeFocus(elapsed time.Duration) {
 func (c *Core) probeStream(s stream, p priority) {
 	if s.ttl == 0 {
 		c.probeEnds([]*flow{s.flow}, p)
-	} else if n := s.flow.path.At(int(s.ttl)); n != nil && c.deferUnlessClear(s, p) {
+		return
+	}
+	switch n := s.flow.path.At(int(s.ttl)); {
+	case n == nil:
+	case n.Host.Ration.Wait(c.now, 0) > 0 && n.Host.Ration.Interval() < scarce:
+		// The streams of one order have their turns together, and all but a burst of them would be left out.
+		c.postpone(s, p)
+	case c.deferUnlessClear(s, p):
 		c.checkHop(s.flow, n, c.orderedInterval(n.Host), urgentHopSlack/2)
 	}
 }

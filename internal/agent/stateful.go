@@ -129,11 +129,16 @@ func (c *Core) deferUnlessClear(s stream, p priority) bool {
 	if c.clearToSend(f, s.ttl) {
 		return true
 	}
-	if f.claimedUntil = max(f.claimedUntil, c.now+1); f.deferred>>s.ttl&1 == 0 {
+	f.claimedUntil = max(f.claimedUntil, c.now+1)
+	c.postpone(s, p)
+	return false
+}
+
+func (c *Core) postpone(s stream, p priority) {
+	if f := s.flow; f.deferred>>s.ttl&1 == 0 {
 		f.deferred |= 1 << s.ttl
 		c.turns.deferred = append(c.turns.deferred, deferredProbe{s, p})
 	}
-	return false
 }
 
 // sendDeferred tries the deferred probes in the order that they came. Those that must still wait join the list again.

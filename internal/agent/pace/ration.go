@@ -112,6 +112,9 @@ func (r *Ration) Limit(now clock.Time) time.Duration {
 	return 0
 }
 
+// Interval returns the time between the answers that are owed, or 0 if all are.
+func (r *Ration) Interval() time.Duration { return r.strictest().interval() }
+
 // Wait returns how long it is until a question is within a limit that has been met, or its test, with so many answers left for others.
 func (r *Ration) Wait(now clock.Time, reserve int) time.Duration {
 	switch b := r.strictest(); {
