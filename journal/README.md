@@ -133,6 +133,7 @@ These stand.
 - [What a provider is charged with](a-providers-month.md)
 - [Charts, route changes, names and versions](charts-routes-and-names.md)
 - [One event, three pages](one-event-three-pages.md)
+- [Pages of the manual that disagreed](promises-that-disagreed.md)
 
 ## The lab
 
