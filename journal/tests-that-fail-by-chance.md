@@ -34,5 +34,5 @@ That is read from the code: the run kept no figures. A node now leaves its own p
 | `TestRealisticNetworkIsMapped` | Its holes were 12.1%, 13.5% and 12.9% on three builds, against a limit of 13%. Other seeds move by 3 points either way between those builds, so it passes by luck. |
 | `TestAnUnplacedFaultClearsThoughSomeOfItsRepliesCrossALaterOne/15` | One build left a third, undetermined verdict. Later changes moved the seed, and it passes. Not traced. |
 | `TestLinuxAndTheEmulatorShareTheirQuirks/syns_apart` | Linux's second SYN-ACK was missing once, at a load average over 100. Not traced. |
-| `TestBorrowingNamesALoneUplinksDirection/IPv6` | In one whole run of CI, a true segment of two links had not narrowed to the uplink after 60 s. 28 more runs took 6 to 18 s. Its network in virtual time, with STAMP let through, took over 21 s on 1 seed of 150: 52 s on seed 101. The slowest ten were the same before the latest fixes. Start from that seed. |
+| `TestBorrowingNamesALoneUplinksDirection/IPv6` | In one whole run of CI, a true segment of two links had not narrowed to the uplink after 60 s. 28 more runs took 6 to 18 s. Its network in virtual time, with STAMP let through, took over 21 s on 1 seed of 150: 52 s on seed 101. The slowest ten were the same before the latest fixes. [That seed's cause](bug-router-asked-too-seldom.md) has since been mended. |
 | `TestEveryScreenBlamesALossyRouterAndNothingElse` | It waited 45 s on the wall clock for a router that loses 15% to be named, and in 1 run of 4 it was not. It had never landed, and was taken out after 3a7f0130. Bring it back on a recorded verdict. Until then a router's screens have no test in Chromium. |

@@ -177,11 +177,23 @@ func (v *view) adapt(router netip.Addr, arms []armKey) float64 {
 		asked := v.now.Sub(max(p.Since, p.From, slotTime(v.began)))
 		p.Rate, p.Eased = 0.6*min(p.Rate, c.N/max(1, asked.Seconds()-1)), v.now.Add(v.late+2*slotLength)
 	}
+	if v.AtRouter == v.now && v.curedByEasing(router) {
+		p.From, p.Eased = p.Eased, 0
+	}
 	if v.isRationed(p, arms, float64(len(agents))) {
 		// What is ordered beyond a ration is taken from the panel for nothing.
 		return min(p.Rate, rationTest*float64(len(agents)))
 	}
 	return p.Rate
+}
+
+// curedByEasing reports whether a router lost more replies than the fault could take, and has lost plainly fewer at the lower pace. The first were its limit's.
+func (v *view) curedByEasing(router netip.Addr) bool {
+	return slices.ContainsFunc(v.heard, func(h hearing) bool {
+		before, rate := count{h.all.N - h.eased.N, h.all.K - h.eased.K}, h.all.rate()
+		return h.router == router && h.eased.rate() < rate && before.rate() > v.over(2*v.p) &&
+			before.versus(min(before.rate(), 0.99), rate)+h.eased.versus(max(h.eased.rate(), v.base), rate) >= v.Witness
+	})
 }
 
 // isRationed reports whether a router has never given a few agents more than their rations. They may also have been too busy to ask.

@@ -21,7 +21,7 @@ func (c *court) log(v *view) {
 	if d := v.bearing; d != (bearing{}) {
 		fmt.Fprintf(&b, " twins %.0f sib %.0f/%d one-way %.0f hops %.0f borrowed %.0f udp %.0f controls %.0f without %.0f near %.0f far %.0f", d.twins, d.siblings, len(v.pairs(nil)), d.oneWay, d.hops, d.borrowed, d.datagrams, d.controls, d.without, v.near, v.far)
 	}
-	fmt.Fprintf(&b, " peeled %v bursts %v dosed %v (%.0f-%.0f) lull %.0f end %d found %v %.24s", v.peeled, v.bursts, v.Dosed, v.faultOdds, v.limitOdds, v.Swing.Lull, v.end, v.Finding.Links, v.why)
+	fmt.Fprintf(&b, " peeled %v bursts %v dosed %v (%.0f-%.0f) lull %.0f end %d found %v %.24s %s", v.peeled, v.bursts, v.Dosed, v.faultOdds, v.limitOdds, v.Swing.Lull, v.end, v.Finding.Links, v.why, v.rule)
 	v.logBorrows(&b)
 	for _, h := range v.heard {
 		if h.all.N >= 20 {

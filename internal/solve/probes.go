@@ -97,7 +97,15 @@ func (t *trial) called(purpose purpose, p place) bool {
 // holding reports whether the trial only watches its finding now.
 func (t *trial) holding(now clock.Time) bool {
 	f := &t.Finding
-	return f.placed() && f.Lapsed == 0 && (f.Final || now.Sub(f.At) > narrowFor)
+	return f.placed() && f.Lapsed == 0 && (f.Final || now.Sub(f.At) > narrowFor && now.Sub(t.AtRouter) > settled)
+}
+
+// noteRouter keeps a named segment on trial while a whole router in it may be at fault. Only that router's replies tell, and the traces that a fault draws often take those at first.
+func (v *view) noteRouter() {
+	suffers := func(r *rival) bool { return r.Kind == router && r.against < v.Witness && r.beside >= 2*v.Hurt }
+	if f := &v.Finding; v.Live && f.narrowing(v.now) && v.now.Sub(f.At) < v.Term && !v.amongMany() && slices.ContainsFunc(v.weighed, suffers) {
+		v.AtRouter = v.now
+	}
 }
 
 // dose is the share of its rates that a trial uses now.
@@ -297,6 +305,7 @@ func (v *view) promising() bool {
 
 // prescribe works out all the probes that the trial wants now, and orders what has changed.
 func (v *view) prescribe() {
+	v.noteRouter()
 	want, dose := prescription{}, v.dose(v.court)
 	sufferers := v.sufferers()
 	if !v.Eager && !v.Owed && v.promising() {

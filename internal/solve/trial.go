@@ -83,6 +83,8 @@ type trial struct {
 	Fell clock.Time
 	// Oriented are the links of the last finding that it took back, if that had shown their direction.
 	Oriented []verdict.Link
+	// AtRouter is when a router in its named segment last seemed to hurt its other flows too.
+	AtRouter clock.Time
 	// Extent is the share of traffic that the gauges showed to suffer with it.
 	Extent float64
 	// Problem is the one that its finding or its harm is part of. Joined is the At of the last finding that was, and Group names that one's witnesses.

@@ -48,8 +48,17 @@ func (m *Map) Follow(flow evidence.Flow, atS float64) Flow {
 	return Flow{Forward: links(m.net.Path(at, flow, m.steps)), Return: links(m.net.ReplyPath(at, flow, m.steps))}
 }
 
-// Walk follows the nth of the many flows between two hosts.
+// Walk follows the nth of the many flows between two hosts. A dual-stack agent sends from its address of the destination's version.
 func (m *Map) Walk(src, dst netip.Addr, n int, atS float64) Flow {
+	for i := 0; src.Is4() != dst.Is4(); i++ {
+		if i == len(m.Scenario.Sites) {
+			return Flow{}
+		}
+		site := &m.Scenario.Sites[i]
+		if at := slices.Index(site.Agents, src); at >= 0 && at < len(site.Agents6) {
+			src = site.Agents6[at]
+		}
+	}
 	flow := evidence.Flow{Src: src, Dst: dst, Proto: evidence.TCP, SrcPort: uint16(1024 + n%60_000), DstPort: 443}
 	// Routers that balance per packet choose by the time.
 	return m.Follow(flow, atS+float64(n%1000)/1e6)
