@@ -681,3 +681,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Why `TestPromisesOnLoopback` can fail](loopback-promises-on-a-starved-machine.md)
 - [A new cluster answered a read while it still needed every voter](bug-read-before-the-founding.md)
 - [`audit` did not say which file had rotted](bug-audit-did-not-name-the-history.md)
+- [A link's window did not hold that link when it went down](bug-window-and-a-dead-link.md)
+- [Advice moved traffic to a way that lost ten times more](bug-advice-to-a-worse-way.md)
+- [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)

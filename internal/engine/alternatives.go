@@ -37,6 +37,7 @@ func (l Lookup) Alternatives(v *verdict.Verdict, rows []affected.Row) []affected
 			}
 		}
 		r.InferEgress()
+		r.Weigh(v.Loss)
 	}
 	return advice
 }

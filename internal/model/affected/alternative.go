@@ -30,7 +30,12 @@ type Alternative struct {
 	Basis        Basis `json:"basis"`
 	// InUse is set if some of the row's traffic is seen to take it.
 	InUse bool `json:"in_use,omitempty"`
+	// NoBetter is set if it loses too much, for whatever cause, to be worth the move.
+	NoBetter bool `json:"no_better,omitempty"`
 }
+
+// Half a minute of probes cannot tell differences below lossStep.
+const lossStep = 0.02
 
 // Clear reports whether it is shown to go round the fault.
 func (a Alternative) Clear() bool { return a.CrossesFault != nil && !*a.CrossesFault }
@@ -50,6 +55,14 @@ func (r *Advice) InferEgress() {
 	}
 }
 
+// Weigh marks the alternatives that are plainly lossy, and would not halve the fault's loss.
+func (r *Advice) Weigh(faultLoss float64) {
+	for i := range r.Alternatives {
+		a := &r.Alternatives[i]
+		a.NoBetter = a.Loss != nil && *a.Loss >= max(lossStep, faultLoss/2)
+	}
+}
+
 // Unadvised gives the rows no alternatives.
 func Unadvised(rows []Row) []Advice {
 	advice := make([]Advice, len(rows))
@@ -61,11 +74,9 @@ func Unadvised(rows []Row) []Advice {
 
 // Best returns the alternative to move to, or nil: of those that go round the fault, the one that loses least, and then the quickest.
 func (r *Advice) Best() (best *Alternative) {
-	// Half a minute of probes cannot tell smaller differences.
-	const lossStep = 0.02
 	for i := range r.Alternatives {
 		a := &r.Alternatives[i]
-		if !a.Clear() || a.Loss == nil || a.RTTMs == nil {
+		if !a.Clear() || a.NoBetter || a.Loss == nil || a.RTTMs == nil {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(int(*a.Loss/lossStep), int(*best.Loss/lossStep)), cmp.Compare(*a.RTTMs, *best.RTTMs)) < 0 {

@@ -20,6 +20,14 @@ func (w *Window) Joins(a, b netip.Addr) bool {
 	return a != b && slices.Contains(w.Link, a) && slices.Contains(w.Link, b)
 }
 
+// isAll reports whether each link is the window's. A direction that no trace takes is listed as the other's mirror image.
+func (w *Window) isAll(links []verdict.Link, e *verdict.Evidence) bool {
+	return !slices.ContainsFunc(links, func(l verdict.Link) bool {
+		mirror := verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops}
+		return !w.isLink(l, e) && (!slices.Contains(links, mirror) || !w.isLink(mirror, e))
+	})
+}
+
 // isLink reports whether a link ends at one of the window's addresses, and starts at the other's router. The evidence may be nil.
 func (w *Window) isLink(l verdict.Link, e *verdict.Evidence) bool {
 	far := slices.Index(w.Link, l.Far)

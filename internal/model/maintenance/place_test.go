@@ -75,3 +75,11 @@ func TestADrainedPlaceIsHeldByALaterWindow(t *testing.T) {
 		}
 	}
 }
+
+// A claim of both directions lists the untraced one as a mirror image, whose far address is at neither end of the link.
+func TestALinksWindowHoldsAClaimOfBothDirections(t *testing.T) {
+	w := Window{Link: []netip.Addr{at(4), at(5)}}
+	if !mutes(w, named(nil, 101, 5, 5, 101), "") || mutes(w, named(nil, 101, 5, 5, 109), "") {
+		t.Error("the dead link pages, or the next one is muted")
+	}
+}

@@ -88,7 +88,7 @@ func (w *Window) holds(v *verdict.Verdict) bool {
 	case w.Site != "":
 		return v.Site == w.Site && !v.BeyondSite()
 	case w.ASN == 0:
-		return len(v.Links) > 0 && len(v.Routers) == 0 && !slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return !w.isLink(l, v.Evidence) })
+		return len(v.Links) > 0 && len(v.Routers) == 0 && w.isAll(v.Links, v.Evidence)
 	case !slices.Contains(v.ASNs, w.ASN):
 		return false
 	case len(v.Links) == 0 || len(v.Routers) > 0:

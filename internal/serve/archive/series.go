@@ -55,7 +55,7 @@ func within(p netip.Prefix) subject {
 func (now Present) link(near, far netip.Addr) subject {
 	return subject{series.Link.Within(far, far), func(k series.Key) bool {
 		from, _ := k.Ends()
-		return !near.IsValid() || now.Router(from) == now.Router(near)
+		return !near.IsValid() || verdict.Link{Near: from, Far: far}.StartsAt(near, now.Router)
 	}}
 }
 

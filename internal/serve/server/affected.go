@@ -211,6 +211,10 @@ func (v *View) AffectedBy(ctx context.Context, found *verdict.Verdict, q api.Que
 	}
 	var rows []affected.Row
 	rows, page.Total = table.Page(q.Site, q.Prefix, q.Offset, q.Limit)
+	if page.Total == 0 && q.Site != "" {
+		page.Rows = affected.Unadvised(nil)
+		return page, v.knowsSite(q.Site, v.LastVersions())
+	}
 	if next := q.Offset + q.Limit; next < page.Total {
 		page.Next = next
 	}

@@ -86,7 +86,11 @@ func (v *View) Series(ctx context.Context, q api.Query, p api.Period) (*api.Seri
 	if err != nil {
 		return nil, err
 	}
-	return v.node.archive.Series(ctx, now, q, p)
+	found, err := v.node.archive.Series(ctx, now, q, p)
+	if err == nil && len(found.Points) == 0 && q.Site != "" {
+		err = v.knowsSite(q.Site, v.LastVersions())
+	}
+	return found, err
 }
 
 // RouteChanges returns a page of them.
@@ -94,7 +98,11 @@ func (v *View) RouteChanges(ctx context.Context, q api.Query, p api.Period) (_ *
 	if q.Prefix, err = v.watchedPrefix(ctx, q.Prefix, p); err != nil {
 		return nil, err
 	}
-	return v.node.archive.RouteChanges(ctx, q, p)
+	found, err := v.node.archive.RouteChanges(ctx, q, p)
+	if err == nil && len(found.Changes) == 0 && q.Site != "" {
+		err = v.knowsSite(q.Site, v.LastVersions())
+	}
+	return found, err
 }
 
 // Report sums up the harm that was placed in the query's network.

@@ -47,31 +47,23 @@ func (router routerOf) among(addrs []netip.Addr, addr netip.Addr) bool {
 	return addr.IsValid() && slices.ContainsFunc(addrs, func(other netip.Addr) bool { return router(other) == router(addr) })
 }
 
-// numberedFrom reports whether the address is the near router's own on the link.
-func (router routerOf) numberedFrom(l verdict.Link, addr netip.Addr) bool {
-	mates := verdict.Mates(l.Far)
-	// Of the two that it could be, one may be known for the near router's.
-	return slices.Contains(mates, addr) && (router(addr) == router(l.Near) || !router.among(mates, l.Near))
-}
-
 // joins reports whether a link is the one between two addresses, in either direction. An unset end matches any.
 // Far picks among parallel links, and near may be any address of its router.
 func (router routerOf) joins(l verdict.Link, near, far netip.Addr) bool {
-	fromNear := func(addr netip.Addr) bool { return router(l.Near) == router(addr) || router.numberedFrom(l, addr) }
 	switch {
 	case !near.IsValid():
-		return l.Far == far || router.numberedFrom(l, far)
+		return l.Far == far || l.NumberedFrom(far, router)
 	case !far.IsValid():
-		return l.Far == near || fromNear(near)
+		return l.Far == near || l.StartsAt(near, router)
 	}
-	return l.Far == far && fromNear(near) || l.Far == near && fromNear(far) || router.reverses(l, near, far)
+	return l.Far == far && l.StartsAt(near, router) || l.Far == near && l.StartsAt(far, router) || router.reverses(l, near, far)
 }
 
 // reverses reports whether a step from near to far may be the link's other direction. Across an exchange its ends share no /31,
 // so any step between its two routers is, unless a subnet shows that to be a parallel link.
 func (router routerOf) reverses(l verdict.Link, near, far netip.Addr) bool {
 	parallel := router.among(verdict.Mates(l.Far), l.Near) || router.among(verdict.Mates(far), l.Far)
-	return router(l.Far) == router(near) && (router.numberedFrom(l, far) || router(l.Near) == router(far) && !parallel)
+	return router(l.Far) == router(near) && (l.NumberedFrom(far, router) || router(l.Near) == router(far) && !parallel)
 }
 
 // anyPlace reports whether a place that the verdict names, suspects or last named fits.
@@ -92,7 +84,7 @@ func (router routerOf) onLink(v *verdict.Verdict, near, far netip.Addr) bool {
 func (router routerOf) atAddr(v *verdict.Verdict, addr netip.Addr) bool {
 	return anyPlace(v, func(p *verdict.Place) bool {
 		return router.among(p.Routers, addr) ||
-			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return l.Near == addr || l.Far == addr || router.numberedFrom(l, addr) })
+			slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return l.Near == addr || l.Far == addr || l.NumberedFrom(addr, router) })
 	})
 }
 

@@ -3,6 +3,7 @@ package web
 import (
 	"net/http"
 	"slices"
+	"strings"
 
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/api"
@@ -33,8 +34,8 @@ func showAffected(p *page, r *http.Request, v *server.View) error {
 	}
 	if guess := api.GuessQuery(p.Search); guess.Addr.IsValid() {
 		q.Prefix, err = api.ParsePrefix(guess.Addr.String())
-	} else {
-		q.Prefix, q.Site = guess.Prefix, guess.Site
+	} else if q.Prefix = guess.Prefix; !q.Prefix.IsValid() {
+		q.Site = strings.TrimSpace(p.Search)
 	}
 	if err != nil {
 		return err

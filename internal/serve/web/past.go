@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"time"
@@ -150,12 +151,25 @@ func (p *past) addRoutes(ctx context.Context, v *server.View) error {
 }
 
 // subjectsOf returns what a look-up's chart is about. An address is a router's if any probe has crossed it, and else a destination.
-func subjectsOf(q api.Query) []api.Query {
-	if q.Addr.IsValid() {
-		host, _ := q.Addr.Prefix(q.Addr.BitLen())
-		return []api.Query{{Far: q.Addr}, {Prefix: host}}
+func subjectsOf(typed api.Query) (subjects []api.Query) {
+	add := func(q api.Query) {
+		if !slices.Contains(subjects, q) {
+			subjects = append(subjects, q)
+		}
 	}
-	return []api.Query{{Prefix: q.Prefix, Site: q.Site, Near: q.Near, Far: q.Far, ASN: q.ASN}}
+	for _, r := range api.Readings(typed) {
+		if r.Addr.IsValid() {
+			add(api.Query{Far: r.Addr})
+			add(api.Query{Prefix: netip.PrefixFrom(r.Addr, r.Addr.BitLen())})
+		} else if !typed.Addr.IsValid() {
+			add(api.Query{Prefix: r.Prefix, Site: r.Site, Near: r.Near, Far: r.Far, ASN: r.ASN})
+		}
+		// History keeps a link under its far address, which is one of its subnet's.
+		for end := r.Prefix.Addr(); r.Links && r.Prefix.Contains(end) && end.BitLen()-r.Prefix.Bits() <= 2; end = end.Next() {
+			add(api.Query{Far: end})
+		}
+	}
+	return subjects
 }
 
 // incidentPast charts an incident's links, or else the ends that suffer.
