@@ -216,6 +216,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
+- [Garbage could fill a node's machine](bug-garbage-could-fill-the-machine.md)
+- [A history that had filled its disk never made room](bug-history-never-made-room.md)
+- [A write that the history's disk lost was served, and copied](bug-lost-write-in-the-history.md)
 - [Forbidding an address, or freeing a router's links, stopped the watermark](bug-two-stalls-of-a-shard.md)
 - [A network's series lacked some of its loss, and a report some spells](bug-series-lacked-a-networks-loss.md)
 - [A voter that began empty did not wait for one that was added again](bug-wiped-voter-forgave-a-returning-one.md)

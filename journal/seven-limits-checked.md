@@ -11,3 +11,10 @@ A model that wrote none of them read the limits in `docs/guarantees.md`, their t
 | curl trusts a revoked node | **Not at once, but it can be bounded.** | A client that talks only to that node cannot learn of the revocation. Certificates that last hours, renewed by a quorum, would cut two years to that. They need a signing key in the running cluster, which nodes with issued credentials do not hold. A revocation list for `curl --crlfile` would help those who fetch it. Both are new features. |
 | Equal records in two files count once | **No.** | The input is byte for byte a file and its copy, which must count once. Only the user could say which is meant. |
 | An mtr report that c4e8eda misread counts again | **No.** | The cluster keeps only the hash of the misreading, which another report can share. Honouring it was [tried](bug-reimport-after-upgrade.md), and dropped a lossy report. |
+
+## Why the two choices have no whole fix
+
+A later reader tried no code either, for these reasons.
+
+- **The spoilt copy.** With its twin dead, a spoilt copy and a sound one that was given other evidence say the same. The watermark must move within 5 s of that death, so the lone copy is believed. Agreement needs three copies of each shard.
+- **The revoked node.** A plain client's handshake with it is the same bytes before and after the revocation. Short certificates bound the time, and never to nothing.

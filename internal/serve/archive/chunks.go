@@ -196,13 +196,14 @@ func (t tx) scanStored(p period, span series.Span, visit func(series.Row)) (rows
 }
 
 // values visits all that a period holds, as it is stored, and checks that it is sound and whole.
+// Only the sum shows a write that the disk has lost, since what it left has a sound checksum.
 func (t tx) values(p period, visit func(key, sealed []byte)) error {
 	var before chunk
-	records := t.summary(p).Sent
+	missing := t.summary(p).Sent
 	err := t.periods.Bucket(p[:]).ForEach(func(key, sealed []byte) error {
 		if visit(key, sealed); p.hasRecords() {
 			_, err := unseal(key, sealed)
-			records--
+			missing--
 			return err
 		}
 		c, err := openChunk(key, sealed)
@@ -210,9 +211,12 @@ func (t tx) values(p period, visit func(key, sealed []byte)) error {
 			return errChecksum
 		}
 		before = c
-		return err
+		return errors.Join(err, c.read(func(_ []byte, cell series.Cell) bool {
+			missing -= cell.Sent
+			return true
+		}))
 	})
-	if err != nil || p.hasRecords() && records != 0 || !p.hasRecords() && !before.last {
+	if err != nil || missing != 0 || !p.hasRecords() && !before.last {
 		return damage{p}
 	}
 	return nil

@@ -46,6 +46,9 @@ type Archive struct {
 	// using is read-locked while the store is used, and only Run replaces that.
 	using sync.RWMutex
 	store *store
+	// These are Run's: whether the file has passed checkNewest, and when room was last looked for.
+	checked bool
+	tidied  time.Time
 
 	mu     sync.Mutex
 	queue  []*tier.Addition
@@ -133,23 +136,36 @@ func (a *Archive) replace(s *store) {
 	a.store = s
 }
 
+func (a *Archive) open() error {
+	if a.store != nil {
+		return nil
+	}
+	opened, err := openStore(a.Path, a.Keep)
+	if err == nil {
+		a.replace(opened)
+	}
+	return err
+}
+
 var errShort = errors.New("its disk is short of room")
 
 // step does the next thing that the file needs.
 func (a *Archive) step(ctx context.Context) (err error) {
 	defer func() { a.notice(err) }()
 	if a.Cluster.ShortOfDisk() {
-		return errShort
+		return errors.Join(errShort, a.makeRoom())
 	}
 	if err := a.repair(); err != nil {
 		return err
 	}
-	if a.store == nil {
-		opened, err := openStore(a.Path, a.Keep)
-		if err != nil {
+	if err := a.open(); err != nil {
+		return err
+	}
+	if !a.checked {
+		if err := a.store.view(tx.checkNewest); err != nil {
 			return err
 		}
-		a.replace(opened)
+		a.checked = true
 	}
 	var stamp, need clock.Time
 	var batch []*tier.Addition

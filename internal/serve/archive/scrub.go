@@ -1,8 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"hopscope/internal/base/wait"
@@ -75,4 +78,15 @@ func (a *Archive) awaitRepair(ctx context.Context, passes func(tx) bool) (sound 
 
 func (d damage) mended(t tx) bool {
 	return t.summary(d.period) != summary{} && t.values(d.period, func(_, _ []byte) {}) == nil
+}
+
+// checkNewest is for a file that has just been opened. Its last writes may never have been read back from the disk.
+func (t tx) checkNewest() (err error) {
+	all, room := t.manifest(), 64<<20
+	for _, p := range slices.SortedFunc(maps.Keys(all), func(a, b period) int { return cmp.Compare(all[b].Stamp, all[a].Stamp) }) {
+		if err == nil && room > 0 {
+			err = t.values(p, func(_, sealed []byte) { room -= len(sealed) })
+		}
+	}
+	return err
 }

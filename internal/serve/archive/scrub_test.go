@@ -74,3 +74,26 @@ func (n *node) checkFindsDamage() bool {
 	})
 	return len(left) > 0
 }
+
+// A write that the disk has lost leaves an earlier chunk, whose checksum is sound.
+func TestALostWriteIsNeitherServedNorCopied(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c, hour := newCluster(t, 2), hours.at(epoch)
+		n, old := c.nodes[0], packed{}
+		c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+		c.settle()
+		must(0, n.store.view(func(t tx) (err error) { old, _, err = t.packOne(hour); return err }))
+		c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+		c.settle()
+		must(0, n.store.update(func(t tx) error { return t.periods.Bucket(hour[:]).Put(old.Keys[0], old.Values[0]) }))
+		if restarts {
+			n.restart(len(c.log))
+		} else if !n.checkFindsDamage() {
+			t.Error("a check does not find it")
+		}
+		c.settle()
+		if got := sent(must(n.series(ams, 0, time.Hour, time.Hour))); got != 2 {
+			t.Errorf("with a restart (%v), it gives %d probes of 2", restarts, got)
+		}
+	}
+}

@@ -281,7 +281,7 @@ func (s *store) add(additions []*tier.Addition) (unread, _ error) {
 			return err
 		}
 		if tenMinutes.at(before) != tenMinutes.at(now) {
-			if err := t.expire(now); err != nil {
+			if err := t.expire(now, time.Hour); err != nil {
 				return err
 			}
 		}
@@ -316,9 +316,8 @@ func (t tx) merge(p period, more *pile) error {
 
 func (t tx) life(l level) time.Duration { return min(t.keep, cmp.Or(briefly[l], t.keep)) }
 
-// expire drops only a few periods' time at once, so a clock that leaps ahead takes hours to cost a day of history.
-func (t tx) expire(now clock.Time) error {
-	const atOnce = time.Hour
+// expire drops only so much time at once, so that a clock that leaps ahead takes hours to cost a day of history.
+func (t tx) expire(now clock.Time, atOnce time.Duration) error {
 	for l := range levels {
 		life := t.life(l)
 		var old []period
