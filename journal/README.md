@@ -685,3 +685,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link's window did not hold that link when it went down](bug-window-and-a-dead-link.md)
 - [Advice moved traffic to a way that lost ten times more](bug-advice-to-a-worse-way.md)
 - [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)
+- [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)

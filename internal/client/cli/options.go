@@ -42,12 +42,12 @@ func commandOf(ctx *kong.Context) string {
 
 // takesOption keeps an operator's usual settings away from the emulator, whose
 // made-up evidence must never reach a real cluster by accident.
-// What a host says of itself is for its server or agent: to other commands the same flags name what to act on.
+// What a host says of itself is for its server, agent or credential: to other commands the same flags name what to act on.
 func takesOption(ctx *kong.Context, flag *kong.Flag) bool {
 	switch commandOf(ctx) {
 	case "lab", "demo":
 		return false
-	case "server", "agent", "": // hopscope-agent has no commands.
+	case "server", "agent", "credential", "": // hopscope-agent has no commands.
 		return true
 	}
 	return !slices.Contains([]string{"site", "name", "worker"}, flag.Name)

@@ -27,14 +27,11 @@ func parseCommand(t *testing.T, line, config string) (commandFlags, error) {
 	}
 	var root struct {
 		Globals
-		Agent, Add commandFlags              `cmd:""`
-		Status     struct{ Server []string } `cmd:""`
+		Agent, Add, Credential commandFlags              `cmd:""`
+		Status                 struct{ Server []string } `cmd:""`
 	}
 	_, err := kong.Must(&root, optionSources()...).Parse(append(strings.Fields(line), "--config", path))
-	if strings.HasPrefix(line, "agent") {
-		return root.Agent, err
-	}
-	return root.Add, err
+	return map[string]commandFlags{"agent": root.Agent, "add": root.Add, "credential": root.Credential}[strings.Fields(line)[0]], err
 }
 
 func TestNoOptionIsDroppedInSilence(t *testing.T) {
@@ -61,6 +58,7 @@ func TestOptionsMeanWhatWasWritten(t *testing.T) {
 	for line, want := range map[string]commandFlags{
 		"agent":                       {ASN: 10, Site: "a", Name: "a-1", Worker: true},
 		"add":                         {ASN: 10},
+		"credential":                  {ASN: 10, Site: "a", Name: "a-1", Worker: true},
 		"add --asn 064500 --site 010": {ASN: 64500, Site: "010"},
 		"add --asn=09 --asn 9":        {ASN: 9},
 		"add --asn 00 --skew=-1h":     {Skew: -time.Hour},
