@@ -14,4 +14,13 @@
 
 **A first version made a worse bug.** It also sent the bare list to a start that had no plan yet. That replaced the assignment which the agent had kept, so with any list a restart dropped every flow. A tester found it within 15 minutes.
 
-**Left.** Two agents under one name still take turns at being planned, and no log says so. A copy that gets no plan at all in its first 30 s goes by the list on its disk until it does.
+## A copy that got no plan
+
+It went by the list on its disk after 30 s. Now a start that has had no plan for 25 s says that it holds an outdated one, and logs that another agent may have its name.
+The planner answers that as it does any copy's: with the name's assignment and the present list. No format changed.
+
+**Test.** `TestAStartThatGetsNoPlanAsksForTheForbiddenList`, and one more case in the planner's test above.
+
+**Cost.** Such a copy probes the name's targets with no leases, at the rates of an agent with no plan.
+
+**Left.** Two agents under one name still take turns at being planned. If each gets a plan now and then, no log says so.

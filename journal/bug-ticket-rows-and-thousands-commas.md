@@ -11,3 +11,14 @@
 **Test.** `TestARowThatStartsWithATicketIsNotTakenForAComment`, `TestAnASNumberWithAThousandsCommaIsNotCut`.
 
 **Cost.** In such a table, a row that is commented out needs a space after its `#`. Stored lists are read as before.
+
+## The first fix needed a plain header
+
+A tester found the row still dropped in a Markdown table, and under `#,prefix`, which passed for a comment itself. So it was with no header, or one in another language.
+
+**Fix** (`listfile/marked.go`). The `#` may follow a border or an empty cell, and the header may be any line above. A do-not-probe list needs no header at all: it is refused if a later cell starts with the line's first address, or if an address follows a word such as `#INC4411`.
+A stored list of that kind now forbids the row's addresses, since it is read for the most that it may mean.
+
+**Test.** `TestNoDoNotProbeRowIsDroppedForItsTicket`, with 12 layouts.
+
+**Cost.** A stored row that was commented out as `#old,192.0.2.0/24` stops probes after the upgrade, until the list is set again. `# INC4411,192.0.2.0/24`, with its space, is a comment.

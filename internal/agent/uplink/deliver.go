@@ -205,4 +205,11 @@ func (u *Uplink) accept(asker evidence.BatchID, update plan.Update) {
 	if update != (plan.Update{}) {
 		u.planReady.Raise()
 	}
+	if u.have.Assignment == 0 && !u.planDue.IsZero() && time.Now().After(u.planDue) {
+		u.options.Log.Warn("the cluster has given this agent no plan; see whether another runs under the same name", "name", asker.Agent)
+		u.have.Assignment = plan.Outdated
+	}
 }
+
+// planPatience is less than the agent's own, so that it has the cluster's do-not-probe list before it goes on with no plan.
+const planPatience = 25 * time.Second

@@ -80,6 +80,8 @@ type Uplink struct {
 	have           plan.Versions
 	update         plan.Update
 	stats          Stats
+	// planDue is when this incarnation stops waiting for a plan of its own.
+	planDue time.Time
 	// throttled is when a fresh batch was last refused for want of room.
 	throttled time.Time
 	// unspooled counts batches that the disk refused, which wait in memory.
@@ -146,6 +148,7 @@ func (u *Uplink) Submit(b *evidence.Batch) error {
 	p.overdue = time.AfterFunc(syncAfter, u.overdue.Raise)
 	if b.ID.Incarnation != u.self.Incarnation {
 		u.have, u.update, u.stats.Cloned = plan.Versions{}, plan.Update{}, false
+		u.planDue = p.submitted.Add(planPatience)
 	}
 	u.self = b.ID
 	u.stats.Pending++

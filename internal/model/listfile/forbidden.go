@@ -48,7 +48,7 @@ func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error
 		}
 		return line.doubt
 	}
-	if err := (&list{byPosition: add, noteHeader: noteHeader, stored: stored}).read(name, r); err != nil {
+	if err := (&list{byPosition: add, noteHeader: noteHeader, omitsNothing: true, stored: stored}).read(name, r); err != nil {
 		return nil, err
 	}
 	return prefixes, nil

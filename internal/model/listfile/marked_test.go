@@ -42,3 +42,37 @@ func TestAnASNumberWithAThousandsCommaIsNotCut(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestNoDoNotProbeRowIsDroppedForItsTicket(t *testing.T) {
+	for i, text := range []string{
+		"| ticket | prefix |\n| --- | --- |\n| #INC4411 | 192.0.2.0/24 |\n",
+		"| # | prefix |\n|---|---|\n| # 4411 | 192.0.2.0/24 |\n",
+		"#,prefix\n#INC4411,192.0.2.0/24\n",
+		"#\tprefix\n#1\t192.0.2.0/24\n",
+		"\"#\",\"prefix\"\n\"#1\",\"192.0.2.0/24\"\n",
+		"# ticket,prefix\n#INC4411,192.0.2.0/24\n",
+		",ticket,prefix\n,#INC4411,192.0.2.0/24\n",
+		// The rest have no header that names the address.
+		"#INC4411,192.0.2.0/24\n",
+		"#INC4411 192.0.2.0/24 # not 10.0.0.0/8\n",
+		"#abuse desk;Example;192.0.2.0/24\n",
+		"Ticket,Netz\n#INC4411,192.0.2.0/24\n",
+		"#,prefix\n# asked by mail\n#INC4411,192.0.2.0/24\n",
+	} {
+		const refusal = "this line may be an entry or a comment"
+		if got := reader(Forbidden)(text); !strings.Contains(got, refusal) {
+			t.Errorf("%q: %s", text, got)
+		}
+		if got := reader(StoredForbidden)(text); got != "[192.0.2.0/24]" {
+			t.Errorf("%q, stored: %s", text, got)
+		}
+		if got := reader(Targets)(text); i < 7 && !strings.Contains(got, refusal) {
+			t.Errorf("%q, as targets: %s", text, got)
+		}
+	}
+	for _, text := range []string{"| prefix | why |\n|---|---|\n| #10.0.0.0/8 | gone |\n", "#2024-01-31 10.0.0.0/8 is gone\n", "# INC4411,10.0.0.0/8\n", "#old, see 10.0.0.0/8\n"} {
+		if got := reader(Forbidden)(text); got != "[]" {
+			t.Errorf("%q: %s", text, got)
+		}
+	}
+}

@@ -80,6 +80,8 @@ type list struct {
 	doubt func(table layout, above []row, first row) (int, error)
 	// named lists have names, which may hold a # or a quote.
 	named bool
+	// omitsNothing marks a list that does harm if it is read as less than was meant.
+	omitsNothing bool
 	// stored lists were taken by a cluster already, perhaps under a release that refused less.
 	stored bool
 	change *Change
@@ -146,8 +148,10 @@ func (f *reading) take(text string, line int) (int, error) {
 		return 0, nil
 	case f.refuse(err) != nil:
 		return line, err
-	case f.mayBeNumbered(text) && !f.stored:
-		return line, errors.New("this line may be an entry or a comment; remove the # from its first cell, or put a space after it")
+	case !f.stored && f.mayBeNumbered(text):
+		return line, errNumbered
+	case f.omitsNothing && f.mayBeNumbered(text):
+		return line, f.byPosition(row{cells: []string{unnumbered(text)}})
 	case strings.Contains(text, "#") && failedCell.MatchString(text) && !f.stored:
 		return line, notValue(failedCell.FindStringSubmatch(text)[1])
 	case f.startsNarrow(text) && !f.stored:
@@ -197,24 +201,6 @@ func (f *reading) settleLayout(first row) (line int, err error) {
 		return f.headingLine, err
 	}
 	return f.doubt(f.table, f.above, first)
-}
-
-// mayBeNumbered reports whether a line starts with a cell such as #101 or #INC4411, in a table whose first column is not the address.
-func (f *reading) mayBeNumbered(text string) bool {
-	if len(f.headings) == 0 || !numbered.MatchString(text) || !addressLike.MatchString(text) {
-		return false
-	}
-	header := f.headings[len(f.headings)-1]
-	separator := sharedSeparator(header.text, text)
-	cell, _, _ := strings.Cut(text, string(separator))
-	if separator == ' ' {
-		// A title may look like such a header, so the address must stand right under its name.
-		words := strings.Fields(text)
-		at := slices.IndexFunc(words, addressLike.MatchString)
-		return at > 0 && at < len(header.cells) && at == slices.IndexFunc(header.cells, func(name string) bool { return namesAColumn(name, prefixColumn, addressColumn) })
-	}
-	return !addressLike.MatchString(cell) && namesAnAddress(header) &&
-		!namesAColumn(header.cells[0], prefixColumn, addressColumn, weightColumn, asnColumn)
 }
 
 // isHeader reports whether a line that stands alone names columns, and is not a message that shares a word with them.
@@ -269,8 +255,7 @@ func (r row) inOrder(f fields) row {
 var (
 	errTooLong = fmt.Errorf("a list holds at most %d entries", maxRows)
 	// ruled matches a line drawn under a header.
-	ruled    = regexp.MustCompile(`^[\s|+]*[-=]{2}[-=\s|+]*$`)
-	numbered = regexp.MustCompile(`^\s*"?#[^\s#]`)
+	ruled = regexp.MustCompile(`^[\s|+]*[-=]{2}[-=\s|+]*$`)
 )
 
 // scanLines is bufio.ScanLines, but a CR on its own also ends a line.

@@ -26,6 +26,9 @@ type Versions struct {
 	Assignment, Coverage, Focus uint64
 }
 
+// Outdated is the version of no assignment. An agent that says it holds this gets one, even while another start under its name is planned for.
+const Outdated uint64 = 1<<64 - 2
+
 // Update carries the parts that differ from the agent's versions. The rest are nil.
 type Update struct {
 	Assignment *Assignment `json:"assignment,omitempty"`

@@ -27,6 +27,9 @@ func TestEveryStartUnderANameGetsANewForbiddenListAtOnce(t *testing.T) {
 			}
 		}
 	}
+	if got := w.Plan(m.name, planned+2, plan.Versions{Assignment: plan.Outdated}).Assignment; got == nil || len(got.Forbidden) != 1 {
+		t.Errorf("a start that has given up waiting gets %+v", got)
+	}
 	if got := w.Plan(m.name, planned+2, plan.Versions{}).Assignment; got != nil {
 		t.Errorf("a start that has had no plan gets %+v, and would drop its kept flows", got)
 	}
