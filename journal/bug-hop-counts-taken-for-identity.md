@@ -24,4 +24,4 @@ All six judged from one flow's hop counts, which a branch or a way back can chan
 
 **Cost.** Up to 15 more probes in a doubtful challenge, or 39 at a branch, and each up to three times. 16 runs of the tiny benchmark had 34 such tests. A firewall with the target's TTL takes up to 15 s to lose its last flow.
 
-**Left.** A last router whose answers are no nearer than the target's is never challenged. `TestKnownAFirewallThatNoTraceMeetsIsBelievedAtTheTargetsDistance` shows it. A ping now and then would find it, which was not tried. A host that answers only TCP, from as near as its last router, sends what that router's firewall would.
+**Left.** A last router whose answers are no nearer than the target's is never challenged. [Fixed since](bug-firewalls-that-passed-a-challenge.md). A host that answers only TCP, from as near as its last router, sends what that router's firewall would.

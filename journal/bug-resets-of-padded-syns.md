@@ -12,4 +12,4 @@
 
 **Cost.** No packets. A new distance among ways back that are balanced per packet can cost a padded probe or two, until a small one takes it too.
 
-**Left.** Such a firewall is still believed if its answers have the target's own distance. `TestKnownAFirewallThatNoTraceMeetsIsBelievedAtTheTargetsDistance` shows it.
+**Left.** Such a firewall is still believed if its answers have the target's own distance. [Fixed since](bug-firewalls-that-passed-a-challenge.md).

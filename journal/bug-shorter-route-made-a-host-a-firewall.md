@@ -10,4 +10,4 @@
 
 **Test.** `TestAShorterRouteMakesNoHostAFirewall`: about 4,200 false losses at each of three routers before, and none now.
 
-**Cost.** A firewall that resets before it looks at the TTL, and drops all else, now passes for a shorter route if its targets never answered pings. The agent gets the same replies from both. See `TestKnownAMuteFirewallThatNoTraceShowsPassesForAShorterRoute`.
+**Cost.** A firewall that resets before it looks at the TTL, and drops all else, now passes for a shorter route if its targets never answered pings. The agent gets the same replies from both. [A datagram now tells](bug-firewalls-that-passed-a-challenge.md).

@@ -10,4 +10,14 @@
 
 **Test.** `TestOnlyANewTooBigShrinksAFlowAgain`, which also checks that a tunnel that rations its errors makes no loss at the retry.
 
-**Still open.** On Linux there is still no verdict 670 s after the filter. The agent now reports the losses, but on new flows, and the cluster takes no evidence from a flow that was never answered. That cause is from reading. A flow that grows again needs the past of the one that shrank: `TestKnownAHoleAfterATunnelHurtsOnlyFlowsWithNoPast`.
+## The other half
+
+There was still no verdict. The losses were on new flows, and the cluster takes no evidence from a flow that was never answered.
+
+**Fix.** The flow that shrank sends the full size itself, so its ten calm minutes are the past. An error renews it, an answer has it replaced by a full-sized flow, and silence after 30 s is its loss. The flows file keeps that state: before, a restart left a shrunken flow small for good.
+
+**Considered, not built.** Giving the new flow a few answered probes of the smaller size. Those could clear a hole's verdict. Counting a larger probe under a smaller size can clear nothing falsely.
+
+**Test.** `TestAHoleAfterATunnelGetsAVerdict` runs the real engine. On 20 seeds of 20 there is one verdict for large packets that names or suspects the link, and it clears once the router speaks again.
+
+**Cost.** Such a hole is found up to 10.5 minutes late. Look-ups give the lost probes the smaller size. A router whose ration gives an agent no error in 30 s passes for a hole.

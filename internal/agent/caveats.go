@@ -35,7 +35,11 @@ func (c *Core) Caveats() []string {
 	say("each TCP reply has another flow label, and so another way back, so TCP is not used.",
 		func(t *target) bool { return scattered(t) && t.relabels && !t.lastResort })
 	say("a firewall has begun to refuse probes in the target's name. They count as lost.",
-		func(t *target) bool { return t.isWall(c.now, t.wall) || t.lookalike.stands(c.now) })
+		func(t *target) bool {
+			return t.isWall(c.now, t.wall) || t.lookalike.stands(c.now) || t.audit.standing == impostor
+		})
+	say("only TCP is answered now, and a firewall may be doing that in the target's name, so the way there is not watched.",
+		func(t *target) bool { return t.audit.standing == unsure })
 	pinged := func(t *target) bool { return t.alive && t.method == echoMethod }
 	say("only ping is answered, so branches were mapped with probes that only routers answer.",
 		func(t *target) bool { return pinged(t) && c.surveying && !t.hasBlindSpot() })

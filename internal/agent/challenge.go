@@ -35,6 +35,7 @@ type identity struct {
 	// skirted is the reply TTL of one that closes only some ports.
 	skirted   uint8
 	lookalike lookalike
+	audit     audit
 	// smallFrom has a bit for each distance from which a small probe was answered. padWall is the reply TTL of a firewall that resets padded ones.
 	smallFrom uint64
 	padWall   uint8
@@ -79,6 +80,8 @@ func (c *Core) vet(p *probe, r *reply) {
 		c.vetLookalike(p, r)
 	}
 	switch {
+	case id.audit.refutes(f, r):
+		r.refuse()
 	case r.ttl == id.vouched || !r.arrived || p.purpose == challenging:
 	case f.key.Proto == evidence.ICMP && !r.byError:
 		id.vouch(r.ttl, true)
@@ -321,6 +324,9 @@ func (c *Core) concludeChallenge(j *job) bool {
 	current := j.flow.usesMethod(t.method)
 	told := j.twinsTell()
 	walled := told > theTarget || told < theTarget && j.walled(c.now)
+	if !walled {
+		t.audit.noteBelieved(j)
+	}
 	switch {
 	case !walled && told == unfinished:
 		return true

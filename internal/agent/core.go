@@ -159,6 +159,7 @@ func (c *Core) Tick(now clock.Time, send Send) {
 	c.runOrderedJobs()
 	c.testOverlaps()
 	c.testBehindFilter()
+	c.sendAudit()
 	c.sendDeferred()
 	c.sendBorrowed(elapsed)
 	c.probeFocus(elapsed)
@@ -257,12 +258,13 @@ func (c *Core) spendOnMapping() {
 	c.mapSavings.Take()
 }
 
+const upkeepEvery = 2 * time.Second
+
 // upkeep does the chores that need no prompt action.
 func (c *Core) upkeep() {
-	const every = 2 * time.Second
-	c.nextUpkeep = c.now.Add(every)
+	c.nextUpkeep = c.now.Add(upkeepEvery)
 	if c.cold() && c.finder.needy.Len() > 0 {
-		c.coldUntil = min(max(c.coldUntil, c.now.Add(2*every)), max(c.coldUntil, c.coldLimit))
+		c.coldUntil = min(max(c.coldUntil, c.now.Add(2*upkeepEvery)), max(c.coldUntil, c.coldLimit))
 	}
 	c.tracer.shrink()
 	c.followAddresses()
@@ -286,8 +288,10 @@ func (c *Core) upkeep() {
 	}
 	c.reviewFlows()
 	c.reviewKinds()
+	c.reviewIdentities()
+	c.reviewPadStops()
 	c.expireSessions()
-	c.explore(every)
-	c.forgiveScouts(every)
+	c.explore(upkeepEvery)
+	c.forgiveScouts(upkeepEvery)
 	c.boundGraph()
 }

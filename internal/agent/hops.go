@@ -251,6 +251,9 @@ func (c *Core) settleHop(p *probe, r *reply) {
 func (c *Core) noteRouterReply(h *graph.Host, p *probe, r *reply) {
 	h.Ration.Answered(p.sent)
 	h.Slowest = max(r.rtt, h.Slowest-h.Slowest/16)
+	if h.Nearest == 0 || distance(r.ttl) < distance(h.Nearest) {
+		h.Nearest = r.ttl
+	}
 }
 
 // heardFrom books a reply against whoever sent it, and returns that router's node.

@@ -30,6 +30,8 @@ const (
 	natTesting
 	// filterTesting probes tell a filter on one port from a fault.
 	filterTesting
+	// auditing probes ask a host for what no firewall gives in its name.
+	auditing
 )
 
 type fate uint8

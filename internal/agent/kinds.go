@@ -177,7 +177,9 @@ func (c *Core) newFlowLike(of *flow) *flow {
 	// Only a small flow can tell a sick target from one that drops padded probes.
 	hasSmall := slices.ContainsFunc(t.flows, func(g *flow) bool { return g.key.Size == 0 })
 	if f.key.Class = of.key.Class; hasSmall {
-		f.padding.wanted, f.padding.growAt = of.key.Size, of.padding.growAt
+		if f.padding.wanted = of.size(); of.padding.full == 0 {
+			f.padding.growAt = of.padding.growAt
+		}
 	}
 	return f
 }

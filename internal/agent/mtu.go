@@ -11,7 +11,8 @@ import (
 
 // A router that says "too big" is obeyed, as a host's traffic would obey it. A flow's probes always have
 // the size that the cluster was told, so a flow that must shrink ends, and another takes its ports.
-// The exception is a witness of the very link that the router speaks of: see fitWitnesses.
+// There are two exceptions. One is a witness of the very link that the router speaks of: see fitWitnesses.
+// And a flow that has shrunk tries the full size itself, since only a flow that has worked can show a new hole.
 
 const (
 	// mtuLasts is as in Linux and RFC 1191.
@@ -39,7 +40,14 @@ type pathMTU struct {
 	unsent uint8
 	// growAt is when a flow that has shrunk tries the full size again. grewAt is when it did, or 0 if a probe has arrived since.
 	growAt, grewAt clock.Time
+	// full is the size that it is trying, or 0.
+	full uint16
 }
+
+// size is the length of f's padded probes, unless they are fitted.
+func (f *flow) size() uint16 { return max(f.key.Size, f.padding.full) }
+
+func (p *probe) length() int { return packet.SYNLen(p.flow.key.Src.Is6()) + int(p.padded) }
 
 func (m *pathMTU) warned(at clock.Time) bool { return m.mtu != 0 && at.Sub(m.warnedAt) < warningLasts }
 
@@ -54,7 +62,7 @@ func (c *Core) heedTooBig(p *packet.Packet) bool {
 	if asked == nil || asked.padded == 0 {
 		return true
 	}
-	if length := packet.SYNLen(p.Flow.Src.Is6()) + int(asked.padded); mtu < leastMTU || mtu >= length {
+	if length := asked.length(); mtu < leastMTU || mtu >= length {
 		mtu = max(leastMTU, min(MinFullSize, length*7/8)) // It gives no figure that makes sense.
 	}
 	asked.disregard()
@@ -90,7 +98,7 @@ func (c *Core) warnOthers(asked *probe, r *reply, mtu uint16) {
 	})
 	for _, f := range c.flows.list {
 		mayShare := news && (!f.dead() || c.now.Sub(f.diedAt) < lately)
-		if f.key.Size > mtu && slices.ContainsFunc(f.path[1:], func(n *graph.Node) bool { return n != nil && (n.Host == narrow || mayShare && onward[n.Host]) }) {
+		if f.size() > mtu && slices.ContainsFunc(f.path[1:], func(n *graph.Node) bool { return n != nil && (n.Host == narrow || mayShare && onward[n.Host]) }) {
 			f.padding.mtu, f.padding.warnedAt = mtu, c.now
 		}
 	}
@@ -118,7 +126,7 @@ func (c *Core) fitWitnesses(narrow *graph.Host, mtu uint16) {
 	for _, f := range c.flows.list {
 		p := &f.padding
 		goesOn := p.narrow == narrow && c.now.Sub(p.toldAt) < steadyFor
-		if !watched && !goesOn || f.key.Size <= mtu || !c.isPinned(f) || !slices.ContainsFunc(f.path, isNarrow) {
+		if !watched && !goesOn || f.size() <= mtu || !c.isPinned(f) || !slices.ContainsFunc(f.path, isNarrow) {
 			continue
 		}
 		if p.toldAt, p.tooLong = c.now, true; !goesOn {
@@ -134,13 +142,11 @@ func (c *Core) padLength(f *flow) uint16 {
 	if c.now < f.padding.fitUntil {
 		return f.padding.fit
 	}
-	return min(f.key.Size, MaxFullSize)
+	return min(f.size(), MaxFullSize)
 }
 
 // fitted reports whether p, which is padded, was cut to what its router takes.
-func (p *probe) fitted() bool {
-	return packet.SYNLen(p.flow.key.Src.Is6())+int(p.padded) <= int(p.flow.padding.fit)
-}
+func (p *probe) fitted() bool { return p.length() <= int(p.flow.padding.fit) }
 
 // hostAfter returns the first that is known past ttl, or nil.
 func hostAfter(path graph.Path, ttl int) *graph.Host {
@@ -155,7 +161,7 @@ func hostAfter(path graph.Path, ttl int) *graph.Host {
 // shrink takes the news that f's path takes no more than mtu.
 func (c *Core) shrink(f *flow, mtu uint16) {
 	switch p := &f.padding; {
-	case f.key.Size <= mtu:
+	case f.size() <= mtu:
 	case p.proving:
 		f.key.Size, p.tries, p.growAt = mtu, 0, c.now.Add(mtuLasts) // The cluster has yet to hear of it.
 	default:
@@ -171,7 +177,7 @@ func (p *probe) excusedByMTU() bool {
 	}
 	if !m.warned(p.sent) {
 		// The router gets time to say it again, but only its word shrinks the flow.
-		return m.grewAt != 0 && p.sent.Sub(m.grewAt) < warningLasts
+		return m.grewAt != 0 && p.sent.Sub(m.grewAt) < warningLasts || p.length() > int(p.flow.size())
 	}
 	m.tooLong = m.tooLong || p.ttl == 0 && p.fate == lost
 	return true
@@ -191,10 +197,14 @@ func (c *Core) noteUnsent(f *flow) {
 // reviewSize replaces f if it is too long, or has been short for long enough.
 func (c *Core) reviewSize(f *flow) {
 	switch p := &f.padding; {
+	case p.tooLong && p.warned(c.now) && p.mtu == f.key.Size:
+		p.pathMTU = pathMTU{growAt: c.now.Add(mtuLasts)}
 	case p.tooLong && p.warned(c.now):
 		c.resize(f, p.mtu).padding.growAt = c.now.Add(mtuLasts)
-	case p.growAt != 0 && c.now >= p.growAt && !f.dead():
-		c.resize(f, uint16(c.cfg.Kinds.FullSize)).padding.grewAt = c.now
+	case p.full != 0 && p.grewAt == 0:
+		c.resize(f, p.full)
+	case p.full == 0 && p.growAt != 0 && c.now >= p.growAt && !f.dead():
+		p.full, p.grewAt = uint16(c.cfg.Kinds.FullSize), c.now
 	}
 }
 

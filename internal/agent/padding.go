@@ -20,7 +20,8 @@ type padding struct {
 	// wanted is the size that a new flow is to have, if its path carries that.
 	wanted uint16
 	pathMTU
-	odd oddAnswer
+	odd  oddAnswer
+	stop padStop
 	// carriedOn is the path that the flow had when a padded probe last arrived.
 	carriedOn graph.Path
 	// proving is set while its first trace waits for one to arrive. It has sent tries of them, the last at triedAt.
@@ -35,7 +36,7 @@ const proofTries = 3
 // hearPadded takes the reply to any probe of f.
 func (c *Core) hearPadded(f *flow, asked *probe, r *reply) {
 	if p := &f.padding; asked.padded != 0 && r.arrived && asked.sent >= f.movedAt {
-		if asked.sent >= p.warnedAt && !asked.fitted() {
+		if asked.sent >= p.warnedAt && asked.length() >= int(min(f.size(), MaxFullSize)) {
 			p.mtu, p.tooLong, p.grewAt = 0, false, 0
 		}
 		if p.carriedOn = f.path; p.proving && f.job != nil {

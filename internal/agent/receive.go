@@ -189,7 +189,13 @@ func (c *Core) matchError(p *packet.Packet, r *reply) *probe {
 // settle gives a probe its one outcome.
 func (c *Core) settle(p *probe, r *reply) {
 	c.inflight.heard = max(c.inflight.heard, p.sent)
+	if p.purpose == auditing {
+		p.fate = answered
+		p.flow.target.audit.hear(p, r)
+		return
+	}
 	p.flow.noteReturn(p)
+	c.vetPadStop(p, r)
 	if c.vet(p, r); r.arrived {
 		c.vetPadded(p, r)
 	}

@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/evidence"
 )
 
@@ -20,30 +18,28 @@ func TestOnlyANewTooBigShrinksAFlowAgain(t *testing.T) {
 		a := w.add(NewCore(cfg, w.now))
 		w.narrow(a, tunnel{far: findLink(sc, "b0.2-j1").BAddr, from: 30, until: saysUntil, ration: 2 * time.Second})
 		w.runUntil(700)
-		if _, lost := a.tallyOf(0, 700, fullSized); (lost > 0) != (saysUntil < 700) {
+		if _, lost := a.tallyOf(0, 700, evidence.Large.Has); (lost > 0) != (saysUntil < 700) {
 			t.Errorf("it says so until %v s: %d large probes were lost", saysUntil, lost)
 		}
 	}
 }
 
-// The cluster takes no evidence from a flow that was never answered, and one that has grown again is a new flow.
-func TestKnownAHoleAfterATunnelHurtsOnlyFlowsWithNoPast(t *testing.T) {
+func TestAHoleAfterATunnelGetsAVerdict(t *testing.T) {
 	t.Parallel()
-	sc := fourBranches(4)
-	dropLarge(sc, 30)
-	w, a := watch(t, sc, 30)
-	w.narrow(a, tunnel{far: findLink(sc, "b0.2-j1").BAddr, from: 30, until: 50})
-	w.runUntil(700)
-	if _, lost := a.tallyOf(600, 700, fullSized); lost == 0 {
-		t.Fatal("the hole shows no loss")
-	}
-	worked, wrong := map[evidence.Ref]bool{}, errors.New("no flow that loses was ever answered")
-	for _, p := range a.records {
-		if p.TTL == 0 && len(p.RTTs) > 0 {
-			worked[p.Flow] = true
-		} else if p.TTL == 0 && p.Time > second(600) && worked[p.Flow] {
-			wrong = nil
+	for seed := range uint64(3) {
+		sc := fourBranches(4 + seed)
+		dropLarge(sc, 30)
+		w := newWorld(t, sc)
+		cluster := w.reportToEngine(1, 100)
+		a, far := w.agents[0], findLink(sc, "b0.2-j1").BAddr
+		w.narrow(a, tunnel{far: far, from: 30, until: 50})
+		w.narrow(a, tunnel{far: far, from: 740, until: 999})
+		cluster.runUntil(740)
+		if open := cluster.open(); len(open) != 1 || open[0].Only != evidence.Large || !suspects(&open[0], far) {
+			t.Errorf("seed %d: the hole has the verdicts %+v", seed, open)
+		}
+		if cluster.runUntil(820); len(cluster.open()) > 0 {
+			t.Errorf("seed %d: the router says it again, but %+v", seed, cluster.open())
 		}
 	}
-	knownbug.Shows(t, `no flow that loses was ever answered`, wrong)
 }

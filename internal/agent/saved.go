@@ -36,6 +36,7 @@ func (c *Core) Save() *flowfile.State {
 			Method: t.method, Candidate: t.candidate, Rounds: t.rounds, Alive: t.alive, Rationed: t.rationed, Listens: t.listens,
 			Length: t.length, RTT: t.rtt, NextPort: t.port,
 			Relabels: t.relabels, LastResort: t.lastResort, Vouched: t.vouched, Pings: t.pings,
+			Closes: t.audit.closes, Standing: uint8(t.audit.standing), Suspect: t.audit.replyTTL,
 		}
 		if t.isWall(c.now, t.wall) {
 			saved.Wall = t.wall
@@ -69,6 +70,7 @@ func saveFlow(f *flow, s *flowfile.State, places map[*graph.Node]uint32) flowfil
 		Inferred: f.inferred, Unheard: f.unheard, Shunned: f.shunned, Withdrawn: f.withdrawn,
 		Traced: f.tracedAt, Moved: f.movedAt, Doubted: f.doubted || f.suspects != 0, Dead: f.dead(), Sibling: f.sibling,
 		UsualRTT: f.usualRTT, Slowest: f.slowest, UsualReplyTTL: f.usualReplyTTL,
+		Grows: f.padding.growAt, Grew: f.padding.grewAt,
 	}
 	for i, n := range f.path[1:] {
 		if n != nil && places[n] == 0 {
@@ -147,6 +149,9 @@ func (c *Core) restoreTarget(saved *flowfile.Target) *target {
 	}
 	t.relabels, t.lastResort = saved.Relabels, saved.LastResort
 	t.identity = identity{vouched: saved.Vouched, pings: saved.Pings, wall: saved.Wall, wallSeen: c.now}
+	if len(saved.Flows) > 0 {
+		t.audit = audit{host: saved.Flows[0].Tuple.Dst, closes: saved.Closes, standing: standing(saved.Standing), replyTTL: saved.Suspect}
+	}
 	switch t.queued = t.unlisted; {
 	case saved.Kind == flowfile.Caller:
 		t.role = mirrored
@@ -172,6 +177,9 @@ func (c *Core) restoreFlow(t *target, saved *flowfile.Flow, hops []flowfile.Hop,
 		inferred: saved.Inferred, unheard: saved.Unheard, shunned: saved.Shunned, withdrawn: saved.Withdrawn,
 		tracedAt: min(saved.Traced, c.now), movedAt: min(saved.Moved, c.now), keptAt: c.now,
 		usualRTT: saved.UsualRTT, slowest: saved.Slowest, usualReplyTTL: saved.UsualReplyTTL,
+	}
+	if f.padding.growAt = min(saved.Grows, c.now.Add(mtuLasts)); saved.Grew != 0 {
+		f.padding.full, f.padding.grewAt = uint16(c.cfg.Kinds.FullSize), c.now
 	}
 	if saved.Dead {
 		f.misses, f.diedAt = deadAfter, c.now

@@ -92,6 +92,7 @@ type targetSet struct {
 	// Until filterKnownUntil, a filter on one method has lately been found.
 	filterKnownUntil clock.Time
 	behindFilter     pace.Queue[*target]
+	audits           pace.Queue[*flow]
 	// unrouted says that some target had no route when they were last chosen.
 	unrouted bool
 	// unroutedIn says so of each IP version.

@@ -51,6 +51,9 @@ type testAgent struct {
 	// onSend, if set, sees each packet sent.
 	onSend func(at clock.Time, packet []byte)
 
+	// answer, if set, stands for the cluster.
+	answer func(*evidence.Batch) plan.Update
+
 	defs    map[evidence.Ref]evidence.Flow
 	paths   map[evidence.Ref]evidence.Trace
 	traces  []evidence.Trace
@@ -157,7 +160,9 @@ func (w *world) flush(a *testAgent) {
 		a.asks[ask.Addr] = evidence.Ask{Asked: sum.Asked + ask.Asked, Answered: sum.Answered + ask.Answered}
 	}
 	a.traces, a.records = append(a.traces, b.Traces...), append(a.records, b.Probes...)
-	if !a.cutOff {
+	if a.answer != nil {
+		a.Apply(w.now, a.answer(&b))
+	} else if !a.cutOff {
 		a.Apply(w.now, plan.Update{})
 	}
 }

@@ -81,7 +81,11 @@ type Target struct {
 	Length   int
 	RTT      time.Duration
 	NextPort uint16
-	Flows    []Flow
+	// Closes says that the host has answered a datagram. Standing is not 0 if its answers with the TTL Suspect may be a firewall's.
+	Closes            bool
+	Standing, Suspect uint8
+
+	Flows []Flow
 }
 
 // Flow is a tuple, its path and its baseline.
@@ -95,7 +99,9 @@ type Flow struct {
 	// Doubted is set if it was waiting to be traced again.
 	Doubted, Dead, Sibling bool
 	UsualRTT, Slowest      time.Duration
-	UsualReplyTTL          uint8
+	// Grows is when a flow that has shrunk tries the full size again, and Grew is when it began to. They are 0 for any other.
+	Grows, Grew   clock.Time
+	UsualReplyTTL uint8
 }
 
 // check refuses what no agent would have saved, and could not be put on its graph.

@@ -30,6 +30,8 @@ type Host struct {
 	Leased       bool
 	// Strain rises with each question that goes unanswered, and falls with each answer.
 	Strain uint8
+	// Nearest is the TTL of its reply that had passed the fewest routers, or 0.
+	Nearest uint8
 	// Eased is when a router with no lease began to climb from the rate in Lease, or 0.
 	Eased clock.Time
 	// Missed is when a kept flow last went without an answer for want of allowance.
