@@ -15,7 +15,7 @@ If the last router refuses the ping, its resets are losses. If the ping only van
 **Tests.** `TestAFirewallThatPassesAChallengeMakesLoss`: five firewalls on 20 seeds each, with no answer counted after 25 s, and no loss 6 s after the repair. `TestATargetThatMayBeItsLastRouterIsNotWatchedAndSaysSo` also holds that an ordinary host stays watched.
 
 **Wrong turns.** Asking every host that had not echoed sent 409 datagrams on a generated network, mostly to listeners. Asking only those that ignored a challenge's pings sent 21.
-Taking the firewall's TTL from a flow's usual one failed 18 seeds of 20, since that follows a change only every 20 s. Checks of padded flows first waited in the queue behind the retraces that their deaths cause.
+Taking the firewall's TTL from a flow's usual one failed 18 seeds of 20, since that follows a change only every 20 s. Checks of padded flows first waited in the queue behind the retraces that their deaths cause, and then fell in step with some flows' own probes and never got a turn.
 
 **Cost.** One ping in 6 s for each such target. A host that seems as near as its last router, which begins to refuse pings and datagrams but passes TCP, shows as lost.
 

@@ -112,7 +112,7 @@ func (c *Core) reviewPadStops() {
 			*s = padStop{}
 		case c.canSend():
 			s.askedAt = c.now
-			c.checkHop(f, last, c.hopInterval(last.Host), upkeepEvery)
+			c.probeStream(stream{f, last.TTL}, tracePriority)
 		}
 	}
 }
