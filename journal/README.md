@@ -696,3 +696,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Advice moved traffic to a way that lost ten times more](bug-advice-to-a-worse-way.md)
 - [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)
 - [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)
+- [A report charged time that nobody watched](bug-report-charged-unseen-time.md)

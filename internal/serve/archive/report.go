@@ -83,7 +83,7 @@ func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, er
 			spell, failure := t.untilSucceeded(now, life[:n])
 			err = cmp.Or(err, failure)
 			if in, placed := incidentOf(spell, asn, cleared); placed && in.From < p.To && in.To > p.From {
-				all = append(all, in)
+				all = append(all, t.seenParts(in, spell)...)
 			}
 			if cleared = 0; life[n-1].State == verdict.Cleared {
 				cleared = life[n-1].Ended
@@ -91,6 +91,7 @@ func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, er
 			life = life[n:]
 		}
 	}
+	all = slices.DeleteFunc(afterClosed(all), func(in api.Incident) bool { return in.From >= p.To || in.To <= p.From })
 	slices.SortFunc(all, func(a, b api.Incident) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Verdict.ID, b.Verdict.ID))
 	})
@@ -155,7 +156,7 @@ func worst(last, most float64) float64 {
 
 // outsideWindows cuts a spell of harm where its name entered or left a maintenance window. The first name speaks for the time before it.
 func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []verdict.Spell) {
-	names := slices.DeleteFunc(slices.Clone(versions), func(v verdict.Verdict) bool { return v.State != verdict.Named })
+	names := slices.DeleteFunc(slices.Clone(versions), func(v verdict.Verdict) bool { return v.State != verdict.Named && !v.KeepsPlace() })
 	for i, v := range names {
 		part := harm
 		if i > 0 {

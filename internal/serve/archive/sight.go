@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"slices"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+)
+
+// seenParts cuts out of an incident the times in which nobody saw its place. The fault may have paused then.
+func (t tx) seenParts(in api.Incident, versions []verdict.Verdict) []api.Incident {
+	parts := []api.Incident{in}
+	for _, gap := range slices.Concat(outOfSight(versions), t.unprobed(in.Spell)) {
+		var left []api.Incident
+		for _, part := range parts {
+			for _, side := range []verdict.Spell{{From: part.From, To: min(part.To, gap.From)}, {From: max(part.From, gap.To), To: part.To}} {
+				if side.From < side.To {
+					left = append(left, cut(part, side))
+				}
+			}
+		}
+		parts = left
+	}
+	return parts
+}
+
+// outOfSight returns the times from the last harm before a verdict was lost from sight until it was next seen.
+func outOfSight(versions []verdict.Verdict) (gaps []verdict.Spell) {
+	for i, next := range versions[1:] {
+		if v := &versions[i]; v.OutOfSight() && v.Measured != 0 && v.Measured < next.Watermark {
+			gaps = append(gaps, verdict.Spell{From: v.Measured, To: next.Watermark})
+		}
+	}
+	return gaps
+}
+
+// unprobed returns the times within a spell at which no agent sent anything. A cluster that is down then logs no version.
+func (t tx) unprobed(during verdict.Spell) (gaps []verdict.Spell) {
+	l, last := t.finest(during.From, during.To), clock.Time(0)
+	for p := range t.each(l, during.From, during.To) {
+		if last != 0 && last < p.start() {
+			gaps = append(gaps, verdict.Spell{From: last, To: p.start()})
+		}
+		last = p.start().Add(widths[l])
+	}
+	return gaps
+}
+
+// cut returns the part of an incident that lies in a time within it.
+func cut(in api.Incident, to verdict.Spell) api.Incident {
+	if to.To < in.To {
+		in.End = "unseen"
+	}
+	v, whole := &in.Verdict, in.Unplanned
+	v.Since, v.Measured, v.SinceUnknown = to.From, to.To, v.SinceUnknown || to.From > in.From
+	in.Spell, in.Unplanned = to, nil
+	for _, s := range whole {
+		if s.From, s.To = max(s.From, to.From), min(s.To, to.To); s.From < s.To {
+			in.Unplanned = append(in.Unplanned, s)
+		}
+	}
+	return in
+}
+
+// afterClosed starts a verdict that came back after a close where the closed one stopped. It inherits that one's start.
+func afterClosed(all []api.Incident) []api.Incident {
+	for _, closed := range slices.Clone(all) {
+		for i := 0; i < len(all) && closed.End == "unseen"; i++ {
+			if in := &all[i]; in.From < closed.To && closed.From < in.To && succeeds(&in.Verdict, &closed.Verdict) {
+				*in = cut(*in, verdict.Spell{From: closed.To, To: in.To})
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(in api.Incident) bool { return in.From >= in.To })
+}
+
+// succeeds reports whether a name was still given to the same harm once another's had ended.
+func succeeds(v, closed *verdict.Verdict) bool {
+	return v.ID != closed.ID && v.Watermark >= closed.Measured && v.Watermark > closed.Watermark && v.Symptom == closed.Symptom && v.Only == closed.Only &&
+		slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return slices.Contains(closed.Links, l) })
+}

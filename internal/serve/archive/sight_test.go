@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/series"
+	"hopscope/internal/model/verdict"
+)
+
+// unnamed is a later version of a named verdict, which has lost its name but kept its place.
+func unnamed(v verdict.Verdict, why verdict.ReasonCode, measured, at int, window string) verdict.Verdict {
+	v.LastNamed, v.Place, v.State = &verdict.LastNamed{Place: v.Place}, verdict.Place{}, verdict.Undetermined
+	v.ReasonCode, v.Measured, v.Watermark, v.Maintenance = why, minute(measured), minute(at), window
+	return v
+}
+
+func TestTimeOutOfSightIsNeitherChargedNorWatched(t *testing.T) {
+	ends := life("v-1", 10, 70, []uint32{1}, repaired)
+	for _, why := range []verdict.ReasonCode{verdict.Drained, verdict.Unwatched} {
+		r := newCluster(t, 1).reportOn(1, ends[0], unnamed(ends[0], why, 15, 16, ""), unnamed(ends[0], verdict.Retesting, 60, 60, "m-1"),
+			unnamed(ends[0], verdict.Retesting, 63, 63, ""), ends[1])
+		if len(r.Incidents) != 2 || r.Incidents[0].End != "unseen" || r.Minutes != 15 || r.WatchedMinutes != 15 || r.UnplannedMinutes != 12 {
+			t.Errorf("%s: %d lines of %v minutes, %v watched and %v unplanned", why, len(r.Incidents), r.Minutes, r.WatchedMinutes, r.UnplannedMinutes)
+		}
+	}
+}
+
+func TestAnOutageOfClusterAndAgentsIsNotCharged(t *testing.T) {
+	c := newCluster(t, 1)
+	for _, n := range []int{10, 11, 18, 19} {
+		c.count(minute(n), true, series.Cell{Sent: 100, Lost: 10}, series.Network.Of(1))
+	}
+	if r := c.reportOn(1, life("v-1", 10, 20, []uint32{1}, repaired)...); r.Minutes != 4 || r.WatchedMinutes != 4 {
+		t.Errorf("%v minutes, and %v watched", r.Minutes, r.WatchedMinutes)
+	}
+}
+
+func TestAFaultThatOutlastsACloseIsChargedOnce(t *testing.T) {
+	c := newCluster(t, 1)
+	for n := range 30 {
+		c.count(minute(n), true, series.Cell{Sent: 1000, Lost: uint64(200 + n/20*100)}, series.Network.Of(1), series.LinkKey(hop(1), hop(2)))
+	}
+	first, second := life("v-1", 20, 25, []uint32{1}, closed(verdict.Expired)), life("v-2", 20, 30, []uint32{1}, repaired)
+	first[1].Watermark, second[0].Watermark = minute(25), minute(26)
+	r := c.reportOn(1, append(first, second...)...)
+	lost := must(c.nodes[0].series(api.Query{ASN: 1}, 20*time.Minute, 30*time.Minute, 10*time.Minute)).Points[0].Lost
+	if len(r.Incidents) != 2 || r.Incidents[0].Minutes != 5 || r.Incidents[1].Minutes != 5 || lost != 1000 {
+		t.Errorf("%d probes are charged, in %+v", lost, r.Incidents)
+	}
+}
