@@ -697,3 +697,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)
 - [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)
 - [A report charged time that nobody watched](bug-report-charged-unseen-time.md)
+- [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)

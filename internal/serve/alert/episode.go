@@ -87,6 +87,9 @@ func (e *episode) follow(v *verdict.Verdict, logged bool) {
 	case v.State == verdict.Cleared:
 		e.end(v.Watermark.Add(quietFor), outcomeCleared)
 	case v.Maintenance != "":
+		if e.fires(v.Watermark) {
+			e.ends = 0 // It has come back before its repair was told.
+		}
 		e.end(v.Watermark, outcomeMaintenance)
 	case v.Unconfirmed:
 		e.lost, e.ends, e.outcome = cmp.Or(e.lost, v.Watermark), 0, ""

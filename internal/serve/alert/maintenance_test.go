@@ -19,3 +19,11 @@ func TestAFaultPagesOnlyOutsideItsWindow(t *testing.T) {
 	h.become(verdict.Named, window(""))
 	h.shows("firing critical")
 }
+
+func TestAFaultThatComesBackInAWindowIsNotSaidToBeOver(t *testing.T) {
+	h := newHook(newStory(t).become(verdict.Named))
+	h.shows("firing critical")
+	h.become(verdict.Cleared)
+	h.become(verdict.Named, window("m"))
+	h.shows("resolved critical maintenance")
+}

@@ -11,6 +11,9 @@ import (
 	"hopscope/internal/shard/topo"
 )
 
+// Traces take up to trailing, and one flow finds a change up to lagging after another.
+const trailing, lagging = 5 * time.Second, time.Minute
+
 // An asPath is the networks that a trace shows, in order. A 0 stands for one hop that may be in a further network.
 type asPath []uint32
 
@@ -97,8 +100,6 @@ func (r *Rollup) MovedThen(id topo.FlowID, stints []tally.Stint, onto int) {
 
 // knows reports whether another flow has told of the change already, or shows that both paths were in use at once.
 func (r *Rollup) knows(id topo.FlowID, m *move) bool {
-	// Traces take up to trailing, and one flow finds a change up to lagging after another.
-	const trailing, lagging = 5 * time.Second, time.Minute
 	other := &r.m.Flows[id]
 	if other.LastStated().Sub(m.at) <= trailing {
 		return other.LastStated() >= m.since.Add(-topo.StirLasts) && m.ledTo(r.asPath(other, &other.Path))
@@ -130,9 +131,27 @@ func (r *Rollup) note(id topo.FlowID, m *move) {
 		}
 	}
 	change := series.RouteChange{
-		Time: m.at, Site: r.m.Sites[flow.Site].Name, Egress: egress, Prefix: r.lists.Prefix(flow.Tuple.Dst.Addr()), Before: m.before.seen(), After: m.after.seen(),
+		Time: m.at, Site: r.m.Sites[flow.Site].Name, Egress: egress, Prefix: r.lists.Prefix(flow.Tuple.Dst.Addr()), Before: r.lastWhole(id, m).seen(), After: m.after.seen(),
 	}
 	r.block.Add(series.SlotOf(m.at, false), change.Key(), new(series.Cell))
+}
+
+// lastWhole returns the path before a move. A trace that was made as routes changed often shows only a part of it.
+func (r *Rollup) lastWhole(id topo.FlowID, m *move) asPath {
+	before, from := m.before, m.since
+	for _, s := range slices.Backward(r.t.Pasts[id].Stints) {
+		if s.From >= from {
+			continue
+		}
+		earlier := r.asPathAlong(&r.m.Flows[id], s.Links, s.Ending)
+		if m.at.Sub(from) > lagging || s.Partial || !earlier.mayBe(before) {
+			break
+		}
+		if from = s.From; len(earlier.seen()) > len(before.seen()) {
+			before = earlier
+		}
+	}
+	return before
 }
 
 func (r *Rollup) egress(flow *topo.Flow) string {
