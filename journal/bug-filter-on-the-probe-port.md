@@ -21,4 +21,11 @@ On Linux one target in 48 then still kept its dead flows. Its search had started
 
 **Cost.** Up to 24 probes for each such target, and 6 every two minutes for one that is really dead. The loss is still reported for 70 to 100 s.
 
-**Still open.** In 1 run of 4 on Linux, on a crowded machine, the verdict was still open and critical 170 s after the filter, for want of probes across its place. The cause was not found, and no test shows it: the emulator has no filter by port.
+## Not waiting a minute
+
+If half of an agent's targets fall silent together, one of them is now tested after 3 s. Once a filter is known, so is every target that has been silent for 3 s.
+With the real engine, three sites and 20 seeds, the verdict lasted 91 to 124 s before, and one never ended. It now lasts 31 to 66 s, and all end.
+
+**Test.** `TestTheVerdictOnAFilterOfTheProbePortEndsSoon`. **Cost.** Six more probes in a total outage.
+
+**Still open.** The first verdict: `TestKnownAFilterOnTheProbePortGetsAVerdictAtFirst`. Holding losses back until the test has ended would delay every true outage by as long, so it was not built.

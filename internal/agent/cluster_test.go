@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -50,6 +51,13 @@ func (c *testCluster) runUntil(seconds float64) {
 
 func (c *testCluster) open() []verdict.Verdict {
 	return slices.DeleteFunc(slices.Clone(c.answer.Verdicts), func(v verdict.Verdict) bool { return v.State == verdict.Cleared })
+}
+
+func (c *testCluster) falseAlarm() error {
+	if c.alarmed > 0 {
+		return fmt.Errorf("a verdict was open for %v", c.alarmed)
+	}
+	return nil
 }
 
 // suspects reports whether v names, or lists among its candidates, the link to an address.

@@ -42,13 +42,14 @@ func (c *Core) reviewFilter(t *target) {
 		return
 	}
 	known := c.now < c.targets.filterKnownUntil
-	silent := !slices.ContainsFunc(t.flows, func(f *flow) bool { return !f.dead() || !known && c.now.Sub(f.heard) < moveOnAfter })
+	silent := !slices.ContainsFunc(t.flows, func(f *flow) bool { return !f.dead() || c.now.Sub(f.heard) < moveOnAfter })
+	hurried := (known || t == c.targets.filterScout) && c.fellSilent(t)
 	old := slices.IndexFunc(t.flows, func(f *flow) bool {
 		if !f.dead() || f.isExtra() || f.key.Dst != t.host.Addr {
 			return false
 		}
 		earlier := t.alive && !f.usesMethod(t.method)
-		return f.usesMethod(echoMethod) && earlier || f.usesMethod(resetMethod) && (earlier || silent && c.now.Sub(f.diedAt) > moveOnAfter/2)
+		return f.usesMethod(echoMethod) && earlier || f.usesMethod(resetMethod) && (earlier || hurried || silent && c.now.Sub(f.diedAt) > moveOnAfter/2)
 	})
 	switch {
 	case old < 0:
@@ -68,6 +69,32 @@ func (c *Core) reviewFilter(t *target) {
 		} else if q := &c.targets.behindFilter; q.Len() < len(c.targets.list) {
 			q.Push(t)
 		}
+	}
+}
+
+func (c *Core) fellSilent(t *target) bool {
+	const after = 3 * time.Second
+	return !slices.ContainsFunc(t.flows, func(f *flow) bool { return c.now.Sub(f.heard) < after })
+}
+
+// pickFilterScout has one target tested at once if most have fallen silent on the probe port, since that pages.
+func (c *Core) pickFilterScout() {
+	s := &c.targets
+	var silent []*target
+	using := 0
+	for _, t := range s.list {
+		if t.role != watched || !t.alive || t.method != resetMethod {
+			continue
+		}
+		if using++; c.fellSilent(t) && slices.ContainsFunc(t.flows, (*flow).dead) {
+			silent = append(silent, t)
+		}
+	}
+	switch {
+	case len(silent) < max(3, using/2):
+		s.filterScout = nil
+	case !slices.Contains(silent, s.filterScout):
+		s.filterScout = silent[hashName(c.cfg.Name)%uint64(len(silent))]
 	}
 }
 
@@ -94,6 +121,8 @@ func (c *Core) sendFilterPairs(t *target) {
 	}
 	if ttl != 0 || t.rationed {
 		count = 1
+	} else if t == c.targets.filterScout && test.controlled > 0 {
+		count = filterPairs
 	}
 	for ; count > 0 && test.pairs < filterPairs && c.canSend(); count-- {
 		for _, method := range [...]uint8{test.old, control} {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"hopscope/internal/agent/packet"
+	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
@@ -69,4 +71,41 @@ func TestEveryTargetBehindAFilterEndsOnPort443(t *testing.T) {
 			t.Errorf("seed %d: %+v is kept", seed, a.flows.list[i].key)
 		}
 	}
+}
+
+// filterProbePort has j1 drop the probe port from second 45, before three sites.
+func filterProbePort(t *testing.T, seed uint64) *testCluster {
+	sc := chain(seed, 16, 1, 4, 1)
+	for _, edge := range []string{"e1", "e2"} {
+		sc.Routers = append(sc.Routers, scenario.NewRouter(edge))
+		connect(sc, edge, "j1")
+		addSite(sc, edge, 1)
+	}
+	w := newWorld(t, sc)
+	cluster := w.reportToEngine(3, 200)
+	for i, a := range w.agents {
+		send, filterAt := a.send, uint8(3-min(i, 1))
+		a.send = func(at clock.Time, b []byte) bool {
+			var p packet.Packet
+			return at > second(45) && p.Parse(b) == nil && p.TTL > filterAt && methodOf(p.Flow) == int(resetMethod) || send(at, b)
+		}
+	}
+	return cluster
+}
+
+func TestTheVerdictOnAFilterOfTheProbePortEndsSoon(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		cluster := filterProbePort(t, seed)
+		if cluster.runUntil(120); len(cluster.open()) > 0 {
+			t.Errorf("seed %d: %+v", seed, cluster.open())
+		}
+	}
+}
+
+func TestKnownAFilterOnTheProbePortGetsAVerdictAtFirst(t *testing.T) {
+	t.Parallel()
+	cluster := filterProbePort(t, 0)
+	cluster.runUntil(70)
+	knownbug.Shows(t, `a verdict was open for`, cluster.falseAlarm())
 }

@@ -91,6 +91,7 @@ type targetSet struct {
 	walls [len(methods)]uint8
 	// Until filterKnownUntil, a filter on one method has lately been found.
 	filterKnownUntil clock.Time
+	filterScout      *target
 	behindFilter     pace.Queue[*target]
 	audits           pace.Queue[*flow]
 	// unrouted says that some target had no route when they were last chosen.
@@ -273,6 +274,7 @@ func (c *Core) dropTarget(t *target) {
 
 // reviewTargets queues the targets that are short of flows.
 func (c *Core) reviewTargets() {
+	c.pickFilterScout()
 	for _, t := range c.targets.list {
 		c.reviewSilence(t)
 		c.reviewFilter(t)
