@@ -10,4 +10,12 @@
 
 **Test.** `TestAnEgressDoesNotFallThroughToTheMainRoute`.
 
-**Cost.** If the agent starts while the main uplink is down, that uplink's egress keeps the other's address until the next start.
+## An agent that started while the main uplink was down
+
+That uplink's egress began on the other's address, and kept it: its own, once offered, was the main route's too, and so passed for a fall-through.
+
+**Fix** (`Egress.Fallback` in `rawsock`). The kernel is asked which table holds the egress's route. An offer from a table of its own is always taken.
+
+**Test.** `TestAnEgressThatStartsWithItsUplinkDownMovesToItAndStays`, in a namespace, for both versions of IP.
+
+**Left.** An egress whose mark has no rule, and so always uses the main table, has no way of its own to be told from.

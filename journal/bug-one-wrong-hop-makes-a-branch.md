@@ -11,3 +11,13 @@
 **Test.** `TestOneWrongHopMakesNoBranch`. The test that showed it gives 99.8%, and still lists 96.9% of the hurt traffic.
 
 **Cost.** A true branch that 1 of 128 flows or more takes is missed, as one that none takes always was.
+
+## A way to get such a trace
+
+The shard fills a hole from flows that came from the same site or gateway and went on to the same address. That holds for least-cost routes, but egresses share both and part by policy. Where one egress's router rations its replies, only the other's flows are witnesses, and nothing contests them.
+
+**Fix** (`chart/notes.go`). Up to two hops from the site, and in any run of holes, witnesses must be of the same egress.
+
+**Test.** `TestHolesAreNotFilledFromAnotherEgress`: 20 wrong fills of 20 before, in both of its cases, and none now. The first run could not be replayed, so this is a cause of such traces, and not proved to be that one's.
+
+**Cost.** An egress has fewer witnesses for its first hops.

@@ -27,12 +27,16 @@ Another time two separate clusters stalled together and elected leaders within 0
 Pressure grows with the age of the oldest unreported cut, so a cut that is under way as the pause begins gives 13 times the limit on waking.
 That is read from the code: the run kept no figures. A node now leaves its own pauses out of those waits, as it did for a shard's silence.
 
+## Two SYNs that were to be apart left together
+
+`TestLinuxAndTheEmulatorShareTheirQuirks/syns_apart` once lacked Linux's second SYN-ACK, at a load average over 100. It sent by a timetable, so a stall of 300 ms before the first SYN put both within one round trip, and Linux rightly gave the second a bare ACK.
+An added stall of 350 ms gave that failure. Each gap now runs from the last send, and all the cases pass with that stall.
+
 ## Failures whose cause is not mended
 
 | test | what was seen |
 | --- | --- |
 | `TestRealisticNetworkIsMapped` | Its holes were 12.1%, 13.5% and 12.9% on three builds, against a limit of 13%. Other seeds move by 3 points either way between those builds, so it passes by luck. |
 | `TestAnUnplacedFaultClearsThoughSomeOfItsRepliesCrossALaterOne/15` | One build left a third, undetermined verdict. Later changes moved the seed, and it passes. Not traced. |
-| `TestLinuxAndTheEmulatorShareTheirQuirks/syns_apart` | Linux's second SYN-ACK was missing once, at a load average over 100. Not traced. |
 | `TestBorrowingNamesALoneUplinksDirection/IPv6` | In one whole run of CI, a true segment of two links had not narrowed to the uplink after 60 s. 28 more runs took 6 to 18 s. Its network in virtual time, with STAMP let through, took over 21 s on 1 seed of 150: 52 s on seed 101. The slowest ten were the same before the latest fixes. [That seed's cause](bug-router-asked-too-seldom.md) has since been mended. |
 | `TestEveryScreenBlamesALossyRouterAndNothingElse` | It waited 45 s on the wall clock for a router that loses 15% to be named, and in 1 run of 4 it was not. It had never landed, and was taken out after 3a7f0130. Bring it back on a recorded verdict. Until then a router's screens have no test in Chromium. |

@@ -31,7 +31,7 @@ type Config struct {
 	Addrs []netip.Addr
 	// Source, if set, picks the address to probe dst from instead.
 	Source func(dst netip.Addr) netip.Addr
-	// MainSource is set for an egress. It is the Source of traffic that is not steered.
+	// MainSource is set for an egress. It is the Source of traffic that is not steered, unless the egress has a route of its own.
 	MainSource func(dst netip.Addr) netip.Addr
 	// Holds, if set, reports whether the host still has an address.
 	Holds func(netip.Addr) bool

@@ -154,7 +154,8 @@ func (c *Core) matchError(p *packet.Packet, r *reply) *probe {
 	// A NAT changes a datagram's checksum, and some firewalls a SYN's sequence number.
 	if (q.Kind == packet.Datagram || q.Kind == packet.Segment) && q.SpareID() != q.ProbeID() {
 		if spare := c.inflight.find(q.SpareID(), fits); spare != nil {
-			if asked != nil {
+			// A STAMP probe's checksum is no id.
+			if stamped := spare.purpose == endToEnd && spare.flow.oneWay != nil; asked != nil && !stamped {
 				// The two ids name different probes, and one of them was answered.
 				asked.disregard()
 				spare.disregard()

@@ -17,6 +17,11 @@ func firewallWorld(t *testing.T, seed uint64, answers scenario.Answers, shorter 
 		sc.Prefixes[n].Answers = answers
 	}
 	w := newWorld(t, sc)
+	w.shortenWaysBack(shorter)
+	return w
+}
+
+func (w *world) shortenWaysBack(shorter int) {
 	w.tamper = func(at clock.Time, b []byte, deliver emu.Deliver) {
 		if b[12] == 10 {
 			b[8] += uint8(shorter)
@@ -30,7 +35,6 @@ func firewallWorld(t *testing.T, seed uint64, answers scenario.Answers, shorter 
 		}
 		deliver(at, b)
 	}
-	return w
 }
 
 // rejectIn has a router reject by every way in, and returns its addresses.

@@ -73,9 +73,11 @@ func onLinux(t *testing.T, o netns.Options, sc *scenario.Scenario) wire {
 		}))
 		defer unix.Close(out)
 		defer unix.Close(in)
-		start := time.Now()
+		// Each gap runs from the last shot. By a timetable, a stall would bring two together.
+		var last time.Duration
 		for _, s := range shots {
-			time.Sleep(time.Until(start.Add(s.at)))
+			time.Sleep(s.at - last)
+			last = s.at
 			must(0, unix.Sendto(out, s.packet, 0, &unix.SockaddrInet4{Addr: [4]byte(s.packet[16:])}))
 		}
 		// A deadline would lose the replies that had come, if this process stood still past it.

@@ -54,3 +54,38 @@ func TestAHostsOwnRulesRouteEachEgressAndBorrowedSourcesLeave(t *testing.T) {
 		t.Errorf("the uplinks carried %v probes", got)
 	}
 }
+
+// The uplinks lead nowhere, and nothing is sent.
+func TestAnEgressThatStartsWithItsUplinkDownMovesToItAndStays(t *testing.T) {
+	t.Parallel()
+	host := must(netns.New())
+	defer host.Close()
+	sh := func(script string) { must(host.Output(t.Context(), script, "sh", "-e")) }
+	sh(`sysctl -qw net.ipv6.conf.all.keep_addr_on_down=1 net.ipv6.conf.default.accept_dad=0
+		for n in 1 2; do
+			ip link add up$n type veth peer name end$n; ip link set up$n up; ip link set end$n up
+			ip address add 198.18.$n.1/24 dev up$n; ip address add 2001:db8:$n::1/64 dev up$n nodad
+		done
+		ip route add default via 198.18.2.9 metric 2; ip -6 route add default via fe80::9 dev up2 metric 2
+		for v in -4 -6; do ip $v rule add fwmark 7 lookup 1; done
+		while ip -6 address show scope global tentative | grep -q .; do sleep 0.1; done`)
+	addr, e := netip.MustParseAddr, rawsock.Egress{Mark: 7}
+	for _, step := range []struct {
+		script string
+		own    bool
+	}{
+		{"true", false},
+		{"for table in main 1; do ip route add default via 198.18.1.9 metric 1 table $table; ip -6 route add default via fe80::9 dev up1 metric 1 table $table; done", true},
+		{"ip link set up1 down", false},
+	} {
+		sh(step.script)
+		must(0, host.Do(func() error {
+			for _, dst := range []netip.Addr{addr("198.19.0.1"), addr("2001:db8:9::1")} {
+				if src := e.Source(dst); !src.IsValid() || src != rawsock.Source(dst) || (src != e.Fallback(dst)) != step.own {
+					t.Errorf("after %q its source is %v, and its fallback %v", step.script, src, e.Fallback(dst))
+				}
+			}
+			return nil
+		}))
+	}
+}

@@ -107,7 +107,7 @@ func (f *EgressFlags) vantages(cfg agent.Config, egresses []egress) ([]agent.Con
 	}
 	for i, e := range egresses {
 		v := &all[1+i]
-		if v.Source, v.MainSource = e.Source, cfg.Source; e.DSCP != 0 {
+		if v.Source, v.MainSource = e.Source, e.Fallback; e.DSCP != 0 {
 			v.Kinds.Extra = slices.DeleteFunc(slices.Clone(v.Kinds.Extra), func(k evidence.Kind) bool { return k.Class() != 0 })
 		}
 		if addrs := e.Addrs(); len(addrs) > 0 {

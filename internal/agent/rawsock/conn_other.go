@@ -5,6 +5,7 @@ package rawsock
 import (
 	"errors"
 	"io"
+	"net/netip"
 	"syscall"
 
 	"hopscope/internal/agent/wire"
@@ -16,6 +17,8 @@ var errUnsupported = errors.New("probing a real network needs Linux")
 func Open(Options) (wire.Conn, error) { return nil, errUnsupported }
 
 func (Egress) control(bool) func(_, _ string, c syscall.RawConn) error { return nil }
+
+func (Egress) table(netip.Addr) uint32 { return 0 }
 
 // Reserve fails on this system.
 func Reserve(uint16) (io.Closer, error) { return nil, errUnsupported }

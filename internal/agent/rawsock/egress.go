@@ -38,3 +38,11 @@ func (e Egress) Source(dst netip.Addr) netip.Addr {
 	defer conn.Close()
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap().WithZone("")
 }
+
+// Fallback returns the source that e gets for want of a route of its own to dst, or the zero Addr if it has one.
+func (e Egress) Fallback(dst netip.Addr) netip.Addr {
+	if own := e.table(dst); own != 0 && own != (Egress{}).table(dst) {
+		return netip.Addr{}
+	}
+	return Source(dst)
+}

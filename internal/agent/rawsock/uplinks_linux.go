@@ -108,20 +108,7 @@ func (u *uplinks) routedBy(hop nextHop, src, dst netip.Addr) netip.Addr {
 // lookUp is `ip route get`, or with RTM_F_FIB_MATCH gives the whole route. If it fails, so will the send.
 func (u *uplinks) lookUp(f *evidence.Flow, flags uint32) (hop nextHop, multipath bool) {
 	const nexthopID = 30 // RTA_NH_ID, which may stand for a group
-	// The kernel answers within the write.
-	if _, err := unix.Write(u.fd, appendRouteRequest(u.buf[:0], f, u.egress, flags)); err != nil {
-		return hop, false
-	}
-	n, err := unix.Read(u.fd, u.buf)
-	if err != nil {
-		return hop, false
-	}
-	messages, _ := syscall.ParseNetlinkMessage(u.buf[:n])
-	if len(messages) == 0 || messages[0].Header.Type != unix.RTM_NEWROUTE {
-		return hop, false
-	}
-	attributes, _ := syscall.ParseNetlinkRouteAttr(&messages[0])
-	for _, a := range attributes {
+	for _, a := range u.ask(f, flags) {
 		switch a.Attr.Type {
 		case unix.RTA_OIF:
 			hop.device = binary.NativeEndian.Uint32(a.Value)
@@ -134,6 +121,40 @@ func (u *uplinks) lookUp(f *evidence.Flow, flags uint32) (hop nextHop, multipath
 		}
 	}
 	return hop, multipath
+}
+
+// ask returns the attributes of f's route, or nil.
+func (u *uplinks) ask(f *evidence.Flow, flags uint32) []syscall.NetlinkRouteAttr {
+	// The kernel answers within the write.
+	if _, err := unix.Write(u.fd, appendRouteRequest(u.buf[:0], f, u.egress, flags)); err != nil {
+		return nil
+	}
+	n, err := unix.Read(u.fd, u.buf)
+	if err != nil {
+		return nil
+	}
+	messages, _ := syscall.ParseNetlinkMessage(u.buf[:n])
+	if len(messages) == 0 || messages[0].Header.Type != unix.RTM_NEWROUTE {
+		return nil
+	}
+	attributes, _ := syscall.ParseNetlinkRouteAttr(&messages[0])
+	return attributes
+}
+
+// table returns the routing table that holds e's route to dst, or 0.
+func (e Egress) table(dst netip.Addr) uint32 {
+	u, err := openUplinks(e)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(u.fd)
+	f := evidence.Flow{Src: netip.PrefixFrom(dst, 0).Masked().Addr(), Dst: dst, Proto: evidence.UDP}
+	for _, a := range u.ask(&f, unix.RTM_F_LOOKUP_TABLE) {
+		if a.Attr.Type == unix.RTA_TABLE {
+			return binary.NativeEndian.Uint32(a.Value)
+		}
+	}
+	return 0
 }
 
 func appendRouteRequest(b []byte, f *evidence.Flow, e Egress, flags uint32) []byte {

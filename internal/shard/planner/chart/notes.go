@@ -2,10 +2,12 @@ package chart
 
 import (
 	"cmp"
+	"hash/crc32"
 	"net/netip"
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/topo"
@@ -25,6 +27,7 @@ type layout struct {
 	end   int
 	// measured has a bit for each TTL that has answered this flow.
 	measured uint64
+	egress   uint16
 }
 
 // lay lays out a flow, given its links.
@@ -89,10 +92,16 @@ func (v Visit) due(id topo.FlowID, now clock.Time, period time.Duration) bool {
 
 // approach returns the flow's way to ttl from some hops back, if it is known there.
 func (l *layout) approach(ttl, hops int) (approach, bool) {
-	if hops == ttl {
-		return approach{Anchor: uint32(l.Site), Hops: uint8(fromSite + hops)}, true
+	// Egresses part at the host, its gateway or the site's edge.
+	const policyHops = 2
+	a := approach{Anchor: uint32(l.addrs[ttl-hops]), Hops: uint8(hops)}
+	if ttl-hops <= policyHops {
+		a.Egress = l.egress
 	}
-	return approach{Anchor: uint32(l.addrs[ttl-hops]), Hops: uint8(hops)}, l.addrs[ttl-hops] != 0
+	if hops == ttl {
+		a.Anchor, a.Hops = uint32(l.Site), fromSite+a.Hops
+	}
+	return a, hops == ttl || l.addrs[ttl-hops] != 0
 }
 
 // Notes implements planner.Map. It also learns from the flows.
@@ -101,6 +110,10 @@ func (c *Chart) Notes(now clock.Time, hearing func(netip.Addr) planner.Hearing) 
 	c.hearing, c.questioned = hearing, c.questioned[:0]
 	c.mark(now)
 	var l layout
+	if len(c.ids) > 0 {
+		_, egress := evidence.SplitVantage(c.m.Agents[c.m.Flows[c.ids[0]].Agent].Name)
+		l.egress = uint16(crc32.ChecksumIEEE([]byte(egress)))
+	}
 	links, last, lap := c.links, c.visit(now), c.lap()
 	for _, id := range c.ids {
 		f := &c.m.Flows[id]

@@ -1,6 +1,7 @@
 package chart
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"testing"
@@ -141,5 +142,23 @@ func TestFlowsAreDoubtedWhereOthersHaveTurnedOff(t *testing.T) {
 	}
 	if f.retrace(through, 1, 2, 3, 9); slices.Contains(f.notes(), want[0]) {
 		t.Error("a flow that has been traced since is still doubted")
+	}
+}
+
+func TestHolesAreNotFilledFromAnotherEgress(t *testing.T) {
+	for _, hole := range [][]byte{{1, unasked, unasked, 4}, {1, unasked, 3, 4}} {
+		f, name := newFleet(), evidence.Vantage("needy", "b")
+		f.add("other", 60, 1, 2, cmp.Or(hole[2], inVain), 4)
+		f.add("other", 1, 1, 2, 5)
+		f.add("other", 20, 1, unasked, 5)
+		f.add("needy", 20, hole...)
+		f.add(name, 20, hole...)
+		if len(f.notes()) != 20 {
+			t.Fatalf("%v is not filled by the same way out", hole)
+		}
+		f.Flows(nil, name, 1)
+		if notes := f.Notes(f.now, func(netip.Addr) planner.Hearing { return f.hearing }); len(notes) > 0 {
+			t.Errorf("%v: %d notes, such as %+v", hole, len(notes), notes[0])
+		}
 	}
 }

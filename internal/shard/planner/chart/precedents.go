@@ -20,11 +20,13 @@ type approach struct {
 	Hops uint8
 	// Ahead is how far on Next is, if holes come between. Router is then not known.
 	Ahead uint8
+	// Egress tells a site's ways out apart where policy, and not cost, may still choose the route. It is 0 for the usual one.
+	Egress uint16
 }
 
 func (a approach) key() uint64 {
 	x := (uint64(a.Anchor)<<32 | uint64(a.Router)) * 0x9e3779b97f4a7c15
-	return (x ^ x>>29) + (uint64(a.Next)<<16|uint64(a.Hops)<<8|uint64(a.Ahead))*0xd6e8feb86659fd93
+	return (x ^ x>>29) + (uint64(a.Egress)<<48|uint64(a.Next)<<16|uint64(a.Hops)<<8|uint64(a.Ahead))*0xd6e8feb86659fd93
 }
 
 // fromSite is added to the Hops of an approach that starts at a site.

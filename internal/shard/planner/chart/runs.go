@@ -29,7 +29,7 @@ func (l *layout) ahead(ttl int) int {
 // runTo returns the flow's approach to ttl from some hops back, narrowed to the end of the holes after it.
 func (l *layout) runTo(ttl, hops, ahead int) (approach, bool) {
 	a, ok := l.approach(ttl, hops)
-	a.Next, a.Ahead = l.addrs[ttl+ahead], uint8(ahead)
+	a.Next, a.Ahead, a.Egress = l.addrs[ttl+ahead], uint8(ahead), l.egress
 	return a, ok
 }
 
