@@ -109,20 +109,15 @@ func countsAgree(t *testing.T, seed uint64, firewall string, shorter int) error 
 		if r.TTL != 0 {
 			continue
 		}
-		key, want := a.defs[r.Flow], evidence.Probes{}
+		key := a.defs[r.Flow]
 		size := int(key.Size)
 		key.Size = 0
 		n := 0
 		for n < len(all[key]) && all[key][n].at <= r.Time {
 			n++
 		}
+		want := trueCounts(all[key][:n])
 		for _, probe := range all[key][:n] {
-			if want.Sent++; probe.answered {
-				want.RTTs = append(want.RTTs, 0)
-			}
-			if probe.arrived {
-				want.Arrived++
-			}
 			if probe.size != size && (size != 0 || probe.size >= 200) {
 				return fmt.Errorf("%+v sent %d bytes", a.defs[r.Flow], probe.size)
 			}
@@ -146,4 +141,16 @@ func countsAgree(t *testing.T, seed uint64, firewall string, shorter int) error 
 		return fmt.Errorf("%d of %d probes were reported, and %d lost; of the records, %d were large, %d one-way and %d late", reported, sent, lost, large, oneWay, late)
 	}
 	return nil
+}
+
+func trueCounts(probes []*truth) (sum evidence.Probes) {
+	for _, probe := range probes {
+		if sum.Sent++; probe.answered {
+			sum.RTTs = append(sum.RTTs, 0)
+		}
+		if probe.arrived {
+			sum.Arrived++
+		}
+	}
+	return sum
 }

@@ -25,7 +25,7 @@ func (f *reading) mayBeNumbered(text string) bool {
 		return false
 	}
 	names, separator := f.namesAbove(text)
-	rest := text[strings.Index(text, "#"):]
+	rest := strings.TrimLeftFunc(text, func(r rune) bool { return r != '#' })
 	words := wordsOf([]string{rest})
 	at := slices.IndexFunc(words, addressLike.MatchString)
 	cell, _, _ := strings.Cut(rest, string(separator))

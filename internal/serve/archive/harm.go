@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/series"
 	"hopscope/internal/model/verdict"
 )
@@ -51,13 +52,7 @@ func (t tx) charge(g grid, now Present, in *api.Incident, earlier []api.Incident
 		if err != nil {
 			return err
 		}
-		for i := range calm {
-			from := before.From.Add(time.Duration(i) * width)
-			// One that goes on stays in the baseline, or its loss would be charged twice.
-			if slices.ContainsFunc(earlier, func(e api.Incident) bool { return e.From < from.Add(width) && from < e.To && e.To <= in.From }) {
-				calm[i] = series.Cell{}
-			}
-		}
+		blankEnded(calm, before, earlier, in.From)
 		baseline := usualLoss(calm)
 		if left, tooHigh := leftOver(in, during, cells, baseline); tooHigh {
 			// Some other fault filled the time before, and has ended.
@@ -83,6 +78,17 @@ func (t tx) charge(g grid, now Present, in *api.Incident, earlier []api.Incident
 		}
 	}
 	return nil
+}
+
+// blankEnded takes out of a baseline the steps of incidents that had ended by a time.
+func blankEnded(calm []series.Cell, before grid, earlier []api.Incident, by clock.Time) {
+	for i := range calm {
+		from := before.From.Add(time.Duration(i) * before.Step)
+		// One that goes on stays in the baseline, or its loss would be charged twice.
+		if slices.ContainsFunc(earlier, func(e api.Incident) bool { return e.From < from.Add(before.Step) && from < e.To && e.To <= by }) {
+			calm[i] = series.Cell{}
+		}
+	}
 }
 
 // leftOver returns the share of probes that were lost beyond an incident's measured size, and whether a baseline leaves it under half of that size.

@@ -19,7 +19,7 @@ func unnamed(v verdict.Verdict, why verdict.ReasonCode, measured, at int, window
 func TestTimeOutOfSightIsNeitherChargedNorWatched(t *testing.T) {
 	ends := life("v-1", 10, 70, []uint32{1}, repaired)
 	for _, why := range []verdict.ReasonCode{verdict.Drained, verdict.Unwatched} {
-		r := newCluster(t, 1).reportOn(1, ends[0], unnamed(ends[0], why, 15, 16, ""), unnamed(ends[0], verdict.Retesting, 60, 60, "m-1"),
+		r := newCluster(t, 1).reportOn(ends[0], unnamed(ends[0], why, 15, 16, ""), unnamed(ends[0], verdict.Retesting, 60, 60, "m-1"),
 			unnamed(ends[0], verdict.Retesting, 63, 63, ""), ends[1])
 		if len(r.Incidents) != 2 || r.Incidents[0].End != "unseen" || r.Minutes != 15 || r.WatchedMinutes != 15 || r.UnplannedMinutes != 12 {
 			t.Errorf("%s: %d lines of %v minutes, %v watched and %v unplanned", why, len(r.Incidents), r.Minutes, r.WatchedMinutes, r.UnplannedMinutes)
@@ -32,7 +32,7 @@ func TestAnOutageOfClusterAndAgentsIsNotCharged(t *testing.T) {
 	for _, n := range []int{10, 11, 18, 19} {
 		c.count(minute(n), true, series.Cell{Sent: 100, Lost: 10}, series.Network.Of(1))
 	}
-	if r := c.reportOn(1, life("v-1", 10, 20, []uint32{1}, repaired)...); r.Minutes != 4 || r.WatchedMinutes != 4 {
+	if r := c.reportOn(life("v-1", 10, 20, []uint32{1}, repaired)...); r.Minutes != 4 || r.WatchedMinutes != 4 {
 		t.Errorf("%v minutes, and %v watched", r.Minutes, r.WatchedMinutes)
 	}
 }
@@ -44,7 +44,7 @@ func TestAFaultThatOutlastsACloseIsChargedOnce(t *testing.T) {
 	}
 	first, second := life("v-1", 20, 25, []uint32{1}, closed(verdict.Expired)), life("v-2", 20, 30, []uint32{1}, repaired)
 	first[1].Watermark, second[0].Watermark = minute(25), minute(26)
-	r := c.reportOn(1, append(first, second...)...)
+	r := c.reportOn(append(first, second...)...)
 	lost := must(c.nodes[0].series(api.Query{ASN: 1}, 20*time.Minute, 30*time.Minute, 10*time.Minute)).Points[0].Lost
 	if len(r.Incidents) != 2 || r.Incidents[0].Minutes != 5 || r.Incidents[1].Minutes != 5 || lost != 1000 {
 		t.Errorf("%d probes are charged, in %+v", lost, r.Incidents)

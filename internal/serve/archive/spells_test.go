@@ -9,10 +9,10 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-func (c *cluster) reportOn(asn uint32, versions ...verdict.Verdict) *api.Report {
+func (c *cluster) reportOn(versions ...verdict.Verdict) *api.Report {
 	c.commit(nil, versions...)
 	c.settle()
-	return must(c.nodes[0].Report(c.hasty, present, asn, api.Period{From: epoch, To: epoch.Add(day)}))
+	return must(c.nodes[0].Report(c.hasty, present, 1, api.Period{From: epoch, To: epoch.Add(day)}))
 }
 
 func TestEachSpellKeepsItsOwnEvidence(t *testing.T) {
@@ -21,7 +21,7 @@ func TestEachSpellKeepsItsOwnEvidence(t *testing.T) {
 		v.Recurrences = 1
 		versions = append(versions, v)
 	}
-	r := newCluster(t, 1).reportOn(1, versions...)
+	r := newCluster(t, 1).reportOn(versions...)
 	if first, second := r.Incidents[0].Verdict.Evidence, r.Incidents[1].Verdict.Evidence; first.High != 0.2 || second.High != 0.9 {
 		t.Errorf("the spells have %+v and %+v", first, second)
 	}
@@ -31,7 +31,7 @@ func TestANameThatStoodUntilAnotherFaultBeganIsCharged(t *testing.T) {
 	for heirBegan, want := range map[int]float64{19: 9, 10: 0} {
 		first := life("v-1", 10, 20, []uint32{1}, closed(verdict.Merged))
 		first[1].MergedInto, first[1].Watermark = "v-2", minute(20)
-		if r := newCluster(t, 1).reportOn(1, append(first, life("v-2", heirBegan, 30, []uint32{2}, repaired)...)...); r.Minutes != want {
+		if r := newCluster(t, 1).reportOn(append(first, life("v-2", heirBegan, 30, []uint32{2}, repaired)...)...); r.Minutes != want {
 			t.Errorf("with an heir from minute %d it is charged %v minutes, want %v", heirBegan, r.Minutes, want)
 		}
 	}
@@ -54,7 +54,7 @@ func TestEarlierHarmIsNoBaseline(t *testing.T) {
 			}
 			c.count(minute(n), true, cell, series.Network.Of(1), series.LinkKey(hop(1), hop(2)))
 		}
-		c.reportOn(1, append(life("v-1", earlier.from, earlier.to, []uint32{earlier.asn}, repaired), life("v-2", 70, 75, []uint32{1}, repaired)...)...)
+		c.reportOn(append(life("v-1", earlier.from, earlier.to, []uint32{earlier.asn}, repaired), life("v-2", 70, 75, []uint32{1}, repaired)...)...)
 		if got := must(c.nodes[0].series(api.Query{ASN: 1}, 70*time.Minute, 75*time.Minute, 5*time.Minute)).Points[0].Lost; got != 500 {
 			t.Errorf("after %s it is charged %d probes", name, got)
 		}
