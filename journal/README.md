@@ -689,6 +689,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A shorter route made a host pass for a firewall](bug-shorter-route-made-a-host-a-firewall.md)
 - [A closed verdict lent its date and place to a later fault](bug-successor-took-a-later-fault.md)
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
+- [A refused STAMP probe took another probe out of the counts](bug-stamp-checksum-taken-for-an-id.md)
+- [Three firewalls passed every challenge](bug-firewalls-that-passed-a-challenge.md)
 - [Branches of unequal length made loss on a healthy network](bug-uneven-branches-made-a-host-a-firewall.md)
 - [Changed tests, checked](changed-tests-checked.md)
 - [Why `TestPromisesOnLoopback` can fail](loopback-promises-on-a-starved-machine.md)
@@ -697,3 +699,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link's window did not hold that link when it went down](bug-window-and-a-dead-link.md)
 - [Advice moved traffic to a way that lost ten times more](bug-advice-to-a-worse-way.md)
 - [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)
+- [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)
+- [A report charged time that nobody watched](bug-report-charged-unseen-time.md)
+- [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)

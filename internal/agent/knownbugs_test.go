@@ -5,33 +5,33 @@ import (
 	"testing"
 
 	"hopscope/internal/base/knownbug"
-	"hopscope/internal/model/clock"
-	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
 )
 
-func TestKnownAFirewallThatNoTraceMeetsIsBelievedAtTheTargetsDistance(t *testing.T) {
+// Other askers take the router's errors for 15 s. Until the first comes, a hole would look the same.
+func TestKnownATunnelPassesForAHoleUntilItsFirstTooBig(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		name, router        string
-		shorter, leastBytes int
-	}{{"the last router", "j3", 1, 0}, {"only padded SYNs", "j2", 3, 200}} {
-		t.Run(c.name, func(t *testing.T) {
-			w := firewallWorld(t, 1, 0, c.shorter)
-			a := w.start(0)
-			pass := a.send
-			w.rejectIn(a, c.router, rejecter{from: 20})
-			reject := a.send
-			a.send = func(at clock.Time, b []byte) bool { return len(b) > c.leastBytes && reject(at, b) || pass(at, b) }
-			w.runUntil(60)
-			sent, lost := a.tallyOf(45, 60, evidence.Large.Has)
-			if _, early := a.tally(0, 20); sent == 0 || early > 0 {
-				t.Fatalf("%d large probes at the end, and %d lost in the calm", sent, early)
-			}
-			var wrong error
-			if lost < sent {
-				wrong = fmt.Errorf("%d of %d rejected probes count as answered", sent-lost, sent)
-			}
-			knownbug.Shows(t, `\d+ of \d+ rejected probes count as answered`, wrong)
-		})
+	sc := fourBranches(4)
+	dropLarge(sc, 45)
+	w := newWorld(t, sc)
+	cluster := w.reportToEngine(1, 400)
+	w.narrow(w.agents[0], tunnel{far: findLink(sc, "b0.2-j1").BAddr, from: 60, until: 999})
+	cluster.runUntil(70)
+	knownbug.Shows(t, `a verdict was open for`, cluster.falseAlarm())
+}
+
+func TestKnownAGatewayThatStartsToKeepStateMakesLossAtFirst(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, distant(1))
+	a := w.start(0)
+	g := w.behindConntrack(a)
+	g.from = second(40)
+	g.runUntil(25)
+	w.order(a, plan.Order{Flow: 0, Rate: 40})
+	g.runUntil(50)
+	var wrong error
+	if _, lost := a.tally(40, 50); lost > 0 {
+		wrong = fmt.Errorf("%d probes that arrived count as lost", lost)
 	}
+	knownbug.Shows(t, `\d+ probes that arrived count as lost`, wrong)
 }
