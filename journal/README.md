@@ -699,3 +699,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)
 - [A report charged time that nobody watched](bug-report-charged-unseen-time.md)
 - [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)
+- [A route change gave an AS path that never existed](bug-route-change-from-a-stub.md)
