@@ -216,6 +216,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
+- [Upgrades with faults open, and agents that restart too](upgrades-with-agents-restarting.md)
+- [An idle node never copied its damaged history again](bug-idle-node-copied-no-history.md)
+- [A returning voter erased incidents and probes that only it had](bug-returning-voter-erased-incidents.md)
 - [Garbage could fill a node's machine](bug-garbage-could-fill-the-machine.md)
 - [A history that had filled its disk never made room](bug-history-never-made-room.md)
 - [A write that the history's disk lost was served, and copied](bug-lost-write-in-the-history.md)

@@ -13,3 +13,5 @@
 **Cost.** The copy, for a moment.
 
 **Not chosen.** Dropping history that the operator asked to keep. It cannot be made again.
+
+**Left.** Reads are refused until there is room (`TestKnownAShortNodeServesNoPast`). The tester's own case still shows: all of its history was added in the last minute, so none expires.

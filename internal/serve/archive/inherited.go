@@ -73,22 +73,57 @@ func (t tx) bequeath(periods []period) (done bool, _ error) {
 	return len(periods) == 0, nil
 }
 
-// displaced returns the periods of which a parcel would erase something. It leaves out the file's last hour: salvage brings that whole.
+// displaced returns the periods of which a parcel would erase something. The log brings the last hour again, if the parcel is only older than the file.
 func (t tx) displaced(in *parcel) []period {
 	all := slices.Clone(in.Surplus)
 	for _, one := range in.Periods {
 		switch p, own := one.Period, t.summary(one.Period); {
 		case p.isInherited() || own == summary{}:
-		case own.Sent > one.Summary.Sent || p.level() > hours && t.number(numOrigin) != in.Origin:
+		case own.Sent > one.Summary.Sent || t.hasMoreThan(one):
 			all = append(all, p)
 		}
 	}
-	end := floor(min(t.number(numStamp), in.Stamp), time.Hour)
+	end := never
+	if in.Stamp < t.number(numStamp) {
+		end = floor(in.Stamp, time.Hour)
+	}
 	return slices.DeleteFunc(all, func(p period) bool {
 		own := t.summary(p)
 		copied := own.Stamp > t.number(numStamp)
 		return p.level() == recent || own == summary{} || copied || p.level() <= hours && p.start() >= end || t.expired(p, own, in.Stamp)
 	})
+}
+
+// hasMoreThan reports whether a period has a record, a row or some probes that another copy lacks.
+func (t tx) hasMoreThan(other packed) bool {
+	own, _, err := t.packOne(other.Period)
+	if err != nil {
+		return false // It is damaged, and the other copy replaces it.
+	}
+	theirs := other.contents()
+	for key, sent := range own.contents() {
+		if there, has := theirs[key]; !has || sent > there {
+			return true
+		}
+	}
+	return false
+}
+
+// contents gives the probes under each key. Its values have passed their checks.
+func (one packed) contents() map[string]uint64 {
+	all := map[string]uint64{}
+	for i, key := range one.Keys {
+		if one.Period.hasRecords() {
+			all[string(key)] = 0
+			continue
+		}
+		c, _ := openChunk(key, one.Values[i])
+		_ = c.read(func(key []byte, cell series.Cell) bool {
+			all[string(key)] = cell.Sent
+			return true
+		})
+	}
+	return all
 }
 
 // each is stored, with the inherited periods under the others' names.

@@ -204,7 +204,7 @@ func (a *Archive) next(stamp clock.Time, doubtful bool, passedOver func(clock.Ti
 	if need = a.given; len(a.queue) > 0 {
 		need = a.queue[0].Follows
 	}
-	a.saved, a.stuck = stamp, doubtful || len(a.queue) > 0 && need != stamp
+	a.saved, a.stuck = stamp, doubtful || need > stamp || len(a.queue) > 0 && need != stamp
 	for size := 0; len(batch) < len(a.queue) && size < batchBytes && a.queue[len(batch)].Follows == stamp; {
 		more := a.queue[len(batch)]
 		batch, size, stamp = append(batch, more), size+sizeOf(more), more.Stamp

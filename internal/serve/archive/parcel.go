@@ -35,7 +35,6 @@ type parcel struct {
 	Exported clock.Time
 	Standing standing
 	Leaving  bool
-	Origin   clock.Time
 	Digest   uint64
 }
 
@@ -58,7 +57,7 @@ func (t tx) unwanted(o order) map[period]summary {
 
 // pack starts with the periods that have changed least lately.
 func (t tx) pack(have map[period]summary, most int) (*parcel, error) {
-	own, out := t.manifest(), &parcel{Stamp: t.number(numStamp), Origin: t.number(numOrigin)}
+	own, out := t.manifest(), &parcel{Stamp: t.number(numStamp)}
 	differing := slices.DeleteFunc(slices.Collect(maps.Keys(own)), func(p period) bool {
 		if p.isInherited() {
 			return !own[p].beats(have[p]) || t.expired(p, own[p], out.Stamp)
@@ -125,7 +124,7 @@ func (t tx) unpack(in *parcel) error {
 	for _, p := range in.Surplus {
 		err = errors.Join(err, t.drop(p))
 	}
-	return errors.Join(err, t.setNumber(numOrigin, in.Origin), t.settle(in.Stamp))
+	return errors.Join(err, t.settle(in.Stamp))
 }
 
 // settle takes the periods to be all that there is as of a stamp.

@@ -83,6 +83,9 @@ func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, er
 			spell, failure := t.untilSucceeded(now, life[:n])
 			err = cmp.Or(err, failure)
 			if in, placed := incidentOf(spell, asn, cleared); placed && in.From < p.To && in.To > p.From {
+				if in.End == "ongoing" && !now.has(in.Verdict.ID) {
+					in.End = "unseen" // It was open in a log that was lost.
+				}
 				all = append(all, t.seenParts(in, spell)...)
 			}
 			if cleared = 0; life[n-1].State == verdict.Cleared {

@@ -105,3 +105,28 @@ func TestAReturningVoterHandsOverItsHistory(t *testing.T) {
 	}
 	c.wantSent("once it has expired", 3*day, 0, time.Hour)
 }
+
+// Two voters are restored from backups, and go on to have more incidents and probes than the third had.
+func TestAReturningVoterKeepsWhatOnlyItHas(t *testing.T) {
+	c := newCluster(t, 3)
+	c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("fra"))
+	c.settle()
+	c.now = minute(20)
+	c.commit(nil, life("v-1", 10, 20, []uint32{1}, func(*verdict.Verdict) {})...)
+	c.count(minute(10), false, series.Cell{Sent: 10}, series.SiteKey("ams"))
+	c.nodes[2].work()
+	c.nodes[2].down, c.now = true, minute(50)
+	c.cutLog(1)
+	c.commit(nil, append(life("v-2", 30, 31, []uint32{1}, repaired), life("v-3", 40, 41, []uint32{1}, repaired)...)...)
+	c.count(minute(40), false, series.Cell{Sent: 50}, series.SiteKey("fra"))
+	c.settle()
+	c.nodes[2].restart(0)
+	c.settle()
+	for _, n := range c.nodes {
+		n.share(t.Context())
+	}
+	if r := must(c.nodes[0].Report(c.hasty, present, 1, api.Period{From: epoch, To: epoch.Add(day)})); len(r.Incidents) != 3 || r.Incidents[0].End != "unseen" {
+		t.Errorf("the report has %+v", r.Incidents)
+	}
+	c.wantSent("after its return", time.Hour, 10, time.Minute, time.Hour)
+}

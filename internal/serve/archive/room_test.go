@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/series"
 )
 
@@ -28,4 +29,15 @@ func TestKeepingLessMakesRoomOnAShortDisk(t *testing.T) {
 	if got, err := n.series(ams, 48*time.Hour, 49*time.Hour, time.Hour); err != nil || sent(got) != 1 {
 		t.Errorf("the file has %d bytes of %d, and gives %+v: %v", n.Bytes(), full, got, err)
 	}
+}
+
+func TestKnownAShortNodeServesNoPast(t *testing.T) {
+	c := newCluster(t, 1)
+	c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	c.settle()
+	c.nodes[0].short, c.now = true, epoch.Add(day)
+	c.count(c.now, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	c.settle()
+	_, err := c.nodes[0].series(ams, 0, time.Hour, time.Hour)
+	knownbug.Shows(t, `no_quorum: this node's history is behind: its disk is short`, err)
 }

@@ -97,3 +97,12 @@ func TestALostWriteIsNeitherServedNorCopied(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleNodeCopiesABrokenFileAgain(t *testing.T) {
+	c := newCluster(t, 2)
+	c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	c.settle()
+	c.nodes[0].notice(errBroken)
+	c.settle()
+	c.wantSent("with no further addition", time.Hour, 1, time.Hour)
+}

@@ -116,8 +116,6 @@ var numbersBucket, summariesBucket, periodsBucket = []byte("numbers"), []byte("s
 const (
 	numVersion = "version"
 	numStamp   = "stamp"
-	// numOrigin is the stamp of the first addition, which tells files that share no past.
-	numOrigin = "origin"
 	// numMixed is set while the periods are not all as of the stamp. None is later than this.
 	numMixed = "mixed"
 	// numExported is the time up to which remote write has sent the series.
@@ -277,9 +275,6 @@ func (s *store) add(additions []*tier.Addition) (unread, _ error) {
 	all, unread := gather(additions)
 	return unread, s.update(func(t tx) error {
 		before, now := t.number(numStamp), additions[len(additions)-1].Stamp
-		if err := t.setNumber(numOrigin, cmp.Or(t.number(numOrigin), additions[0].Stamp)); err != nil {
-			return err
-		}
 		if tenMinutes.at(before) != tenMinutes.at(now) {
 			if err := t.expire(now, time.Hour); err != nil {
 				return err

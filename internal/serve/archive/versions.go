@@ -149,3 +149,12 @@ func (now Present) versions(yield func(*verdict.Verdict) bool) {
 		}
 	}
 }
+
+func (now Present) has(id string) bool {
+	for v := range now.versions {
+		if v.ID == id {
+			return true
+		}
+	}
+	return false
+}
