@@ -7,6 +7,7 @@ import (
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/series"
+	"hopscope/internal/model/verdict"
 )
 
 // cutLog keeps the first additions, and restarts the nodes that are up.
