@@ -6,8 +6,8 @@
 
 **Cause.** The path before was the flow's last, and that is often partial as routes change.
 
-**Fix.** Partly fixed. A trace that stopped short now gives way to the whole path before it. That did not change the tester's count, 24 of 96. By reading, its hops are guesses that the agent withdraws, which leaves no earlier path. Keeping one needs state for each flow.
+**Fix.** Partly fixed. A trace that stopped short now gives way to the whole path before it. That did not change the tester's count, 24 of 96. A guess that withdrawn hops were the cause did not show in a written case.
 
-**Test.** `TestARouteChangeIsFromTheLastWholePath`. Open: `TestKnownARouteChangeLacksANetworkWhoseHopWasInferred`.
+**Test.** `TestARouteChangeIsFromTheLastWholePath`.
 
 **Cost.** None.

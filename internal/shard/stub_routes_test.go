@@ -8,7 +8,6 @@ import (
 
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/clock"
-	"hopscope/internal/model/evidence"
 )
 
 // expectRoutes takes each change as its two paths and its second.
@@ -26,34 +25,17 @@ func (s *summing) expectRoutes(start clock.Time, want string) error {
 	return nil
 }
 
-func moveByWayOf(t *testing.T, inferred bool, part func(*summing) evidence.Batch) error {
+func TestARouteChangeIsFromTheLastWholePath(t *testing.T) {
 	s := newSumming(t)
-	start, first := s.now, s.trace(0, "1.1 2.1 4.1 9.1")
-	if inferred {
-		first.Traces[0].Hops[2].Flags = evidence.Inferred
-	}
-	s.send("a", first)
+	start := s.now
+	s.send("a", s.trace(0, "1.1 2.1 4.1 9.1"))
 	s.wait(40)
-	s.send("a", part(s))
+	s.send("a", s.trace(0, "1.1 2.2!"))
 	s.wait(2)
 	s.send("a", s.trace(0, "1.1 3.1 4.1 9.1"))
-	return s.expectRoutes(start, "[[1 2 4 9] [1 3 4 9] 42]")
-}
-
-func TestARouteChangeIsFromTheLastWholePath(t *testing.T) {
-	if err := moveByWayOf(t, false, func(s *summing) evidence.Batch { return s.trace(0, "1.1 2.2!") }); err != nil {
+	if err := s.expectRoutes(start, "[[1 2 4 9] [1 3 4 9] 42]"); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestKnownARouteChangeLacksANetworkWhoseHopWasInferred(t *testing.T) {
-	knownbug.Shows(t, `\[1 2 9\] \[1 3 4 9\]`, moveByWayOf(t, true, func(s *summing) evidence.Batch {
-		b := s.trace(0, "1.1 2.1 * 9.1")
-		for i := range b.Traces[0].Hops {
-			b.Traces[0].Hops[i].Flags = evidence.Inferred
-		}
-		return b
-	}))
 }
 
 func TestKnownARouteChangeIsNotCorrectedByTracesThatComeLater(t *testing.T) {
@@ -66,5 +48,5 @@ func TestKnownARouteChangeIsNotCorrectedByTracesThatComeLater(t *testing.T) {
 		s.send("a", b)
 		s.wait(1)
 	}
-	knownbug.Shows(t, `\[1 3 9\] \[1 2 9\] 120 `, s.expectRoutes(start, "[[1 2 9] [1 3 9] 50 [1 2 9] [1 4 9] 150 [1 3 9] [1 2 9] 90 [1 4 9] [1 2 9] 200]"))
+	knownbug.Shows(t, `the changes are .*\[1 3 9\] \[1 2 9\] 120 `, s.expectRoutes(start, "[[1 2 9] [1 3 9] 50 [1 2 9] [1 4 9] 150 [1 3 9] [1 2 9] 90 [1 4 9] [1 2 9] 200]"))
 }
