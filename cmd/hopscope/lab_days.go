@@ -25,10 +25,11 @@ type labDaysCommand struct {
 	Seed *uint64 `help:"Seed of the first day. The rest count up from it. Default: a fresh one."`
 	Size string  `default:"tiny" help:"tiny (6 agents), small (48) or medium (240)."`
 	quirksFlag
-	Stories bool `help:"Tell each day that fails in full."`
-	All     bool `help:"Also print misses, vague claims, wrong times and stray verdicts."`
-	Looks   bool `help:"Print the solver's own account of a single day."`
-	Jobs    int  `short:"j" help:"Days at a time. Default: one for each core."`
+	NoTwists bool `help:"Leave out the twists, such as new targets or a second fault behind the first."`
+	Stories  bool `help:"Tell each day that fails in full."`
+	All      bool `help:"Also print misses, vague claims, wrong times and stray verdicts."`
+	Looks    bool `help:"Print the solver's own account of a single day."`
+	Jobs     int  `short:"j" help:"Days at a time. Default: one for each core."`
 }
 
 func (c *labDaysCommand) Validate() error {
@@ -50,6 +51,9 @@ func (c *labDaysCommand) Run(ctx context.Context) error {
 	for seed := first; seed-first < c.Days && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
 			d, err := day.New(seed, c.Size, c.Quirks)
+			if err == nil && !c.NoTwists {
+				err = d.AddTwist()
+			}
 			if err != nil {
 				return err
 			}
@@ -86,7 +90,7 @@ func (c *labDaysCommand) tune(s *solve.Solver) {
 }
 
 func (c *labDaysCommand) command(seed uint64) string {
-	return fmt.Sprint("hopscope lab days --seed ", seed, when(c.Size != "tiny", "--size %s", c.Size), when(c.Quirks != gen.Realistic, "--quirks %s", c.Quirks))
+	return fmt.Sprint("hopscope lab days --seed ", seed, when(c.Size != "tiny", "--size %s", c.Size), when(c.Quirks != gen.Realistic, "--quirks %s", c.Quirks), when(c.NoTwists, "--no-twists"))
 }
 
 func (c *labDaysCommand) print(r *day.Result) {

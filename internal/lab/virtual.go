@@ -57,6 +57,8 @@ type Virtual struct {
 	Down func(second float64) bool
 	// Paused, if set, says whether all agents stand still.
 	Paused func(second float64) bool
+	// Stopped, if set, says whether an agent is not running. It starts afresh when that ends.
+	Stopped func(second float64, agent int) bool
 	// Restart, if set, is offered each agent's first settings at every whole second. The agent restarts with them if it returns true.
 	Restart func(second float64, agent int, config *agent.Config) bool
 	// KeepsFlows, if set, says whether an agent that restarts finds its file of flows, as a real one does. Otherwise that is lost.
@@ -236,15 +238,21 @@ func (r *virtualRun) drainSpool() error {
 	return nil
 }
 
+// startAfresh gives a host new cores, and returns the old ones.
+func (r *virtualRun) startAfresh(h *virtualHost, config agent.Config, now clock.Time) (stopped []*agent.Core) {
+	config.Incarnation += uint64(now)
+	for _, u := range h.uplinks {
+		r.result.Fleet.Sent, stopped = r.result.Fleet.Sent+u.core.Sent(), append(stopped, u.core)
+	}
+	h.start(config, now)
+	return stopped
+}
+
 func (r *virtualRun) restart(now clock.Time) error {
 	for i, h := range r.hosts {
 		if config := h.config; r.Restart(r.result.Seconds, i, &config) {
-			config.Incarnation += uint64(now)
-			var stopped []*agent.Core
-			for _, u := range h.uplinks {
-				r.result.Fleet.Sent, stopped = r.result.Fleet.Sent+u.core.Sent(), append(stopped, u.core)
-			}
-			if h.start(config, now); r.KeepsFlows == nil || !r.KeepsFlows(r.result.Seconds, i) {
+			stopped := r.startAfresh(h, config, now)
+			if r.KeepsFlows == nil || !r.KeepsFlows(r.result.Seconds, i) {
 				continue
 			}
 			for j, u := range h.uplinks {
@@ -268,6 +276,12 @@ func (r *virtualRun) step(now clock.Time) error {
 	if r.Restart != nil && now.Sub(VirtualStart)%time.Second == 0 {
 		if err := r.restart(now); err != nil {
 			return err
+		}
+	}
+	for i := 0; r.Stopped != nil && i < len(r.hosts); i++ {
+		h, was := r.hosts[i], r.hosts[i].stopped
+		if h.stopped = r.Stopped(r.result.Seconds, i); was && !h.stopped {
+			r.startAfresh(h, h.config, now)
 		}
 	}
 	down := r.during(r.Down)

@@ -77,14 +77,18 @@ func (l *lane) step(now clock.Time, all []*lane) {
 	}
 	l.walker.AnswerHeld(l.deliverHeld)
 	for _, h := range l.hosts {
-		h.now = now
-		l.err = errors.Join(l.err, h.driver.Step(now))
+		if h.now = now; h.stopped {
+			h.Receive(func(clock.Time, []byte) {})
+		} else {
+			l.err = errors.Join(l.err, h.driver.Step(now))
+		}
 	}
 }
 
 // virtualHost is an agent's network and uplink in virtual time.
 type virtualHost struct {
-	index int
+	index   int
+	stopped bool
 	// config is that of the first start.
 	config   agent.Config
 	egresses []string

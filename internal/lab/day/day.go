@@ -34,6 +34,11 @@ type Day struct {
 	Seed     uint64
 	Scenario *scenario.Scenario
 	Upsets   []Upset
+	// Twist is "" if it has none.
+	Twist  string
+	TwistS float64
+
+	net *gen.Network
 }
 
 // New draws a day. Equal arguments give equal days.
@@ -45,7 +50,7 @@ func New(seed uint64, size string, quirks gen.Quirks) (*Day, error) {
 		if err != nil {
 			return nil, err
 		}
-		d := &Day{Seed: seed, Scenario: net.Scenario}
+		d := &Day{Seed: seed, Scenario: net.Scenario, net: net}
 		if d.Day, err = gen.StageDay(net, gen.Options{WarmS: warmS, Decoys: decoys}); errors.Is(err, gen.ErrNoFit) {
 			continue
 		} else if err != nil {
@@ -72,6 +77,9 @@ func (d *Day) String() string {
 	for _, u := range d.Upsets {
 		parts = append(parts, u.String())
 	}
+	if d.Twist != "" {
+		parts = append(parts, d.Twist)
+	}
 	return strings.Join(parts, ", ")
 }
 
@@ -85,13 +93,13 @@ type Result struct {
 	Crash string
 }
 
-// Failures returns a line for each false all-clear, stuck verdict, second id, false name and crash.
+// Failures returns a line for each false all-clear, hidden fault, stuck verdict, second id, false name and crash.
 func (r *Result) Failures() []string {
 	if r.Crash != "" {
 		return []string{"CRASH " + r.Crash}
 	}
 	return slices.DeleteFunc(slices.Concat(r.Report.Problems(), r.Report.Blemishes()), func(line string) bool {
-		return !strings.HasPrefix(line, "FALSE") && !strings.HasPrefix(line, "STUCK") && !strings.HasPrefix(line, "SECOND ID")
+		return !slices.Contains([]string{"FALSE", "HIDDEN", "STUCK", "SECOND"}, strings.Fields(line)[0])
 	})
 }
 
@@ -107,6 +115,7 @@ func (d *Day) Run(ctx context.Context, tune func(*solve.Solver)) (result *Result
 	run, seen := lab.Virtual{Scenario: d.Scenario, Cores: 1}, &witness{judge: judge}
 	run.Answered = seen.read
 	judge.Watched, judge.Outages = true, upset(&run, d.Upsets, tune)
+	d.twist(&run)
 	ran, err := run.Run(ctx)
 	if err != nil {
 		return nil, err
@@ -131,7 +140,7 @@ type entry struct {
 }
 
 func (w *witness) read(a verdict.Answer) {
-	atS := a.Watermark.Sub(lab.VirtualStart).Seconds()
+	atS := second(a.Watermark)
 	last, told, changed := map[string]string{}, map[string]string{}, len(a.Verdicts) != len(w.last)
 	for i := range a.Verdicts {
 		v := &a.Verdicts[i]
@@ -175,6 +184,9 @@ func (d *Day) story(judge *score.Judge, all []entry) (lines []string) {
 	}
 	for _, u := range d.Upsets {
 		all = append(all, entry{u.FromS, "!! " + u.String()})
+	}
+	if slices.Contains([]string{newTargets, newAgents, closeByHand}, d.Twist) {
+		all = append(all, entry{d.TwistS, "!! " + d.Twist})
 	}
 	slices.SortStableFunc(all, func(a, b entry) int { return cmp.Compare(a.atS, b.atS) })
 	for _, e := range all {

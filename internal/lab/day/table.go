@@ -11,10 +11,10 @@ import (
 	"hopscope/internal/lab/score"
 )
 
-// Tally pools days by their course and by their upsets. The zero value is empty.
+// Tally pools days by their course, upsets and twist. The zero value is empty.
 type Tally struct {
-	all             row
-	courses, upsets map[string]*row
+	all                     row
+	courses, upsets, twists map[string]*row
 }
 
 type row struct {
@@ -25,7 +25,7 @@ type row struct {
 // Add counts a day.
 func (t *Tally) Add(r *Result) {
 	if t.courses == nil {
-		t.courses, t.upsets = map[string]*row{}, map[string]*row{}
+		t.courses, t.upsets, t.twists = map[string]*row{}, map[string]*row{}, map[string]*row{}
 	}
 	rowOf := func(rows map[string]*row, name string) *row {
 		if rows[name] == nil {
@@ -39,6 +39,9 @@ func (t *Tally) Add(r *Result) {
 	}
 	if len(r.Upsets) == 0 {
 		rows[rowOf(t.upsets, "no upset")] = true
+	}
+	if r.Twist != "" {
+		rows[rowOf(t.twists, r.Twist)] = true
 	}
 	for row := range rows {
 		row.days, row.failed = row.days+1, row.failed+min(1, len(r.Failures()))
@@ -56,12 +59,12 @@ func (t *Tally) Write(w io.Writer) error {
 	line := func(cells ...any) { fmt.Fprintf(table, strings.Repeat("| %v\t", len(cells))+"|\n", cells...) }
 	figures := func(name string, r *row) {
 		s := r.report.Summary()
-		line(name, r.days, r.failed, s.FalseAllClear, s.Stuck, s.SecondID, s.Unmerged, s.FalseBlame)
+		line(name, r.days, r.failed, s.FalseAllClear, s.Hidden, s.Stuck, s.SecondID, s.Unmerged, s.FalseBlame)
 	}
-	head := []any{"days with", "days", "failed", "false all-clear", "stuck", "second id", "never merged", "false blame"}
+	head := []any{"days with", "days", "failed", "false all-clear", "hidden", "stuck", "second id", "never merged", "false blame"}
 	line(head...)
 	line(slices.Repeat([]any{"---"}, len(head))...)
-	for _, rows := range []map[string]*row{t.courses, t.upsets} {
+	for _, rows := range []map[string]*row{t.courses, t.upsets, t.twists} {
 		for _, name := range slices.Sorted(maps.Keys(rows)) {
 			figures(name, rows[name])
 		}

@@ -103,7 +103,7 @@ type fragile struct {
 }
 
 func (f fragile) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
-	if f.crashes(cut.Now.Sub(lab.VirtualStart).Seconds()) {
+	if f.crashes(second(cut.Now)) {
 		panic(planned)
 	}
 	return f.Solver.Step(cut)

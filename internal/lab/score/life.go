@@ -38,8 +38,29 @@ func (t *tracker) judgeLives(faults []Fault, endS float64) {
 		if ep.isFault() {
 			faults[ep.events[0]].SecondID, faults[ep.events[0]].Unmerged = t.secondID(ep)
 			faults[t.eventAt(ep, ep.end())].Stuck = t.stuck(ep, endS)
+			faults[ep.events[0]].Hidden = t.hidden(ep, endS)
 		}
 	}
+}
+
+// hidden says when a fault had gone on for DeadlineS with no open verdict that may be about it. Only the seconds count in which probes could see it.
+func (t *tracker) hidden(ep *episode, endS float64) string {
+	if !t.Watched || t.trafficAcross(ep.Event) < plainTraffic {
+		return ""
+	}
+	unshownS := 0
+	for atS := ep.AtS; atS < min(ep.end(), endS); atS++ {
+		if slices.ContainsFunc(t.tracks, func(tr *track) bool { v := tr.at(atS); return v != nil && v.open() && slices.Contains(v.about, ep) }) {
+			unshownS = 0
+		} else if unshownS += count(ep.goesOn(atS) && !t.outOfSight(ep, atS)); unshownS >= DeadlineS {
+			return fmt.Sprintf("no verdict in the %d s of harm up to %.1f s", DeadlineS, atS)
+		}
+	}
+	return ""
+}
+
+func (t *tracker) outOfSight(ep *episode, atS float64) bool {
+	return slices.ContainsFunc(t.Outages, func(o Outage) bool { return o.FromS <= atS && atS < o.ToS }) || t.isDrained(ep, atS)
 }
 
 // judgeEnd judges the end of a verdict against each fault that it was about.
@@ -181,7 +202,7 @@ func (t *tracker) inSightFrom(ep *episode) float64 {
 		case atS < ep.end():
 		case atS >= from+graceS || math.IsInf(atS, 1):
 			return from
-		case slices.ContainsFunc(t.Outages, func(o Outage) bool { return o.FromS <= atS && atS < o.ToS }), t.isDrained(ep, atS):
+		case t.outOfSight(ep, atS):
 			from = math.Inf(1)
 		default:
 			from = min(from, atS)

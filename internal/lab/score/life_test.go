@@ -194,3 +194,25 @@ func TestAClaimIsNotReadInAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestLastingHarmWithNoVerdictIsHidden(t *testing.T) {
+	fault := lossy("ab1", "a")
+	fault.UntilS = 300
+	for name, c := range map[string]struct {
+		lines   []verdict.Line
+		outages []Outage
+		hidden  int
+	}{
+		"never shown":     {hidden: 1},
+		"shown in time":   {lines: []verdict.Line{at(190, suspecting("v-1", onAB1))}},
+		"shown too late":  {lines: []verdict.Line{at(210, suspecting("v-1", onAB1))}, hidden: 1},
+		"not shown again": {lines: []verdict.Line{at(110, suspecting("v-1", onAB1)), at(150)}, hidden: 1},
+		"out of sight":    {outages: []Outage{{150, 280}}},
+	} {
+		judge := judgeOf(t, fault)
+		judge.Watched, judge.Outages = true, c.outages
+		if report := judge.Score(append(c.lines, at(305), at(400))); report.Summary().Hidden != c.hidden {
+			t.Errorf("%s: %v", name, report.Problems())
+		}
+	}
+}

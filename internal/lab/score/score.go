@@ -61,6 +61,8 @@ type Fault struct {
 	Unnoticed bool `json:"unnoticed,omitempty"`
 	// FalseAllClear says which verdict was cleared, or went, while it lasted.
 	FalseAllClear string `json:"false_all_clear,omitempty"`
+	// Hidden says when it hurt traffic for DeadlineS, in sight of probes, with no open verdict. It is judged only in a watched run.
+	Hidden string `json:"hidden,omitempty"`
 	// Stuck says which verdict was still open 60 s after its repair, though probes crossed it.
 	Stuck string `json:"stuck,omitempty"`
 	// ClearedInPause is set if it flaps, and had no open verdict left as this spell paused.

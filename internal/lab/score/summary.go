@@ -24,8 +24,9 @@ type Summary struct {
 	Right       int `json:"right"`
 	Vague       int `json:"vague"`
 	FalseBlame  int `json:"false_blame"`
-	// FalseAllClear and Stuck count the faults that have one.
+	// FalseAllClear, Hidden and Stuck count the faults that have one.
 	FalseAllClear  int `json:"false_all_clear"`
+	Hidden         int `json:"hidden,omitempty"`
 	Stuck          int `json:"stuck"`
 	ClearedInPause int `json:"cleared_in_pause"`
 	// SecondID faults had several verdicts, and for Unmerged of them those were not all merged into one.
@@ -74,6 +75,7 @@ func (r *Report) Summary() Summary {
 		s.Dropped += count(f.ClearS < 0)
 		s.SlowToClear += count(f.ClearS > 30)
 		s.FalseAllClear += count(f.FalseAllClear != "")
+		s.Hidden += count(f.Hidden != "")
 		s.Stuck += count(f.Stuck != "")
 		s.Unnoticed += count(f.Unnoticed)
 		s.ClearedInPause += count(f.ClearedInPause)
@@ -142,6 +144,9 @@ func (r *Report) Problems() []string {
 	for _, f := range r.Faults {
 		if f.FalseAllClear != "" {
 			lines = append(lines, fmt.Sprintf("FALSE ALL-CLEAR %s: %s", f.What, f.FalseAllClear))
+		}
+		if f.Hidden != "" {
+			lines = append(lines, fmt.Sprintf("HIDDEN %s: %s", f.What, f.Hidden))
 		}
 		if f.Stuck != "" {
 			lines = append(lines, fmt.Sprintf("STUCK %s: %s", f.What, f.Stuck))
