@@ -570,6 +570,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A drag across a chart reached no page](bug-drag-reached-no-page.md)
 - [A drain changed a verdict's provider](bug-drain-changed-the-provider.md)
 - [Two kinds of drain passed for repairs](bug-drains-that-few-traces-show.md)
+- [Drains passed for repairs where no single witness showed them](bug-drains-that-no-witness-showed.md)
+- [A drained dead link's verdict moved to a sibling that died](bug-drained-verdict-moved-to-a-sibling.md)
+- [A dead member was cleared when lighter loss with no name ended](bug-dead-member-cleared-with-unnamed-loss.md)
 - [A dual-stack link paged twice](bug-dual-stack-link-paged-twice.md)
 - [A network's series showed no loss for a fault that followed a heavier one](bug-earlier-harm-is-the-baseline.md)
 - [A delay that eased to under a tenth was cleared](bug-eased-delay-was-cleared.md)

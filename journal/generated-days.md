@@ -54,3 +54,8 @@ The days also found two errors in the scorer. It read claims during an outage of
 
 In the first pair 18 names were lost and 16 won, and in the second 12 and 7. Both are within luck, though the second cannot rule out a loss of a few points. Fault for fault, the median time changed by 0 and by -0.25 s.
 In the first pair, false all-clears fell from 7 to 0 and second ids from 29 to 17. The machine was too busy for the 400 faults that were planned, and what each widened claim costs was not measured.
+
+## Twists, and faults with no verdict
+
+Half of the days later got a twist: new targets, new agents, a `close`, a change of kind, a second fault behind the first, or a policer before it. Twists have dice of their own, so `--no-twists` replays every day in this journal whose seed is under 5000000.
+A day also fails if 90 s of harm in sight of probes has no verdict. That was 32 of the first 240 days, and nearly all had never had one. The scorer at first counted the successor of a closed verdict as a second id.

@@ -6,6 +6,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/solve/incident"
 )
@@ -113,4 +114,15 @@ func (s *Solver) putBackDead(p *problem) *incident.Finding {
 		return nil
 	}
 	return &incident.Finding{Place: verdict.Place{Scope: scopeOf(p.Links), Links: p.Links}, Only: v.Only, Seen: p.life.LastHurt}
+}
+
+// noteLit dates the steps that are about to get their first flows.
+func (s *Solver) noteLit(cut *seam.Cut) {
+	for i := range cut.Reports {
+		for _, rate := range cut.Reports[i].Rates {
+			if l := s.Gauges.lane(s.atlas, rate.Step); len(l.Rates) == 0 {
+				l.Lit = s.Now
+			}
+		}
+	}
 }

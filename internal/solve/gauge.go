@@ -33,6 +33,8 @@ type lane struct {
 	Rates  []laneRate
 	Load   load
 	Places [2]place
+	// Lit is since when it has had rates.
+	Lit clock.Time
 	// Busy is set once a step over silent routers has had busyGap probes a second.
 	// It then has a third gauge to itself, since its pools may span a whole region.
 	Busy   bool

@@ -169,12 +169,17 @@ func (s *Solver) tieOf(t *trial, p *problem) tie {
 		return byWitnesses
 	case !p.open(), t.hides(p):
 		return untied
-	case p.Anchor != nil && alikeInSize(p, t) && anyPair(f.forward(), p.Anchor.Links, s.sameStart) && (!p.proved() || p.Began.meets(t.Began)) && (p.life.First(onPath) || p.life.Mostly(onPath)):
+	case p.Anchor != nil && !p.leftAnchor() && alikeInSize(p, t) && anyPair(f.forward(), p.Anchor.Links, s.sameStart) && (!p.proved() || p.Began.meets(t.Began)) && (p.life.First(onPath) || p.life.Mostly(onPath)):
 		return byWitnesses // A flow leaves a router by one link, so this is the same one under other addresses.
 	case p.Anchor != nil:
 		return untied
 	}
 	return s.tieWithNoAnchor(t, p, onPath)
+}
+
+// leftAnchor reports whether its witnesses have been out of sight since its place was proved. They may be on a sibling by now.
+func (p *problem) leftAnchor() bool {
+	return p.life.Phase == incident.Unseen || p.life.Sighted > p.Anchor.Proved
 }
 
 // tieWithNoAnchor is for an open problem whose id does not yet stand for a place.

@@ -94,6 +94,7 @@ func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	s.search(panels, world)
 	s.sample(panels, world)
 	s.brief()
+	s.noteLit(cut)
 	alarms := s.listen(cut, s.Now.Sub(before).Seconds())
 	s.Wary = max(0, s.Wary-waryStep*s.params.Needless*s.Now.Sub(before).Seconds())
 	s.noteTurns(panels)

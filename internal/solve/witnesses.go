@@ -154,11 +154,10 @@ func (s *Solver) watch() {
 			t.panel.ID = t.Group
 			if was != t.Group {
 				p.life.Keep(func(id uint32, placed bool, _ []*seam.Flow) bool {
-					return placed && id != was
+					return placed && id != was || p.life.IsDrained(id) // Flows that are taken on now would not show the drain.
 				})
 			}
 			p.life.Watch(t.panel, s.Now)
-			p.life.WatchWorse(t.panel, s.Now)
 		}
 	}
 	for _, t := range s.Trials {
@@ -173,6 +172,10 @@ func (s *Solver) world(cut *seam.Cut) *incident.World {
 		Off:    incident.Rules{Drain: !c.uses(ruleDrain), HopRepair: !c.uses(ruleHopRepair), LossyHosts: !c.uses(ruleLossyHosts), DelayStep: !c.uses(ruleDelayStep)},
 		Silent: cut.Silent, Retired: cut.Retired, SiteAt: cut.SiteAt, Router: s.atlas.router, Plenty: c.plenty(),
 		Limited: func(addr netip.Addr) bool { return s.atlas.Limits[addr] > 0 },
+		Carried: func(step seam.Step, since clock.Time) bool {
+			l := s.Gauges.lanes[step]
+			return l != nil && len(l.Rates) > 0 && l.Lit <= since
+		},
 		Allowed: func(f *seam.Flow) (rate float64) {
 			s.limited.any(f, func(l *limit) bool { rate = min(cmp.Or(rate, math.Inf(1)), l.PerSecond/10); return false })
 			return rate

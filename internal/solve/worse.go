@@ -14,8 +14,15 @@ import (
 func (v *view) farWorse(on []crossing) []*witness {
 	const most = 4
 	var worse []*witness
+	// With no place, no hop can show that a flow's loss lies elsewhere. So it must at least be new.
+	mayLieThere := func(c crossing) bool {
+		if v.Finding.placed() {
+			return v.Finding.Kind == inNetwork
+		}
+		return !v.Suspect.isEnd() && c.Flow.Usual > 0 && !c.Flow.Peer
+	}
 	for _, c := range on {
-		if v.Symptom != loss || !v.Live || v.Finding.Kind != inNetwork || !v.otherwiseHurt(c.witness) || c.rate() < incident.LeastWorse {
+		if v.Symptom != loss || !v.Live || !mayLieThere(c) || !v.otherwiseHurt(c.witness) || c.rate() < incident.LeastWorse {
 			continue
 		}
 		better := func(o count) bool { return o.versus(c.rate()/4, min(c.rate(), 0.95)) >= v.Witness }

@@ -3,6 +3,8 @@
 package accuracy
 
 import (
+	"regexp"
+	"slices"
 	"testing"
 
 	"hopscope/internal/lab/day"
@@ -24,7 +26,15 @@ func TestMendedClaimsOnGeneratedDays(t *testing.T) {
 	}
 }
 
+// dayFailures leaves out the faults that get no verdict, which have a test of their own.
 func dayFailures(t *testing.T, seed uint64) []string {
+	t.Helper()
+	return slices.DeleteFunc(allDayFailures(t, seed), hiddenFault.MatchString)
+}
+
+var hiddenFault = regexp.MustCompile(`^HIDDEN`)
+
+func allDayFailures(t *testing.T, seed uint64) []string {
 	d, err := day.New(seed, "tiny", gen.Realistic)
 	check(t, err)
 	result, err := d.Run(t.Context(), nil)

@@ -26,7 +26,7 @@ func TestKnownGeneratedDays(t *testing.T) {
 		shows string
 	}{
 		"a drain beside a silent router clears":            {700051, cleared},
-		"a drain onto an equal link behind silence clears": {811150, cleared},
+		"a drain onto an equal link behind silence clears": {92252, cleared},
 		"bursts on few probes clear":                       {810081, cleared},
 		"a delay with no baselines left stays open":        {811140, stuck},
 		"a reroute just after a repair is called a drain":  {810009, drained},
@@ -51,6 +51,21 @@ func TestKnownGeneratedDays(t *testing.T) {
 			knownbug.MayShow(t, c.shows, wrong)
 		})
 	}
+}
+
+func TestDrainsOnGeneratedDaysClearNothing(t *testing.T) {
+	t.Parallel()
+	for sign, seed := range map[string]uint64{"a slight shift": 811150, "bystanders leave": 1200179, "losses from before the move": 5000026} {
+		t.Run(sign, func(t *testing.T) {
+			t.Parallel()
+			check(t, matching(falseAllClear, dayFailures(t, seed)))
+		})
+	}
+}
+
+func TestKnownAGeneratedDaysFaultGetsNoVerdict(t *testing.T) {
+	t.Parallel()
+	knownbug.MayShow(t, `HIDDEN link_loss`, matching(hiddenFault, allDayFailures(t, 700043)))
 }
 
 // On both days a trial suspects one agent, though a link fits as well.

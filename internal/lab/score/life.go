@@ -126,10 +126,10 @@ func (j *Judge) isOfLimitedHost(v *verdict.Verdict, e *scenario.Event) bool {
 }
 
 // secondID lists the verdicts whose place covered this fault and no other, if there were several.
-// unmerged is set if more than one of them was never merged into another.
+// unmerged is set if more than one of them was never merged into another. One that was closed by hand is owed a successor.
 func (t *tracker) secondID(ep *episode) (ids string, unmerged bool) {
 	var said []string
-	apart := 0
+	apart, closed := 0, 0
 	for _, tr := range t.tracks {
 		i := slices.IndexFunc(tr.versions, func(v version) bool {
 			return v.open() && v.tie > byTime && v.only(ep) && v.read.from >= ep.AtS && v.read.from <= ep.end()
@@ -139,16 +139,17 @@ func (t *tracker) secondID(ep *episode) (ids string, unmerged bool) {
 			continue
 		}
 		said = append(said, fmt.Sprintf("%s %s at %.1f s", tr.id, tr.versions[i].State, tr.versions[i].read.from))
+		closed += count(slices.ContainsFunc(tr.versions, func(v version) bool { return v.Verdict != nil && v.ReasonCode == verdict.ClosedByHand }))
 		if slices.ContainsFunc(tr.versions, func(v version) bool { return v.Verdict != nil && v.MergedInto != "" }) {
 			said[len(said)-1] += ", later merged"
 		} else {
 			apart++
 		}
 	}
-	if len(said) < 2 {
+	if len(said) < 2+closed {
 		return "", false
 	}
-	return strings.Join(said, "; "), apart > 1
+	return strings.Join(said, "; "), apart > 1+closed
 }
 
 // stuck says which verdict was still open when probes had had graceS to see a fault's repair.

@@ -41,6 +41,8 @@ type Group struct {
 	AddedMs float64 `json:"added_ms,omitempty"`
 	// Unmoved is set once a delay has been seen on flows that kept their ways.
 	Unmoved bool `json:"unmoved,omitempty"`
+	// ShiftMs is what the sufferers' round trips gained as the harm ended, while that lasts. It shows a drain.
+	ShiftMs float64 `json:"shift_ms,omitempty"`
 	// Strong is when the harm was last at about its full size, as of the record.
 	Strong    clock.Time `json:"strong,omitzero"`
 	Witnesses []Witness  `json:"witnesses"`

@@ -45,7 +45,7 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 	}
 	in.Pause, in.Former = time.Duration(v.Record.PauseS*float64(time.Second)), v.Record.Cleared
 	for _, r := range v.Record.Groups {
-		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Unmoved: r.Unmoved, Onset: v.Since}
+		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Unmoved: r.Unmoved, ShiftMs: r.ShiftMs, Onset: v.Since}
 		for _, w := range r.Witnesses {
 			g.Members = append(g.Members, adoptWitness(w))
 		}

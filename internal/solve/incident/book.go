@@ -35,6 +35,8 @@ type World struct {
 	Router func(netip.Addr) seam.Router
 	// Limited reports whether a router is known to limit its replies.
 	Limited func(netip.Addr) bool
+	// Carried reports whether a step has had flows since some time or earlier.
+	Carried func(seam.Step, clock.Time) bool
 	// Cover returns the loss, or the delay in ms, of the worst fault on a flow's path that is not the incident's own.
 	Cover func(*Incident, *seam.Flow) float64
 	// Allowed returns the probes a second that a limit on a flow's path leaves to witnesses, or 0 if there is no limit.

@@ -30,6 +30,11 @@ type reverse struct {
 	Run             int
 	// JitterMs is the flow's at first. A move swells its present one, which would then hide that move.
 	JitterMs float64
+	// HurtMs is its round trip while the harm lasted, or 0, and NextHurtMs a later one.
+	HurtMs, NextHurtMs float64
+	// CalmMs is the mean of the last few of the CalmReplies that have come since the harm was last seen.
+	CalmMs      float64
+	CalmReplies int
 	// Shifted is set while they are steadily another length than usual.
 	Shifted bool
 }
@@ -37,7 +42,8 @@ type reverse struct {
 func (r *reverse) add(rtt, jitter time.Duration) {
 	const averaged = 8
 	ms := milliseconds(rtt)
-	r.JitterMs = cmp.Or(r.JitterMs, milliseconds(jitter))
+	r.JitterMs, r.CalmReplies = cmp.Or(r.JitterMs, milliseconds(jitter)), r.CalmReplies+1
+	r.CalmMs += (ms - r.CalmMs) / float64(min(r.CalmReplies, averaged))
 	if r.Run++; math.Abs(ms-r.LastMs) > leastShiftMs+4*r.JitterMs {
 		r.Run = 1
 	}
@@ -61,6 +67,9 @@ func (w *witness) keepJitter(next *seam.Flow) {
 func (g *group) away(w *witness) bool {
 	if w.Position != onStretch || w.Flow == nil {
 		return !w.crosses()
+	}
+	if w.Strayed {
+		return true
 	}
 	if g.AddedMs > 0 {
 		// A repair brings the old round trip back, and a drain another.
@@ -96,19 +105,22 @@ func (g *group) noteMove(w *witness, at clock.Time) (changed bool) {
 
 // drained reports whether the witnesses that suffered to the last left as the harm ended, and are still away:
 // most of them, or a fifth if more than holes in their traces shows it.
-func (in *Incident) drained(of *group) bool {
+func (in *Incident) drained(of *group, now clock.Time) bool {
 	back := func(w *witness) bool {
 		return w.Suffered && w.Elsewhere && w.Left == 0 && w.sameStretch()
 	}
-	if len(keep(of.Members, back)) >= tracedEnough {
+	if len(keep(of.Members, back)) >= tracedEnough || of.relieved(now) {
 		return false
+	}
+	if of.ShiftMs != 0 || of.bystandersLeft() {
+		return true
 	}
 	left, shown, traced, stayed := 0, 0, 0, 0
 	for _, g := range in.Groups {
 		for i := 0; i < len(g.Members) && (g == of || g.speaksFor(of) && (!of.Placed || g.Sight == readWell)); i++ {
 			switch w := g.Members[i]; {
 			case !w.Suffered || w.Flow == nil:
-			case w.Left == 0, g.Traced != 0 && w.Left.Sub(g.Traced) > foundWithin:
+			case g.stayed(w):
 				stayed++
 			case w.Left >= g.Strong.Add(-lately):
 				if left++; w.Elsewhere || w.Position == onStretch {
@@ -126,6 +138,47 @@ func (in *Incident) drained(of *group) bool {
 	return left > stayed || of.Rate < deadRate && fifth(shown) || of.AddedMs > 0 && fifth(traced)
 }
 
+// stayed reports whether a witness kept its ways until the calm had been traced.
+func (g *group) stayed(w *witness) bool {
+	return w.Left == 0 || g.Traced != 0 && w.Left.Sub(g.Traced) > foundWithin
+}
+
+// bystandersLeft reports whether an eighth of the flows that a harm spared left their ways as it ended, and are still away.
+// Harm with no place may lie on ways back, which then changed too, and show nothing if they are as long as before.
+func (g *group) bystandersLeft() bool {
+	spared := keep(g.Members, func(w *witness) bool { return !w.Suffered && w.Flow != nil && w.Pinned <= g.Strong })
+	return len(keep(spared, g.leftWithHarm)) >= max(tracedEnough, len(spared)/8)
+}
+
+// leftWithHarm reports whether a witness of harm with no place was shown to change its ways as that ended.
+func (g *group) leftWithHarm(w *witness) bool {
+	shown := w.Elsewhere || w.Position == onStretch
+	return !g.Placed && shown && !g.stayed(w) && w.Left >= g.Strong.Add(-lately) && w.Left.Sub(g.Strong) <= blindAfter
+}
+
+// relieved reports whether new flows plainly cross a place that hurt all of its flows, and none that suffered is left to come back.
+func (g *group) relieved(now clock.Time) bool {
+	heard := keep(g.Members, func(w *witness) bool { return g.reports(w, now) })
+	plain := keep(heard, func(w *witness) bool { return w.Position == onStretch && !w.hidden() && w.PathSince > g.Strong })
+	left := keep(g.Members, func(w *witness) bool { return w.Suffered && w.Position == offStretch })
+	return g.Placed && g.Share == 1 && !slices.ContainsFunc(heard, suffered) && len(plain) >= tracedEnough && 2*len(left) > len(keep(g.Members, suffered))
+}
+
+// strays reports whether a flow that ended at a router gets through by another link than it had, which worked all along.
+// One that gets through by a link that has only now come up had likely died on that.
+func (w *witness) strays(f *seam.Flow, g *group, world *World) bool {
+	shift, ok := w.find(f, world)
+	if !ok || w.From != w.To || w.To == 0 {
+		return false
+	}
+	for from, step := range f.Steps() {
+		if from == w.To+shift {
+			return !mayBeOne(w.at(w.To+int(step.Gap)+1), seam.Plain(step.Far)) && world.Carried(step, g.Strong.Add(-settling))
+		}
+	}
+	return false
+}
+
 // sameStretch reports whether its flow shows the stretch just as it did, on what may be the same path.
 func (w *witness) sameStretch() bool {
 	path, to := pathOf(w.Flow), min(cmp.Or(w.To, len(w.Path)), len(w.Path))
@@ -140,7 +193,7 @@ func (g *group) stillSuffer(moved []*witness, now clock.Time) bool {
 		var sum count
 		for _, w := range ws {
 			// One that suffers far more than the fault made it has another trouble.
-			if c := w.Counts.from(now.Add(-blindAfter)).sum(); w.Cover == 0 && (g.AddedMs > 0 || c.Bad < 3 || c.rate() < 5*g.Rate) {
+			if c := w.Counts.from(max(now.Add(-blindAfter), w.Flow.Since)).sum(); w.Cover == 0 && (g.AddedMs > 0 || c.Bad < 3 || c.rate() < 5*g.Rate) {
 				sum.add(c)
 			}
 		}
@@ -227,7 +280,7 @@ func (g *group) noteHarm(r *Reading, drained bool) (changed bool) {
 	bearers := keep(g.Members, func(w *witness) bool {
 		return w.crosses() && w.counts().from(r.LastHurt.Add(-blindAfter)).sum().Bad > 0
 	})
-	moved := keep(g.Members, func(w *witness) bool { return w.Suffered && w.crosses() && w.Left != 0 })
+	moved := keep(g.Members, func(w *witness) bool { return w.Suffered && w.crosses() && w.Left != 0 && w.Flow != nil })
 	if drained && (distinct(bearers, targetOf) < min(2, distinct(g.Members, targetOf)) || len(moved) >= len(bearers) && !g.stillSuffer(moved, r.LastHurt)) {
 		return false
 	}
@@ -238,6 +291,7 @@ func (g *group) noteHarm(r *Reading, drained bool) (changed bool) {
 		g.SizeMs = r.Size
 	}
 	was := g.Strong
+	g.keepTrips(r.LastHurt)
 	g.Strong = r.LastHurt
 	for _, w := range keep(g.Members, (*witness).crosses) {
 		if w.Elsewhere = false; g.AddedMs == 0 && w.Reverse.UsualMs == 0 && w.Reverse.Run >= turnAfter {

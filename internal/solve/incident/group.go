@@ -57,6 +57,9 @@ type group struct {
 	PastStep int
 	// Stepped is when two last did.
 	Stepped clock.Time
+	// ShiftMs is what the round trips of its sufferers gained as the harm ended, until that is undone. TripsKept is when it last noted them under the harm.
+	ShiftMs   float64
+	TripsKept clock.Time
 	// Unmoved is set once a delay has been seen on flows that kept their ways.
 	Unmoved bool
 	// Kills is set once its stretch has been seen to drop all of some flows, beside the lesser loss that it is about.
@@ -114,6 +117,7 @@ func (in *Incident) group(id uint32) *group {
 
 // Watch makes a group of the panel, or fills up the one that it already has.
 func (in *Incident) Watch(p *Panel, now clock.Time) {
+	defer in.watchWorse(p, now)
 	g := in.group(p.ID)
 	if g == nil && len(in.Groups) >= mostGroups {
 		in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool { return g.Sight == readWell })
@@ -219,6 +223,12 @@ func (in *Incident) Detoured(since clock.Time, size time.Duration) bool {
 // Has reports whether it has a group with the id.
 func (in *Incident) Has(id uint32) bool { return in.group(id) != nil }
 
+// IsDrained reports whether the group with an id was last read so.
+func (in *Incident) IsDrained(id uint32) bool {
+	g := in.group(id)
+	return g != nil && g.Drained == in.ReadAt
+}
+
 // Recovered reports whether the group with an id is well.
 func (in *Incident) Recovered(id uint32) bool {
 	g := in.group(id)
@@ -264,7 +274,7 @@ func (g *group) lacks(available int, now clock.Time) bool {
 	return 2*len(keep(g.Members, func(w *witness) bool { return g.useful(w, now) && !w.Estimated })) < min(available, MostWitnesses/2)
 }
 
-// fill adds witnesses as far as there is room. Those that are of no use at present make way, but for a few that suffered.
+// fill adds witnesses as far as there is room. Those that are of no use at present make way, but for a few that suffered or show a drain.
 func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
 	room := MostWitnesses
 	if g != in.Groups[0] {
@@ -289,7 +299,7 @@ func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
 	room = len(members) + keptAway
 	slices.SortStableFunc(g.Members, func(a, b *witness) int { return cmp.Compare(b.Left, a.Left) })
 	for _, w := range g.Members {
-		if len(members) < room && (w.Suffered || w.Agent == "") && absent(w) {
+		if len(members) < room && (w.Suffered || w.Agent == "" || g.leftWithHarm(w)) && absent(w) {
 			members = append(members, w)
 		}
 	}
@@ -382,7 +392,7 @@ func (g *group) blindAfter() time.Duration {
 
 // record returns the group as a verdict's record holds it.
 func (g *group) record() verdict.Group {
-	r := verdict.Group{ID: g.ID, Placed: g.Placed, Recorded: g.Recorded, Baseline: g.Baseline, Rate: g.Rate, Share: g.Share, AddedMs: g.AddedMs, Unmoved: g.Unmoved, Strong: g.Strong}
+	r := verdict.Group{ID: g.ID, Placed: g.Placed, Recorded: g.Recorded, Baseline: g.Baseline, Rate: g.Rate, Share: g.Share, AddedMs: g.AddedMs, Unmoved: g.Unmoved, Strong: g.Strong, ShiftMs: g.ShiftMs}
 	for _, w := range g.Members {
 		r.Witnesses = append(r.Witnesses, w.record())
 	}

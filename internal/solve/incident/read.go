@@ -103,7 +103,8 @@ func (in *Incident) read(off Rules, now clock.Time) Reading {
 		if g.PastStep > 1 && g.Placed {
 			in.NameUntil, g.Stepped = max(in.NameUntil, now.Add(nameFor)), now
 		}
-		drained := !off.Drain && in.drained(g)
+		in.Stale = g.noteShift(now) || in.Stale
+		drained := !off.Drain && in.drained(g, now)
 		r := g.read(in, off, terms{in.Verdict.Since, in.LastHurt, now, in.Pause, drained})
 		if now.Sub(g.Drained) < keptFor {
 			r.Pause = 0 // The fault may have gone on all the while.
@@ -426,10 +427,7 @@ func lateness(ws []*witness) float64 {
 			lates = append(lates, w.LateMs)
 		}
 	}
-	if slices.Sort(lates); lates == nil {
-		return 0
-	}
-	return lates[len(lates)/2]
+	return median(lates)
 }
 
 func keep(ws []*witness, wanted func(*witness) bool) (kept []*witness) {

@@ -66,6 +66,8 @@ type witness struct {
 	Excuse  excuse
 	// Rerouted is set once a trace has shown that it left its first ways.
 	Rerouted bool
+	// Strayed is set while it goes round the dead end at which it suffered.
+	Strayed bool
 	// Blurred is set if an address in its stretch may stand for several links.
 	Blurred bool
 	// Worse is set if it was taken on for losing far more than its group.
@@ -240,7 +242,7 @@ func (w *witness) update(f *seam.Flow, g *group, world *World) (lost bool) {
 		w.Witness, w.Home, w.Reverse = *w.Home, new(w.Witness), reverse{}
 	}
 	w.Flow, w.Position, w.Exact = f, w.locate(f, world), w.exact(f, world)
-	w.Blurred = w.Position == onStretch && w.blurred(world)
+	w.Blurred, w.Strayed = w.Position == onStretch && w.blurred(world), w.strays(f, g, world)
 	if (was == onStretch) != (w.Position == onStretch) {
 		w.Counts, w.Hop = w.Counts.from(f.Since), nil
 	}

@@ -2,7 +2,12 @@
 
 package scripts
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"hopscope/internal/model/verdict"
+)
 
 func TestADeadMemberKeepsItsVerdictWhenOtherLossEnds(t *testing.T) {
 	t.Parallel()
@@ -17,4 +22,30 @@ func TestALossyMemberKeepsItsVerdictWhenOtherLossEnds(t *testing.T) {
 	t.Parallel()
 	l := newLife(190, between(40, 90, loss("m1-n1", "m1", 0.03)), between(40, 135, with(loss("m1-n1", "m1", 0.2), "flow_share", 0.125)))
 	l.run(t, lasts(80, 135))
+}
+
+func TestADeadMemberKeepsItsVerdictBesideLossWithNoName(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		from  string
+		until float64
+	}{"on a way out": {"m1", 47}, "on a way back": {"n1", 65}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLife(190, between(40, c.until, loss("m1-n1", c.from, 0.1)), between(40, 125, with(loss("m1-n1", c.from, 1), "flow_share", 1.0/16)))
+			l.run(t, neverClears(125))
+		})
+	}
+}
+
+// neverClears checks that a verdict is open at a repair, and that none was cleared before it.
+func neverClears(repair int) func(*testing.T, diary) {
+	return func(t *testing.T, d diary) {
+		for s, verdicts := range d[:repair] {
+			if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.State == verdict.Cleared }) {
+				t.Fatalf("cleared at %d s", s)
+			}
+		}
+		lasts(repair-1, repair)(t, d)
+	}
 }
