@@ -583,6 +583,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Drains passed for repairs where no single witness showed them](bug-drains-that-no-witness-showed.md)
 - [A drained dead link's verdict moved to a sibling that died](bug-drained-verdict-moved-to-a-sibling.md)
 - [A dead member was cleared when lighter loss with no name ended](bug-dead-member-cleared-with-unnamed-loss.md)
+- [A verdict reopened with only its old witnesses](bug-reopened-with-old-witnesses.md)
+- [Heavy loss on a few flows was cleared as it eased](bug-few-sufferers-diluted.md)
 - [A dual-stack link paged twice](bug-dual-stack-link-paged-twice.md)
 - [A network's series showed no loss for a fault that followed a heavier one](bug-earlier-harm-is-the-baseline.md)
 - [A delay that eased to under a tenth was cleared](bug-eased-delay-was-cleared.md)

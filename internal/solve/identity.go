@@ -83,7 +83,8 @@ func (s *Solver) engulfed(t *trial) bool {
 func (s *Solver) joinFinding(t *trial) {
 	own := s.problem(t.Problem)
 	p := s.ownerOf(t)
-	if p != nil && s.mayNarrowAway(&t.Finding, p) {
+	// The old witnesses may not feel the new harm, and a trial puts none forward while its problem's are calm.
+	if p != nil && (s.mayNarrowAway(&t.Finding, p) || !p.open() && t.Looked != s.Now) {
 		return
 	}
 	if own != nil && own != p {

@@ -263,6 +263,7 @@ func (g *group) judge(ws, remnants []*witness, counts func(*witness) series, t t
 		if r.reason = verdict.Unproven; watched > hold {
 			r.sight = readUnseen
 		}
+	case watched < proofTakes && g.mayHaveEased(heard, counts, r.Calm, needed), g.lingers(heard, r.Calm):
 	case watched >= hold && proof.sum().versus(g.Baseline, g.over(floor)) >= needed && r.traced:
 		r.sight = readWell
 	case watched > min(hold+proofTakes, time.Minute):
@@ -270,6 +271,19 @@ func (g *group) judge(ws, remnants []*witness, counts func(*witness) series, t t
 	}
 	r.waited = r.sight != readWell && watched >= max(hold, proofTakes)+lately
 	return r
+}
+
+// mayHaveEased reports whether the flows that suffered have yet to rule out a lesser loss by themselves. Those that were spared would dilute it.
+func (g *group) mayHaveEased(ws []*witness, counts func(*witness) series, since clock.Time, needed float64) bool {
+	lesser := min(g.Rate/2, 3*leastLoss)
+	return g.Share < 1 && g.AddedMs == 0 && sum(keep(ws, suffered), counts, since).versus(g.Baseline, g.over(lesser)) < needed
+}
+
+// lingers reports whether a flow that suffered, where others were spared, has stood out through the calm with no excuse. One is too few to show in any sum.
+func (g *group) lingers(ws []*witness, since clock.Time) bool {
+	return g.Share < 1 && g.AddedMs == 0 && slices.ContainsFunc(ws, func(w *witness) bool {
+		return w.Suffered && w.Excuse == noExcuse && w.Cover == 0 && g.standsOut(w, since)
+	})
 }
 
 // followParts follows the witnesses together, and then apart those whose harm the rest would dilute: the ones that suffered,

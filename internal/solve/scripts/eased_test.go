@@ -2,7 +2,12 @@
 
 package scripts
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"hopscope/internal/lab"
+)
 
 func TestADelayThatEasesFarKeepsItsVerdict(t *testing.T) {
 	t.Parallel()
@@ -19,11 +24,24 @@ func TestADelayThatEasesFarKeepsItsVerdict(t *testing.T) {
 	}
 }
 
-func TestLossOfOneClassAfterAnMTUHoleKeepsItsVerdict(t *testing.T) {
-	t.Parallel()
+func oneClassAfterAnMTUHole() *life {
 	l := newLife(235, between(35, 70, with(loss("m1-n1", "m1", 1), "min_bytes", 1400)), between(90, 170, with(loss("m1-n1", "m1", 0.3), "dscp", 18)))
 	for _, site := range l.sites {
 		site["also_probe"] = []string{"af21"}
 	}
+	return l
+}
+
+func TestLossOfOneClassAfterAnMTUHoleKeepsItsVerdict(t *testing.T) {
+	t.Parallel()
+	oneClassAfterAnMTUHole().run(t, lasts(120, 170))
+}
+
+// The silent router keeps the claim wide, so it waits. With such cuts, that wait ends between two of its trial's looks.
+func TestAVerdictReopensOnlyWithTheWitnessesOfItsNewHarm(t *testing.T) {
+	t.Parallel()
+	l := oneClassAfterAnMTUHole()
+	l.upset = func(run *lab.Virtual) { run.Lag = 750 * time.Millisecond }
+	l.events = append(l.events, between(85, 115, object{"kind": "icmp_limit", "router": "n1", "silent": true}))
 	l.run(t, lasts(120, 170))
 }
