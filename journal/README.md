@@ -216,6 +216,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
+- [Garbage could fill a node's machine](bug-garbage-could-fill-the-machine.md)
+- [A history that had filled its disk never made room](bug-history-never-made-room.md)
+- [A write that the history's disk lost was served, and copied](bug-lost-write-in-the-history.md)
 - [Forbidding an address, or freeing a router's links, stopped the watermark](bug-two-stalls-of-a-shard.md)
 - [A network's series lacked some of its loss, and a report some spells](bug-series-lacked-a-networks-loss.md)
 - [A voter that began empty did not wait for one that was added again](bug-wiped-voter-forgave-a-returning-one.md)
@@ -691,6 +694,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A shorter route made a host pass for a firewall](bug-shorter-route-made-a-host-a-firewall.md)
 - [A closed verdict lent its date and place to a later fault](bug-successor-took-a-later-fault.md)
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
+- [A refused STAMP probe took another probe out of the counts](bug-stamp-checksum-taken-for-an-id.md)
 - [Three firewalls passed every challenge](bug-firewalls-that-passed-a-challenge.md)
 - [Branches of unequal length made loss on a healthy network](bug-uneven-branches-made-a-host-a-firewall.md)
 - [Changed tests, checked](changed-tests-checked.md)
@@ -700,3 +704,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link's window did not hold that link when it went down](bug-window-and-a-dead-link.md)
 - [Advice moved traffic to a way that lost ten times more](bug-advice-to-a-worse-way.md)
 - [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)
+- [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)
+- [A report charged time that nobody watched](bug-report-charged-unseen-time.md)
+- [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)
+- [A route change gave an AS path that never existed](bug-route-change-from-a-stub.md)
