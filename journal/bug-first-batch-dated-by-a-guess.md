@@ -6,9 +6,11 @@
 
 **Cause.** Evidence [in doubt](bug-slow-clock-unplaces-an-early-batch.md) was dated again only if it happened to wait for a definition.
 
-**Fix.** All of it waits for a batch that shows its clock, as long as for a definition. If none comes, it may not land among probes of proved age, since one agent's starts do not overlap.
+**Fix.** A trace of a flow that has a path waits for a batch that shows its clock, as long as for a definition. If it shows a move, that start's results wait too. If no such batch comes, they may not land among probes of proved age, since one agent's starts do not overlap.
 A trace is put after them. If another start has been heard since, the trace is dropped and the probes are unplaced.
 
 **Test.** `TestABatchThatDefinesItsFlowsWaitsForItsClock`: 200 of 200 seeds failed before, and none after.
 
-**Cost.** Such a batch is mapped one request later. A sender that never shows its clock waits a minute, once for each start.
+**A first version held every such batch.** `TestPromisesOnLoopback` then read totals that lacked acknowledged probes. `TestABatchOfUnknownClockWithNoMoveCountsAtItsCut` shows that.
+
+**Cost.** Such a move and its probes reach the map and the totals one request later. A sender that never shows its clock waits a minute, once for each start.

@@ -279,12 +279,12 @@ func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID
 		s.inHand.orphans = [2][]Orphan{kept, waiting[i:]}
 		waited, who := now.Sub(o.Arrived), start{s.topo.Agents[o.Agent].Name, o.Incarnation}
 		if id := s.topo.Refs(o.Agent, o.Incarnation).Get(o.Probes.Flow); id != 0 {
-			switch first := o.Probes.Time.Add(-o.Span); {
+			switch first, unsure := o.Probes.Time.Add(-o.Span), o.Doubt > 0 && s.Shelf.Starts[who].Shifted; {
 			case !o.Unproved:
 				queue(id, o)
-			case o.Doubt > 0 && s.awaitsClock(who, waited):
+			case unsure && s.awaitsClock(who, waited):
 				kept = append(kept, *o)
-			case o.Doubt > 0 && s.amidProved(id, first) && s.succeeded(id, who):
+			case unsure && s.amidProved(id, first) && s.succeeded(id, who):
 				s.giveUp(o)
 			default:
 				s.tally.AddPresumed(o.Agent, id, &o.Probes, o.Replies+uint32(len(o.Probes.RTTs)), first, o.Span+o.Doubt)

@@ -48,6 +48,8 @@ type Run struct {
 	Guessed bool
 	// Clockless is set once the wait for its clock has been given up.
 	Clockless bool
+	// Shifted is set once a trace in doubt has shown a move.
+	Shifted bool
 }
 
 // take relies on the log to give no number twice.

@@ -70,3 +70,19 @@ func (s *Shard) succeeded(id topo.FlowID, who start) bool {
 		return s.Shelf.Starts[start{who.Agent, name.Incarnation}].Heard > s.Shelf.Starts[who].Heard
 	})
 }
+
+// noteShift has a start's results wait with a move that may lie among them. Otherwise they count at once, since the watermark covers them.
+func (s *Shard) noteShift(id topo.FlowID, stray *Stray) {
+	run := s.Shelf.Starts[stray.Start]
+	if id == 0 || stray.Doubt == 0 || run.Shifted {
+		return
+	}
+	known := s.topo.Hops(&s.topo.Flows[id].Path)
+	if slices.ContainsFunc(stray.Trace.Hops, func(h evidence.Hop) bool {
+		at := int(h.TTL) - 1
+		return at >= 0 && at < len(known) && h.Addr.IsValid() && known[at].IsValid() && known[at] != h.Addr
+	}) {
+		run.Shifted = true
+		s.Shelf.Starts[stray.Start] = run
+	}
+}

@@ -40,10 +40,12 @@ func (s *Shard) settleStrays(now clock.Time) {
 	waiting = slices.DeleteFunc(waiting, func(stray Stray) bool {
 		who := stray.Start
 		refs := s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation)
-		switch id, waited := refs.Get(stray.Trace.Flow), now.Sub(cmp.Or(stray.Arrived, now)); {
+		id := refs.Get(stray.Trace.Flow)
+		s.noteShift(id, &stray)
+		switch waited := now.Sub(cmp.Or(stray.Arrived, now)); {
 		case id == 0:
 			return s.hopeless(who, waited)
-		case stray.Doubt == 0:
+		case stray.Doubt == 0, s.topo.Flows[id].Traced == 0:
 		case s.awaitsClock(who, waited):
 			return false
 		case !s.amidProved(id, stray.Trace.Time):

@@ -8,6 +8,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
+	"hopscope/internal/shard"
 )
 
 // An agent starts with a slow clock while the cluster is down. Its batches then come in any order,
@@ -85,4 +86,21 @@ func TestABatchThatDefinesItsFlowsWaitsForItsClock(t *testing.T) {
 		}
 		f.pass(2 * time.Minute)
 	})
+}
+
+// The watermark covers a batch whose clock is in doubt, so its probes wait only for a move that may lie among them.
+func TestABatchOfUnknownClockWithNoMoveCountsAtItsCut(t *testing.T) {
+	f := newForked(0)
+	for seq := range uint64(3) {
+		began := f.now.Add(-483 * time.Second)
+		b := &evidence.Batch{
+			ID: evidence.BatchID{Agent: forkedDef.Agent, Incarnation: 1, Seq: seq + 1}, Hello: &evidence.Hello{Site: forkedDef.Site, Rate: 100},
+			Flows: []evidence.FlowDef{forkedDef}, Traces: []evidence.Trace{f.trace(began, 0)}, Probes: []evidence.Probes{f.probe(began, false)},
+		}
+		must(0, f.site.shard.AddPresumed(evidence.Append(nil, b), -time.Hour, evidence.Presumed{Unproved: true, Doubt: 483 * time.Second}, shard.Everywhere))
+		if _, unplaced, err := f.audit(); err != nil || unplaced > 0 {
+			t.Errorf("after batch %d, %d are unplaced: %v", seq+1, unplaced, err)
+		}
+		f.pass(time.Second)
+	}
 }
