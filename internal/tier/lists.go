@@ -82,9 +82,7 @@ func (s *Shop) parser(name api.Setting, setting state.Setting) func() (*shard.Li
 		s.parsed = map[api.Setting][]parsedList{}
 	}
 	kept, wanted := s.parsed[name], parsedList{setting, sync.OnceValues(setting.Parse)}
-	if at := slices.IndexFunc(kept, func(p parsedList) bool {
-		return p.Version1 == setting.Version1 && bytes.Equal(p.Packed, setting.Packed)
-	}); at >= 0 {
+	if at := slices.IndexFunc(kept, func(p parsedList) bool { return p.Equal(setting) }); at >= 0 {
 		wanted = kept[at]
 		kept = slices.Delete(kept, at, at+1)
 	}

@@ -61,10 +61,13 @@ func CheckSetting(name api.Setting, source string, text []byte) (int, error) {
 // Parse returns lists that hold only this one.
 func (s Setting) Parse() (*shard.Lists, error) {
 	read := listReaders[s.Name].stored
-	if read == nil {
+	switch {
+	case read == nil:
 		return nil, ErrNewerEntry
-	} else if s.Version1 {
+	case s.Version1:
 		read = readList(listfile.FirstReleaseTargets, shard.Lists.WithTargets)
+	case s.Name == api.Targets && !s.Version5:
+		read = readList(listfile.EarlierTargets, shard.Lists.WithTargets)
 	}
 	text, err := s.Text()
 	if err != nil {
@@ -103,10 +106,10 @@ func doubt(name api.Setting, err error) error {
 	return fmt.Errorf("the stored %s list would be refused today, and is read %s; mend it and set it again: %w", name, reading, err)
 }
 
-// InheritedSettings returns the lists that no command of this release has set.
+// InheritedSettings returns the lists that an earlier release took.
 func (s *State) InheritedSettings() (inherited []Setting) {
-	for name, setting := range s.Settings {
-		if !s.Overtaken(Command{Subject: ListSubject(name)}) {
+	for _, setting := range s.Settings {
+		if !setting.Version5 {
 			inherited = append(inherited, setting)
 		}
 	}

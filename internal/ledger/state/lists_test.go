@@ -10,7 +10,7 @@ import (
 
 func TestAListThatWouldNowBeRefusedStillLoadsAndIsPointedOut(t *testing.T) {
 	s, text := New(), []byte("198.19/16\n203.0.113.0 255.255.255.128\n")
-	s.Apply(NewUpload(1, api.Forbidden, text).Entry(1, 0))
+	setUnder(version4, s, api.Forbidden, text)
 	lists := must(s.Setting(api.Forbidden).Parse())
 	if got := fmt.Sprint(lists.Forbidden); !strings.Contains(got, "198.19.0.0/16") || !strings.Contains(got, "203.0.113.0/25") {
 		t.Errorf("it forbids %s", got)
@@ -38,6 +38,23 @@ func TestASoundListThatChangedItsMeaningIsTold(t *testing.T) {
 	} {
 		if err := InheritedDoubt(c.name, []byte(c.text)); (err != nil) != c.told || Doubt(c.name, []byte(c.text)) != nil {
 			t.Errorf("%q: %v", c.text, err)
+		}
+	}
+}
+
+// setUnder sets a list by a command in a log of the given version.
+func setUnder(version byte, s *State, name api.Setting, text []byte) {
+	entry := Command{Subject: ListSubject(name), After: s.Commands}.Entry(NewUpload(uint64(version), name, text).Entry(Ticket(version), 0))
+	entry[0] = version
+	s.Apply(entry)
+}
+
+func TestASiteColumnThatAnEarlierReleaseIgnoredCountsOnlyOnceTheListIsSetAgain(t *testing.T) {
+	s := New()
+	for _, version := range []byte{version3, version4, entryVersion} {
+		setUnder(version, s, api.Targets, []byte("prefix,Site Name,weight\n10.1.0.0/24,ams,7\n"))
+		if got := must(s.Settings[api.Targets].Parse()).Targets[0]; got.Weight != 7 || (got.Sites != "") != (version == entryVersion) {
+			t.Errorf("under version %d the target is %+v", version, got)
 		}
 	}
 }

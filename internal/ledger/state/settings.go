@@ -32,6 +32,13 @@ type Setting struct {
 	Packed []byte
 	// Version1 is set on the targets that a log of that version took.
 	Version1 bool
+	// Version5 is set on a list that a log of that version, or a later one, took.
+	Version5 bool
+}
+
+// Equal reports whether two settings have one text, which is read by the same rules.
+func (s Setting) Equal(other Setting) bool {
+	return s.Version1 == other.Version1 && s.Version5 == other.Version5 && bytes.Equal(s.Packed, other.Packed)
 }
 
 // Text returns the file. It is empty if the setting was never set.
@@ -71,7 +78,7 @@ func (u Upload) Awaits(part int) (_ Setting, waits bool) {
 	if len(u.parts[part]) > 0 {
 		return Setting{}, false
 	}
-	return Setting{Name: u.name, Packed: slices.Concat(u.parts...)}, true
+	return Setting{Name: u.name, Packed: slices.Concat(u.parts...), Version5: true}, true
 }
 
 // Parts is the number of entries.
@@ -132,7 +139,7 @@ func (s *State) applySettingPart(body []byte) Outcome {
 		return Outcome{}
 	}
 	u.Packed = append(u.Packed, in.Rest()...)
-	setting := Setting{Name: name, Packed: u.Packed}
+	setting := Setting{Name: name, Packed: u.Packed, Version5: s.Version > version4}
 	// Only the last part with any text is short.
 	if u.Next++; u.Next == parts-1 && len(u.Packed)%settingPartBytes != 0 {
 		return Outcome{Took: true, Work: Work{Coming: &setting}}
@@ -140,7 +147,7 @@ func (s *State) applySettingPart(body []byte) Outcome {
 		return Outcome{Took: true}
 	}
 	u.Packed = nil
-	if bytes.Equal(setting.Packed, s.Settings[name].Packed) && !s.Settings[name].Version1 {
+	if setting.Equal(s.Settings[name]) {
 		return Outcome{}
 	}
 	if name == api.Maintenance {

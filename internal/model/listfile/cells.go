@@ -86,9 +86,15 @@ const errorValue = `#(?:N/[ABD]\b|NV\b|Н/Д|[\p{Lu}/0¡¿_]+[!?])`
 
 var (
 	spreadsheetError = regexp.MustCompile(`^` + errorValue)
+	errorCell        = regexp.MustCompile(`^(` + errorValue + `|Err:5\d\d)$`)
 	// failedCell is such an error at the start of a row, where a comment such as "#TODO! ask" is none.
 	failedCell = regexp.MustCompile(`^[\s\x{feff}]*"?(` + errorValue + `)"?( *[,;|\t]| +[\d:])`)
 )
+
+// isErrorValue finds the errors that quotes or a column of text keep from ending their line.
+func isErrorValue(cell string) bool {
+	return cell != "" && (cell[0] == '#' || cell[0] == 'E') && errorCell.MatchString(cell)
+}
 
 func notValue(text string) error {
 	return fmt.Errorf("%s is a spreadsheet's error; put a value there", text)

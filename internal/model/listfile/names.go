@@ -83,10 +83,10 @@ func (c nameColumns) arrange(r row) (address string, _ names.Name, _ error) {
 // Names reads an address, its router and an optional interface on each line. A header may reorder them, and add columns.
 func Names(name string, r io.Reader) ([]Named, error) {
 	var all []Named
-	known, columns := names.Table{}, nameColumns{}
-	noteHeader := func(header, _ row, _ bool) { columns = nameColumnsOf(header) }
+	known, header := names.Table{}, nameHeader{}
+	noteHeader := func(heading, first row, _ bool) { header = nameHeaderOf(heading, first) }
 	add := func(r row) error {
-		entry, err := readName(r, columns)
+		entry, err := readName(r, &header)
 		if old, listed := known[entry.Addr]; err == nil && !listed {
 			known[entry.Addr], all = entry.Name, append(all, entry)
 		} else if err == nil && old != entry.Name {
@@ -100,7 +100,11 @@ func Names(name string, r io.Reader) ([]Named, error) {
 	return all, nil
 }
 
-func readName(r row, columns nameColumns) (Named, error) {
+func readName(r row, header *nameHeader) (Named, error) {
+	r, columns, err := header.fit(r)
+	if err != nil {
+		return Named{}, err
+	}
 	address, name, err := columns.arrange(r)
 	if err != nil {
 		return Named{}, err

@@ -23,6 +23,17 @@ func TestNamesAreReadAsInventoriesSaveThem(t *testing.T) {
 		"ip router interface\n192.0.2.1 r1 Gig 0/1\n":                        "192.0.2.1=r1|Gig 0/1 ",
 		"192.0.2.1 255.255.255.254 r1 et-0\n":                                "192.0.2.1=r1|et-0 ",
 		"ip,description,router,interface\n192.0.2.1,to r2, port 3,r1,et-0\n": "f:2: this line has more cells",
+
+		"IP Address\tDevice\tInterface\n192.0.2.1\tr1\tet-0\n":                  "192.0.2.1=r1|et-0 ",
+		"ip\tsite\tdevice\tinterface\n192.0.2.1\tNew York\tr1\tet-0\n":          "192.0.2.1=r1|et-0 ",
+		"ip\tvrf\tdevice\tinterface\n192.0.2.1\t\tr1\tet-0\n192.0.2.2\t\tr2\n":  "192.0.2.1=r1|et-0 192.0.2.2=r2| ",
+		"ip\t\tdevice\tinterface\n192.0.2.1\tx\tr1\t\n":                         "192.0.2.1=r1| ",
+		"IP Address\t\tDevice\tPort\n192.0.2.1\tr1\t\tGig 0/1\n192.0.2.2\tr2\n": "192.0.2.1=r1|Gig 0/1 192.0.2.2=r2| ",
+		"ip\tdevice\tport\n192.0.2.1\t\tr1\t\tet-0\n192.0.2.2 r2 et-1\n":        "192.0.2.1=r1|et-0 192.0.2.2=r2|et-1 ",
+		"ip\tdevice\tport\n192.0.2.1\t\tet-0\n":                                 "f:2: the router's name is missing",
+		"ip\t\tvrf\t\tdevice\tport\n192.0.2.1\t\t\tr1\tet-0\n":                  "f:2: this line does not fit",
+		"192.0.2.1\tcore 1\tGig 0/1\n192.0.2.2\tr2 Gig 0/2\n":                   "192.0.2.1=core 1|Gig 0/1 192.0.2.2=r2|Gig 0/2 ",
+		"site,ip,device\nNew York,192.0.2.1,r1\n,192.0.2.2,r2\n":                "192.0.2.1=r1| 192.0.2.2=r2| ",
 	} {
 		all, err := Names("f", strings.NewReader(text))
 		var got string

@@ -35,14 +35,17 @@ func (t layout) missesExtent(entry row, cleared map[int]bool) error {
 var (
 	errNarrow       = errors.New("### may be a number that did not fit a spreadsheet's column; put the value there, or remove it")
 	narrowCell      = regexp.MustCompile(`[,;|\t] *"?#{3,}"? *($|[,;|\t])|^[^#]* #{3,}\s*$`)
-	narrowFirstCell = regexp.MustCompile(`^\s*"?#{3,}"? *[,;|\t]`)
+	narrowFirstCell = regexp.MustCompile(`^\s*"?#{3,}"?[ ,;|\t]`)
 )
 
 // startsNarrow reports whether an entry starts with such a cell, in a table whose first column is not the address.
 func (f *reading) startsNarrow(text string) bool {
-	if len(f.headings) == 0 || !narrowFirstCell.MatchString(text) || !addressLike.MatchString(text) {
+	if !narrowFirstCell.MatchString(text) || !addressLike.MatchString(text) {
 		return false
 	}
-	header := f.headings[len(f.headings)-1]
-	return isHeader(header) && !namesAColumn(header.cells[0], prefixColumn, addressColumn)
+	header, _ := f.splitAt(strings.TrimLeft(f.heading, "# "), sharedSeparator(f.heading, text), layout{}) // A title need not split.
+	column := slices.IndexFunc(header.cells, isAddressName)
+	// Comments start so too, so among spaces the address must stand right under its name.
+	spaced := header.separator == ' ' && !strings.Contains(text, "\t")
+	return isHeader(header) && column > 0 && (!spaced || column == slices.IndexFunc(strings.Fields(text), addressLike.MatchString))
 }

@@ -67,6 +67,8 @@ func (r row) join(cells []string) string {
 type list struct {
 	// decimalPoints reads 1.500 as 1.5, whatever the other numbers show.
 	decimalPoints bool
+	// noSites passes over a site column.
+	noSites bool
 	// columns are those that a header may name, in any order. value is the one that holds numbers.
 	columns                []column
 	value                  column
@@ -206,7 +208,7 @@ func (f *reading) settleLayout(first row) (line int, err error) {
 // isHeader reports whether a line that stands alone names columns, and is not a message that shares a word with them.
 func isHeader(r row) bool {
 	word := func(cell string) bool {
-		return !namesAColumn(cell, prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn, asnColumn, nameColumn)
+		return !namesAColumn(cell, prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn, asnColumn, nameColumn, siteColumn)
 	}
 	return namesAnAddress(r) && (r.separator != ' ' || strings.Contains(r.text, "\t") && !word(r.cells[0]) || !slices.ContainsFunc(r.cells, word))
 }
@@ -226,6 +228,9 @@ func endsHeadings(r row) bool {
 }
 
 func (f *reading) use(entry row) error {
+	if at := slices.IndexFunc(entry.cells, isErrorValue); at >= 0 && !f.stored {
+		return notValue(entry.cells[at])
+	}
 	if f.table.meaning == nil {
 		return f.byPosition(entry.compact())
 	}

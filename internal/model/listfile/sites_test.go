@@ -1,7 +1,6 @@
 package listfile
 
 import (
-	"errors"
 	"maps"
 	"strings"
 	"testing"
@@ -41,8 +40,22 @@ func TestWeightsAtSitesMustAgree(t *testing.T) {
 	}
 }
 
-func TestASiteColumnThatAnEarlierReleaseIgnoredIsPointedOut(t *testing.T) {
-	if change, ok := errors.AsType[*Change](ChangedTargets("f", strings.NewReader("site,prefix,weight\nams,10.1.0.0/24,2"))); !ok || change.line != 2 {
-		t.Error(change)
+func TestWhatIsNoSiteIsRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"prefix,site,weight\n10.1.0.0/24,ams,1\n10.2.0.0/24,#N/A,5":   "f:3: #N/A is a spreadsheet's error",
+		"prefix,site,weight\n10.1.0.0/24,\"#N/A\",5":                  "f:2: #N/A is a spreadsheet's error",
+		"prefix,weight,site\n10.1.0.0/24,5,\"#REF!\"":                 "f:2: #REF! is a spreadsheet's error",
+		"prefix;site;weight\n10.1.0.0/24;Err:502;5":                   "f:2: Err:502 is a spreadsheet's error",
+		"prefix,note,weight\n10.1.0.0/24,x,1\n10.2.0.0/24,#NAME?,5":   "f:3: #NAME? is a spreadsheet's error",
+		"prefix,weight,site\n10.1.0.0/24,1,500":                       "f:2: 1,500 may be one number",
+		"prefix,weight,site\n10.1.0.0/24,0,25":                        "f:2: 0,25 may be one number",
+		"prefix,weight,site\n10.1.0.0/24,1,\"500\"\n10.2.0.0/24,9,12": "[",
+	} {
+		if got := targets(text); !strings.HasPrefix(got, want) {
+			t.Errorf("%q gives %q", text, got)
+		}
+		if got, err := StoredTargets("f", strings.NewReader(text)); err != nil || len(got) != strings.Count(text, "\n") {
+			t.Errorf("stored, %q gives %v, %v", text, got, err)
+		}
 	}
 }

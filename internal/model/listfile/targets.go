@@ -25,9 +25,14 @@ func StoredTargets(name string, r io.Reader) ([]plan.Target, error) {
 	return readTargets(name, r, &list{stored: true})
 }
 
-// FirstReleaseTargets is StoredTargets for a list that c4e8eda took. To that release a point was always the decimal mark.
+// EarlierTargets is StoredTargets for a list that an earlier release took. To those a site column was only a remark.
+func EarlierTargets(name string, r io.Reader) ([]plan.Target, error) {
+	return readTargets(name, r, &list{stored: true, noSites: true})
+}
+
+// FirstReleaseTargets is EarlierTargets for a list that c4e8eda took. To that release a point was always the decimal mark.
 func FirstReleaseTargets(name string, r io.Reader) ([]plan.Target, error) {
-	return readTargets(name, r, &list{stored: true, decimalPoints: true})
+	return readTargets(name, r, &list{stored: true, noSites: true, decimalPoints: true})
 }
 
 const maxSites = 4096
@@ -46,7 +51,10 @@ func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
 	// Pointers, since a slice of millions is copied five times over as it grows.
 	var entries []*listed
 	style := numberStyle{stored: stored, points: l.decimalPoints}
-	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn, siteColumn}
+	l.columns = []column{prefixColumn, addressColumn, endColumn, lengthColumn, weightColumn}
+	if !l.noSites {
+		l.columns = append(l.columns, siteColumn)
+	}
 	l.value, l.valueName, l.valueHeader = weightColumn, "the weight", "weight"
 	l.byName = func(r row, f fields) error {
 		target, err := parseTarget(f)
@@ -57,7 +65,7 @@ func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
 		if _, other := netip.ParseAddr(f[weightColumn]); err == nil && other == nil {
 			err = notWeight(f[weightColumn])
 		}
-		if err = cmp.Or(err, l.refuse(doubtAddr(target, f))); err != nil {
+		if err = cmp.Or(err, l.refuse(doubtAddr(target, f)), l.refuse(doubtSite(r, f))); err != nil {
 			return err
 		}
 		if f[endColumn] != "" && !strings.Contains(f[prefixColumn], "/") {
@@ -70,8 +78,6 @@ func readTargets(name string, r io.Reader, l *list) ([]plan.Target, error) {
 				return errNarrow
 			}
 			f[siteColumn] = ""
-		} else if f[siteColumn] != "" {
-			l.noteChange(r.line, "the weight now holds only at the site beside it")
 		}
 		entries = append(entries, &listed{Target: target, weight: f[weightColumn], site: f[siteColumn], line: r.line})
 		return nil
@@ -181,6 +187,18 @@ func doubtAddr(t plan.Target, f fields) error {
 	}
 	if span := extent(t.Prefix.Addr(), t.Addr.String()); !strings.Contains(f[prefixColumn], "/") && t.Prefix.IsSingleIP() && span.IsValid() {
 		return fmt.Errorf("%s may be the end of a range, or the address to probe; write %s, or else %s", t.Addr, spell(span), t.Prefix)
+	}
+	return nil
+}
+
+// doubtSite refuses a site that may be the rest of a weight which held the separator.
+func doubtSite(r row, f fields) error {
+	if site := f[siteColumn]; r.separator != ',' || site == "" || !numberLike.MatchString(site) {
+		return nil
+	}
+	joined := f[weightColumn] + "," + f[siteColumn]
+	if (groupedByCommas.MatchString(joined) || f[weightColumn] == "0") && strings.Contains(","+r.text, ","+joined) {
+		return fmt.Errorf("%.80s may be one number, or a weight and a site; write the number with no comma, or quote the site", joined)
 	}
 	return nil
 }

@@ -94,6 +94,7 @@ func NewCentre(s CentreState, targets []plan.Target, forbidden []netip.Prefix) *
 		c.redeal(a, nil)
 		c.Reshare = c.Reshare[:len(s.Reshare)]
 	}
+	c.spreadUnmanned()
 	c.sumLoads()
 	return c
 }
@@ -132,6 +133,11 @@ func (c *Centre) Step(now clock.Time, returns []*Return, router func(netip.Addr)
 		c.Gauges.take(shard, r, c.Age)
 		if r.Loads != nil {
 			c.Loads[shard], priced = *r.Loads, true
+		}
+	}
+	if c.spreadUnmanned() {
+		for _, a := range c.Members {
+			a.Retarget = true
 		}
 	}
 	busy := c.deal(t)

@@ -26,6 +26,10 @@ type pool struct {
 	heavy []int32
 	// served lists the targets that give a site a weight, heaviest first.
 	served map[string][]servedTarget
+	// ranks gives each target's place in the ranking.
+	ranks []int32
+	// manned lists the sites in served that have an agent. It is nil until the weight of the others is spread.
+	manned []string
 	// total is the weight of all.
 	total float64
 	// marks tells which targets the assignment in hand has weighed.
@@ -40,7 +44,7 @@ type servedTarget struct {
 
 type poolTarget struct {
 	hash uint64
-	// share is its fraction of all traffic, or 0 if that is given by site, and joint that of all targets with the same first address.
+	// share is its fraction of all traffic, less what is given to sites that have agents, and joint that of all targets with the same first address.
 	// searched is the part of joint that moves on if that address is silent.
 	share, joint, searched float32
 	// listed is its index in the list that was set.
@@ -53,6 +57,7 @@ func (c *Centre) SetLists(targets []plan.Target, forbidden []netip.Prefix) {
 	old, listed := c.pool, c.targets
 	c.targets, c.forbidden = targets, forbidden
 	c.fillPool()
+	c.spreadUnmanned()
 	moved := renumber(old.targets, c.pool.targets)
 	for _, s := range c.sites {
 		clear(s.holds)
@@ -146,7 +151,6 @@ func newPool(list []plan.Target, ranked ranking, shunned []netip.Prefix) pool {
 		}
 	}
 	targets, served := make([]poolTarget, len(kept)), map[string][]servedTarget{}
-	sums := make([]struct{ joint, searched float32 }, len(list))
 	for i, at := range kept {
 		r, share := &ranked[at], 1/float32(len(kept))
 		if total > 0 {
@@ -157,21 +161,30 @@ func newPool(list []plan.Target, ranked ranking, shunned []netip.Prefix) pool {
 				share, served[site] = 0, append(served[site], servedTarget{int32(i), float32(weight / cmp.Or(total, 1))})
 			}
 		}
-		if sums[r.first].joint += share; r.searched {
-			sums[r.first].searched += share
-		}
 		targets[i] = poolTarget{hash: r.hash, share: share, listed: r.listed, is4: r.is4}
-	}
-	for i, at := range kept {
-		sum := sums[ranked[at].first]
-		targets[i].joint, targets[i].searched = sum.joint, sum.searched
 	}
 	for _, some := range served {
 		slices.SortStableFunc(some, func(a, b servedTarget) int { return cmp.Compare(b.weight, a.weight) })
 	}
-	p := pool{targets: targets, served: served, total: cmp.Or(total, 1)}
+	p := pool{targets: targets, served: served, ranks: kept, total: cmp.Or(total, 1)}
+	p.sumJoint(ranked)
 	p.findHeavy()
 	return p
+}
+
+// sumJoint adds up the shares of targets with one first address.
+func (l *pool) sumJoint(ranked ranking) {
+	sums := make([]struct{ joint, searched float32 }, len(ranked))
+	for i, at := range l.ranks {
+		r, share := &ranked[at], l.targets[i].share
+		if sums[r.first].joint += share; r.searched {
+			sums[r.first].searched += share
+		}
+	}
+	for i, at := range l.ranks {
+		sum := sums[ranked[at].first]
+		l.targets[i].joint, l.targets[i].searched = sum.joint, sum.searched
+	}
 }
 
 func (l *pool) findHeavy() {

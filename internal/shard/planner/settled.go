@@ -19,10 +19,12 @@ func (c *cover) weighTargets() {
 	}
 	guests := map[bucketID]float32{}
 	c.eachSettled(func(i int, at netip.Addr, g *group) {
-		if t := a.Targets[i]; t.Sites != "" {
+		t := a.Targets[i]
+		if t.Sites != "" {
 			part, _ := t.Sites.At(a.Hello.Site)
 			g.served += max(float32(part), leastShare)
-		} else if !t.Addr.IsValid() && !t.Tries(at) {
+		}
+		if !t.Addr.IsValid() && !t.Tries(at) && (t.Sites == "" || a.Shares[i] > 0) {
 			guests[g.Of] += max(a.Shares[i], leastShare)
 		}
 	})
