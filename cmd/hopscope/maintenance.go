@@ -6,12 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"os"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/maintenance"
@@ -88,12 +90,14 @@ func (c *maintenanceRemoveCommand) Run(ctx context.Context) error {
 
 // editWindows repeats an edit that another has overtaken, since each concerns only its own window.
 func (f *clusterFlags) editWindows(ctx context.Context, method, path string, body []byte, out any) (err error) {
-	const tries = 8
-	for range tries {
+	const patience, step = 2 * time.Minute, 10 * time.Millisecond
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	// One of the rivals wins each round. Random pauses that grow keep the rest from meeting again.
+	for pause := step; ; pause += step {
 		err = f.command(ctx, method, path, body, out)
-		if refusal, refused := errors.AsType[*api.Error](err); !refused || refusal.Code != api.Throttled {
-			break
+		if refusal, refused := errors.AsType[*api.Error](err); !refused || refusal.Code != api.Throttled || !wait.Sleep(waiting, rand.N(pause)) {
+			return err
 		}
 	}
-	return err
 }

@@ -35,12 +35,16 @@ func (s *State) Retirement(site string) Change {
 
 func (s *State) lastBatches(site string) (ids []evidence.BatchID) {
 	for name, agent := range s.Agents {
-		if agent.Site != site {
-			continue
+		if agent.Site == site {
+			ids = append(ids, s.lastBatchesOf(name)...)
 		}
-		for start, inc := range agent.Incarnations {
-			ids = append(ids, evidence.BatchID{Agent: name, Incarnation: start, Seq: inc.Counted[len(inc.Counted)-1].Last})
-		}
+	}
+	return ids
+}
+
+func (s *State) lastBatchesOf(agent string) (ids []evidence.BatchID) {
+	for start, inc := range s.Agents[agent].Incarnations {
+		ids = append(ids, evidence.BatchID{Agent: agent, Incarnation: start, Seq: inc.Counted[len(inc.Counted)-1].Last})
 	}
 	return ids
 }

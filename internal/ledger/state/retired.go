@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/evidence"
 )
@@ -14,7 +16,7 @@ func (s *State) retireAgent(name string) error {
 	switch a := s.Agents[name]; {
 	case a == nil || a.Retired:
 		return api.Errorf(api.NotFound, "no agent is named %q; `hopscope status --agents` lists them", name)
-	case s.LastCut.Sub(max(a.Newest, a.ImpairedAt)) <= api.SilentAfter:
+	case s.heardLately(a):
 		return api.Errorf(api.Conflict, "agent %q has reported in the last %v, and would be listed again; stop it first", name, api.SilentAfter)
 	}
 	for vantage, a := range s.Agents {
@@ -23,6 +25,25 @@ func (s *State) retireAgent(name string) error {
 		}
 	}
 	return nil
+}
+
+func (s *State) heardLately(a *agentRecord) bool {
+	return s.LastCut.Sub(max(a.Newest, a.ImpairedAt)) <= api.SilentAfter
+}
+
+// StrayAgentRetirements is StrayRetirements for agents.
+func (s *State) StrayAgentRetirements(stray *State) map[string]Command {
+	commands := map[string]Command{}
+	for name, theirs := range stray.Agents {
+		last, commanded := stray.Overwrites[AgentSubject(name)]
+		if own := s.Agents[name]; !commanded || !theirs.Retired || own == nil || own.Retired || s.heardLately(own) || s.Revoked[last.Author] {
+			continue
+		}
+		if !slices.ContainsFunc(s.lastBatchesOf(name), func(id evidence.BatchID) bool { return !stray.hasHeard(id) }) {
+			commands[name] = Command{Author: last.Author, Subject: AgentSubject(name), After: s.Commands}
+		}
+	}
+	return commands
 }
 
 // noteRunning takes what a batch says of the agent as it runs now. A backlog speaks of the past.

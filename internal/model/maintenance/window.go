@@ -27,7 +27,7 @@ type Window struct {
 	Site  string     `json:"site,omitempty"`
 	// Link has the addresses at a link's two ends, or its near and far addresses as a verdict gives them.
 	Link []netip.Addr `json:"link,omitempty"`
-	// Mapped is what the cluster knew of Link when the window was added.
+	// Mapped is what the cluster knows of Link.
 	Mapped Mapped `json:"mapped,omitzero"`
 	Note   string `json:"note,omitempty"`
 	By     string `json:"by,omitempty"`

@@ -60,14 +60,10 @@ func (m fleetMetrics) Collect(out chan<- prometheus.Metric) {
 }
 
 func (n *Node) retireAgent(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
-	name, ticket := r.PathValue("name"), newTicket()
+	name := r.PathValue("name")
 	command, err := n.beginCommand(r, caller, state.AgentSubject(name))
 	if err != nil {
 		return err
 	}
-	entry, err := state.ChangeEntry(ticket, state.Change{RetireAgent: name})
-	if err == nil {
-		err = n.commitCommand(r.Context(), named(command, r, nil), ticket, entry)
-	}
-	return n.confirm(w, r, caller, err)
+	return n.confirm(w, r, caller, n.saveChange(r.Context(), named(command, r, nil), state.Change{RetireAgent: name}))
 }

@@ -64,3 +64,20 @@ func TestAgentsHaveVersionsAndStayRetiredUntilTheyReport(t *testing.T) {
 	send(testBatch("gone", 2, 0), "<no version>")
 	want("gone= here=1.1")
 }
+
+func TestSalvageKeepsAnAgentRetiredUnlessItHasReportedSince(t *testing.T) {
+	own, stray := twoHistories(t)
+	for _, name := range []string{"gone", "back"} {
+		stray.do(post(testBatch(name, 1, 2*time.Minute)), nil)
+		stray.do(post(testBatch(evidence.Vantage(name, "east"), 1, 2*time.Minute)), nil)
+		stray.settle()
+		stray.do(client.Request{Method: http.MethodDelete, Path: api.PathAgents + "/" + name}, nil)
+	}
+	own.do(post(testBatch("back", 2, time.Minute)), nil)
+	own[0].takeStray(stray[0])
+	own.settle()
+	var agents []api.Agent
+	if own.do(get(api.PathAgents), &agents); len(agents) != 1 || agents[0].Name != "back" {
+		t.Errorf("the agents are %+v", agents)
+	}
+}

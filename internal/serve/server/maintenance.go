@@ -3,26 +3,19 @@ package server
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"hopscope/internal/engine"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/maintenance"
 )
-
-// mapWait is how long a new window waits for the map.
-const mapWait = 2 * time.Second
 
 func (n *Node) handleMaintenance() {
 	n.Handle("GET "+api.PathMaintenance, auth.Reader, n.listWindows)
@@ -78,34 +71,6 @@ func (n *Node) addWindow(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		}
 		return WriteJSON(w, added)
 	})
-}
-
-// mapLink notes what the map knows of a window's link, since the log's state, which applies windows, has no map.
-func (n *Node) mapLink(ctx context.Context, w *maintenance.Window) error {
-	if w.Mapped = (maintenance.Mapped{}); len(w.Link) == 0 {
-		return nil
-	}
-	v, err := n.Read(ctx)
-	if err != nil {
-		return err
-	}
-	lists, err := n.host.Shop.Lists(n.host.Settings())
-	if err != nil {
-		return err
-	}
-	asking, cancel := context.WithTimeout(ctx, mapWait)
-	defer cancel()
-	// Work must be announced even while inference is down. A verdict's own paths then stand in for the map.
-	atlas, _ := v.Atlas(asking)
-	links, _, _ := glance(asking, v, "links for windows", func(e engine.Lookup) []api.MapLink { return e.Survey().Links })
-	w.Mapped.Hops = slices.ContainsFunc(links, func(l api.MapLink) bool { return w.Joins(l.Near, l.Far) })
-	aliases := map[netip.Addr][]netip.Addr{}
-	for _, end := range w.Link {
-		if others := atlas.AliasesOf(end, lists.Aliases); len(others) > 0 {
-			aliases[end], w.Mapped.Aliases = others, aliases
-		}
-	}
-	return nil
 }
 
 func (n *Node) removeWindow(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {

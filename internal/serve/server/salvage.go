@@ -146,10 +146,13 @@ func (n *Node) salvageList(ctx context.Context, folder string, stray *state.Stat
 // salvageRetirements must follow the evidence, which makes its sites active again.
 func (n *Node) salvageRetirements(ctx context.Context, stray *state.State) error {
 	for again := true; again && n.awaitCurrent(ctx); {
-		var commands map[string]state.Command
-		n.inspect(func(s *state.State) { commands = s.StrayRetirements(stray) })
+		var sites, agents map[string]state.Command
+		n.inspect(func(s *state.State) { sites, agents = s.StrayRetirements(stray), s.StrayAgentRetirements(stray) })
 		again = false
-		for site, command := range commands {
+		for agent, command := range agents {
+			again = n.saveChange(ctx, command, state.Change{RetireAgent: agent}) != nil || again
+		}
+		for site, command := range sites {
 			if n.saveRetirement(ctx, command, site) != nil {
 				again = true
 			} else {

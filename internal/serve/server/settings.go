@@ -60,11 +60,11 @@ func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 }
 
 func (n *Node) saveSetting(ctx context.Context, command state.Command, name api.Setting, text []byte) error {
-	upload := state.NewUpload(uint64(newTicket()), name, text)
+	upload, partial := state.NewUpload(uint64(newTicket()), name, text), command.Partial
 	for part := range upload.Parts() {
 		n.readAhead(upload, part)
 		ticket := newTicket()
-		command.Partial = part < upload.Parts()-1
+		command.Partial = partial || part < upload.Parts()-1
 		if err := n.commitCommand(ctx, command, ticket, upload.Entry(ticket, part)); err != nil {
 			return err
 		}
@@ -174,9 +174,13 @@ func (n *Node) retireSite(w http.ResponseWriter, r *http.Request, caller auth.Pr
 }
 
 func (n *Node) saveRetirement(ctx context.Context, command state.Command, site string) error {
-	ticket := newTicket()
 	var change state.Change
 	n.inspect(func(s *state.State) { change = s.Retirement(site) })
+	return n.saveChange(ctx, command, change)
+}
+
+func (n *Node) saveChange(ctx context.Context, command state.Command, change state.Change) error {
+	ticket := newTicket()
 	entry, err := state.ChangeEntry(ticket, change)
 	if err != nil {
 		return err

@@ -30,3 +30,22 @@ func TestAWindowKeepsWhatIsKnownOfItsLink(t *testing.T) {
 		t.Errorf("two ends give %+v", w.Mapped)
 	}
 }
+
+func TestAWindowLearnsLaterAliases(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c.settle()
+	body := fmt.Appendf(nil, `{"link": ["100.64.9.10", "100.64.9.57"], "until": %q}`, time.Now().Add(time.Hour).Format(time.RFC3339))
+	c.do(client.Request{Method: http.MethodPost, Path: api.PathMaintenance, Body: body}, nil)
+	for _, alias := range []netip.Addr{hopAt("0.1"), hopAt("0.2")} {
+		c.do(client.Request{Method: http.MethodPut, Path: "/v1/settings/aliases", Body: fmt.Appendf(nil, "%v 100.64.9.10", alias)}, nil)
+		commands := c[0].commandCount()
+		eventually(t, "the window to have the new alias alone", func() bool {
+			var windows []maintenance.Window
+			c.do(get(api.PathMaintenance), &windows)
+			return slices.Equal(windows[0].Mapped.Aliases[hopAt("9.10")], []netip.Addr{alias})
+		})
+		if c[0].commandCount() != commands {
+			t.Error("that counted as a command, and so could overtake an operator's")
+		}
+	}
+}
