@@ -606,6 +606,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Kept flows ignored a raised `--full-share`](bug-kept-flows-ignore-a-raised-share.md)
 - [IPv6 that came after the start was never probed](bug-late-ipv6-never-probed.md)
 - [Route changes whose traces came late were never listed](bug-late-route-changes.md)
+- [A site column that matched no agent ended all paging](bug-site-column-ended-paging.md)
+- [Names and weights were cut in the wrong place](bug-cells-cut-in-the-wrong-place.md)
+- [Salvage listed a retired agent again](bug-salvage-listed-a-retired-agent.md)
+- [Windows that were added at once were refused](bug-windows-added-at-once.md)
 - [A prefix across a named link read healthy after one slow survey](bug-late-survey-leaves-a-prefix-healthy.md)
 - [A later fault elsewhere passed for an echo](bug-later-fault-taken-for-an-echo.md)
 - [A named 3% link hid another 3% behind it](bug-light-loss-hidden-by-as-much.md)

@@ -4,10 +4,12 @@
 
 **How it showed.** All routes moved between two transits. A quarter of the changes lacked a network that lay on both paths.
 
-**Cause.** The path before was the flow's last, and that is often partial as routes change.
+**Cause.** The path before was the flow's last. As routes start to change, agents withdraw the hops that they had only inferred, and that leaves no earlier path in the flow's past.
 
-**Fix.** Partly fixed. A trace that stopped short now gives way to the whole path before it. That did not change the tester's count, 24 of 96. By reading, its hops are guesses that the agent withdraws, which leaves no earlier path. Keeping one needs state for each flow.
+**A first attempt** let a trace that stopped short give way to the whole path before it. That is right, but left the tester's count at 24 of 96.
 
-**Test.** `TestARouteChangeIsFromTheLastWholePath`. Open: `TestKnownARouteChangeLacksANetworkWhoseHopWasInferred`.
+**Fix.** The rollup keeps for a minute the AS path of a flow that has lost a network from sight. A change whose first trace missed a network is [replaced](bug-late-route-changes.md) when one in the next minute shows it.
 
-**Cost.** None.
+**Tests.** `TestARouteChangeIsFromTheLastWholePath`, `TestARouteChangeKeepsANetworkWhoseHopWasWithdrawn`, `TestARouteChangeGainsANetworkThatItsFirstTraceMissed`.
+
+**Cost.** Two AS paths are worked out for each trace that changes a flow's links.

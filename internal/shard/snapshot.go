@@ -64,7 +64,7 @@ func (s *Saved) agents() flat.Part { return flat.ListAt(&s.Planner.Agents, 16) }
 func (s *Shard) Snapshot() *Snapshot {
 	snapshot := &Snapshot{saved: Saved{Own: s.own, Topo: s.topo.State, Tally: s.tally.Saved(), Planner: s.planner.State, Chart: s.chart.State, Desk: s.desk.State, Rollup: s.rollup.State}}
 	c := &snapshot.saved
-	c.Own.Standby = s.Standby.clone()
+	c.Own.Standby, c.Rollup.Routes = s.Standby.clone(), c.Rollup.Routes.Clone()
 	for _, t := range c.tables() {
 		snapshot.parts = append(snapshot.parts, t.Take(1))
 	}

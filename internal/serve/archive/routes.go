@@ -21,7 +21,7 @@ func (a *Archive) RouteChanges(ctx context.Context, q api.Query, during api.Peri
 	take := func(row series.Row) {
 		c := row.Key.RouteChange()
 		crosses := q.ASN == 0 || slices.Contains(c.Before, q.ASN) || slices.Contains(c.After, q.ASN)
-		if c.Time >= during.From && c.Time < during.To && crosses && cmp.Or(q.Site, c.Site) == c.Site {
+		if !row.Withdrawn() && c.Time >= during.From && c.Time < during.To && crosses && cmp.Or(q.Site, c.Site) == c.Site {
 			found = append(found, c)
 		}
 	}

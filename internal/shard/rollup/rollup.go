@@ -58,7 +58,8 @@ type State struct {
 	// Unlogged holds the blocks that were given out and that the log may lack, oldest first.
 	Unlogged []Given
 	// Again holds those that the log will never take.
-	Again []byte
+	Again  []byte
+	Routes Routes
 }
 
 // Given is the block of one cut.
@@ -158,7 +159,9 @@ func (r *Rollup) Cut(elapsed time.Duration) []byte {
 	if round := series.SlotOf(r.t.Now.Add(-grace), r.Wide); round != r.Round && r.Unswept+r.Unsent == 0 {
 		r.Round, r.Unswept, r.Size = round, len(r.m.Flows), len(r.m.Flows)
 		r.Wide = len(r.m.Flows) > wideFrom
+		r.tidyRoutes()
 	}
+	r.Routes.forget(r.t.News.Expired)
 	if r.Unswept > 0 {
 		r.sweep(r.share(elapsed))
 	}

@@ -130,15 +130,13 @@ func (r *Rollup) note(id topo.FlowID, m *move) {
 			return
 		}
 	}
-	change := series.RouteChange{
-		Time: m.at, Site: r.m.Sites[flow.Site].Name, Egress: egress, Prefix: r.lists.Prefix(flow.Tuple.Dst.Addr()), Before: r.lastWhole(id, m).seen(), After: m.after.seen(),
-	}
-	r.block.Add(series.SlotOf(m.at, false), change.Key(), new(series.Cell))
+	change := series.RouteChange{Site: r.m.Sites[flow.Site].Name, Egress: egress, Prefix: r.lists.Prefix(flow.Tuple.Dst.Addr())}
+	r.list(id, change, r.lastWhole(id, m), m.after, m.at)
 }
 
 // lastWhole returns the path before a move. A trace that was made as routes changed often shows only a part of it.
 func (r *Rollup) lastWhole(id topo.FlowID, m *move) asPath {
-	before, from := m.before, m.since
+	before, from := r.fullest(id, m.before), m.since
 	for _, s := range slices.Backward(r.t.Pasts[id].Stints) {
 		if s.From >= from {
 			continue

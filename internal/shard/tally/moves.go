@@ -38,6 +38,21 @@ func (t *Tally) tellEntry(id topo.FlowID, i int) {
 	}
 	if stints := t.Stints(id); stints[i+1].Untold || !slices.Equal(stints[i].Links, stints[i+1].Links) {
 		t.Recorder.MovedThen(id, stints, i)
+	} else {
+		// The move is now this stint's. Should another come between the two, the move off that has yet to be told.
+		t.Recorder.Revised(id, stints)
+		p := t.Pasts[id]
+		p.setUntold(i+1, true)
+		t.Pasts[id] = p
+	}
+}
+
+// setUntold marks one of the flow's Stints, which may be its present one.
+func (p *Past) setUntold(i int, untold bool) {
+	if i < len(p.Stints) {
+		p.Stints[i].Untold = untold
+	} else {
+		p.Untold = untold
 	}
 }
 
@@ -47,15 +62,13 @@ func (t *Tally) tellReturns(id topo.FlowID) {
 		return
 	}
 	stints := t.Stints(id)
+	t.Recorder.Revised(id, stints)
 	for i := 1; i < len(stints); i++ {
 		if !stints[i].Untold || slices.Equal(stints[i-1].Links, stints[i].Links) {
 			continue
 		}
-		if t.Recorder.MovedThen(id, stints, i); i < len(p.Stints) {
-			p.Stints[i].Untold = false
-		} else {
-			p.Untold = false
-		}
+		t.Recorder.MovedThen(id, stints, i)
+		p.setUntold(i, false)
 	}
 	p.Divided = false
 	t.Pasts[id] = p

@@ -16,6 +16,10 @@ type Recorder interface {
 	Moved(id topo.FlowID, old *topo.Path, since, at clock.Time)
 	// MovedThen says that a late trace has shown the move onto one of a flow's Stints, which is not the first.
 	MovedThen(id topo.FlowID, stints []Stint, onto int)
+	// Retraced says that a trace has given a flow other links than the old path's, whether or not it has moved.
+	Retraced(id topo.FlowID, old *topo.Path, at clock.Time)
+	// Revised says that late traces have changed a flow's Stints.
+	Revised(id topo.FlowID, stints []Stint)
 }
 
 // Counted is one result for a Recorder.
@@ -70,4 +74,5 @@ func (t *Tally) recordPath(id topo.FlowID, old *topo.Path, change topo.Change, s
 	if t.Recorder.Leave(id, old); change == topo.Moved {
 		t.Recorder.Moved(id, old, since, at)
 	}
+	t.Recorder.Retraced(id, old, at)
 }
