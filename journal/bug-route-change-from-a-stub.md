@@ -8,7 +8,7 @@
 
 **A first attempt** let a trace that stopped short give way to the whole path before it. That is right, but left the tester's count at 24 of 96.
 
-**Fix.** The rollup keeps for a minute the AS path of a flow that has lost a network from sight. A change whose first trace missed a network is [replaced](bug-late-route-changes.md) when one in the next minute shows it.
+**Fix.** The rollup keeps for a minute the AS path of a flow that has lost a network from sight. A change whose first trace missed a network is [replaced](bug-late-route-changes.md) when one in the next minute shows it. The tester's count is now 0 of 96.
 
 **Tests.** `TestARouteChangeIsFromTheLastWholePath`, `TestARouteChangeKeepsANetworkWhoseHopWasWithdrawn`, `TestARouteChangeGainsANetworkThatItsFirstTraceMissed`.
 

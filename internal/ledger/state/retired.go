@@ -36,7 +36,10 @@ func (s *State) StrayAgentRetirements(stray *State) map[string]Command {
 	commands := map[string]Command{}
 	for name, theirs := range stray.Agents {
 		last, commanded := stray.Overwrites[AgentSubject(name)]
-		if own := s.Agents[name]; !commanded || !theirs.Retired || own == nil || own.Retired || s.heardLately(own) || s.Revoked[last.Author] {
+		if agent, _ := evidence.SplitVantage(name); !commanded {
+			last = stray.Overwrites[AgentSubject(agent)] // An egress went with its agent.
+		}
+		if own := s.Agents[name]; !theirs.Retired || own == nil || own.Retired || s.heardLately(own) || s.Revoked[last.Author] {
 			continue
 		}
 		if !slices.ContainsFunc(s.lastBatchesOf(name), func(id evidence.BatchID) bool { return !stray.hasHeard(id) }) {
