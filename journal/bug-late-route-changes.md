@@ -16,4 +16,4 @@
 
 The list was only added to, so shuffled files left changes misdated or missing. A row now counts its listings and withdrawals, which still only adds. The rollup remembers each flow's last 32 changes for as long as the tally keeps its past, and replaces those that the past contradicts.
 
-That alone left 6 of 120 shuffled runs short of a change. When a trace dated a move earlier, the later stint still counted as told, so a detour between the two never had its end listed. That stint is now marked untold. All 120 runs of `TestRouteChangesAreCorrectedByTracesThatComeLater` are right.
+That alone left 6 of 120 shuffled runs short of a change. When a trace dated a move earlier, the later stint still counted as told, so a detour between the two never had its end listed. That stint is now marked untold. All 120 runs of `TestRouteChangesAreCorrectedByTracesThatComeLater` are right, where 38 were wrong.
