@@ -17,6 +17,6 @@ If the last router refuses the ping, its resets are losses. If the ping only van
 **Wrong turns.** Asking every host that had not echoed sent 409 datagrams on a generated network, mostly to listeners. Asking only those that ignored a challenge's pings sent 21.
 Taking the firewall's TTL from a flow's usual one failed 18 seeds of 20, since that follows a change only every 20 s. Checks of padded flows first waited in the queue behind the retraces that their deaths cause, and then fell in step with some flows' own probes and never got a turn.
 
-**Cost.** One ping in 6 s for each such target. A host that seems as near as its last router, which begins to refuse pings and datagrams but passes TCP, shows as lost.
+**Cost.** One ping in 6 s for each such target. At first that ignored its lease, so a large fleet would have passed the cap. A round now waits for 16 leased probes (`TestAuditsAreASmallPartOfATargetsLease`), and is slower to tell on a small lease. A host that seems as near as its last router, which begins to refuse pings and datagrams but passes TCP, shows as lost.
 
 **Left, since no probe tells.** A last router at the target's distance that resets only padded SYNs, and any such firewall before a host that has only ever answered TCP. A silent last router has no known distance, so its targets are not asked.

@@ -64,7 +64,7 @@ func (f *flow) mayBeLastRouter() bool {
 
 // reviewIdentity sends t's next round, if it needs one.
 func (c *Core) reviewIdentity(t *target) {
-	const calmEvery, firstTries = 6 * time.Second, 3
+	const calmEvery, firstTries, probesPerRound = 6 * time.Second, 3, 16
 	a := &t.audit
 	at := slices.IndexFunc(t.flows, func(f *flow) bool {
 		return f.key.Proto == evidence.TCP && (a.standing != believed && f.key.Dst == a.host || f.path.Reached() && f.usualReplyTTL != 0)
@@ -76,6 +76,8 @@ func (c *Core) reviewIdentity(t *target) {
 	f := t.flows[at]
 	a.turnTo(f.key.Dst)
 	switch known := t.pings || a.closes; {
+	case known && c.now.Sub(a.askedAt) < probesPerRound*c.targetInterval(t, t.host):
+		return // A whole fleet may be asking.
 	case a.standing != believed:
 	case slices.ContainsFunc(t.flows, func(g *flow) bool { return g.misses > 0 }):
 		a.misses = min(a.misses, firstTries-1)

@@ -9,6 +9,7 @@ import (
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
 )
 
 func TestAFirewallThatPassesAChallengeMakesLoss(t *testing.T) {
@@ -68,5 +69,21 @@ func TestATargetThatMayBeItsLastRouterIsNotWatchedAndSaysSo(t *testing.T) {
 			}
 			a.requireAccounted(t)
 		}
+	}
+}
+
+func TestAuditsAreASmallPartOfATargetsLease(t *testing.T) {
+	t.Parallel()
+	w := firewallWorld(t, 1, 0, 1)
+	a := w.start(0)
+	w.runUntil(20)
+	coverage := generous()
+	coverage.TargetRate = 0.1
+	a.Apply(w.now, plan.Update{Coverage: coverage})
+	log := a.log()
+	w.runUntil(420)
+	leased := int(400*coverage.TargetRate) * len(w.sc.Prefixes)
+	if pings := count(log, 20, 420, func(p sentPacket) bool { return p.flow.Proto == evidence.ICMP }); pings == 0 || pings > leased/8 {
+		t.Errorf("%d pings beside %d leased probes", pings, leased)
 	}
 }
