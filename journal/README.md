@@ -686,6 +686,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A shorter route made a host pass for a firewall](bug-shorter-route-made-a-host-a-firewall.md)
 - [A closed verdict lent its date and place to a later fault](bug-successor-took-a-later-fault.md)
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
+- [Two `onlink` gateways on one device counted as one uplink](bug-onlink-gateways.md)
+- [The agent's open bugs, and why they are open](what-the-agent-cannot-tell.md)
 - [A refused STAMP probe took another probe out of the counts](bug-stamp-checksum-taken-for-an-id.md)
 - [Three firewalls passed every challenge](bug-firewalls-that-passed-a-challenge.md)
 - [Branches of unequal length made loss on a healthy network](bug-uneven-branches-made-a-host-a-firewall.md)

@@ -2,9 +2,11 @@ package agent
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
+	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/plan"
 )
 
@@ -34,4 +36,20 @@ func TestKnownAGatewayThatStartsToKeepStateMakesLossAtFirst(t *testing.T) {
 		wrong = fmt.Errorf("%d probes that arrived count as lost", lost)
 	}
 	knownbug.Shows(t, `\d+ probes that arrived count as lost`, wrong)
+}
+
+// The next router has one address, so no reply contradicts the old path.
+func TestKnownAMoveOntoASilentRouterGoesUnseen(t *testing.T) {
+	t.Parallel()
+	sc := chain(1, 8, 2)
+	findRouter(sc, "b0.1").Silent, findRouter(sc, "j1").ReplyAddr = true, netip.MustParseAddr("100.65.0.1")
+	findLink(sc, "j0-b0.1").CostAB = 5
+	sc.Events = []scenario.Event{{AtS: 30, Kind: scenario.LinkCost, Link: "j0-b0.0", CostAB: 9}}
+	w := newWorld(t, sc)
+	w.reportToEngine(1, 200).runUntil(150)
+	var wrong error
+	if n := w.wrongPaths(w.agents[0]); n > 0 {
+		wrong = fmt.Errorf("%d paths still have the old router", n)
+	}
+	knownbug.Shows(t, `\d+ paths still have the old router`, wrong)
 }

@@ -3,6 +3,7 @@
 package linuxrouters
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"hopscope/internal/agent/packet"
 	"hopscope/internal/agent/rawsock"
 	agentwire "hopscope/internal/agent/wire"
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/netns"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -87,5 +89,43 @@ func TestAnEgressThatStartsWithItsUplinkDownMovesToItAndStays(t *testing.T) {
 			}
 			return nil
 		}))
+	}
+}
+
+// The gateways are only neighbours' entries, on a device that leads nowhere.
+func TestProbesLeaveByBothOnlinkGatewaysOfOneDevice(t *testing.T) {
+	t.Parallel()
+	const flows = 200
+	addr := netip.MustParseAddr
+	for _, c := range []struct{ src, dst, gateway netip.Addr }{
+		{addr("198.18.1.1"), addr("198.19.0.1"), addr("192.0.2.1")},
+		{addr("2001:db8:1::1"), addr("2001:db8:9::1"), addr("2001:db8:2::1")},
+	} {
+		host := must(netns.New())
+		t.Cleanup(func() { _ = host.Close() })
+		must(host.Output(t.Context(), fmt.Sprintf(`sysctl -qw net.ipv4.fib_multipath_hash_policy=1 net.ipv6.fib_multipath_hash_policy=1
+			ip link add up0 type veth peer name end0; ip link set up0 up; ip link set end0 up
+			ip address add %s dev up0 nodad
+			ip neighbour add %[2]s lladdr 02:00:00:00:00:01 dev up0; ip neighbour add %[3]s lladdr 02:00:00:00:00:02 dev up0
+			ip route add %[4]s nexthop via %[2]s dev up0 onlink nexthop via %[3]s dev up0 onlink
+			nft "table netdev n { chain c { type filter hook egress device up0 priority 0
+				ether daddr 02:00:00:00:00:01 counter; ether daddr 02:00:00:00:00:02 counter; }; }"
+			while ip -6 address show scope global tentative | grep -q .; do sleep 0.1; done`, c.src, c.gateway, c.gateway.Next(), netip.PrefixFrom(c.dst, 0).Masked()), "sh", "-e"))
+		must(0, host.Do(func() error {
+			conn := must(rawsock.Open(rawsock.Options{Rate: 100}))
+			for port := range uint16(flows) {
+				conn.Send(clock.Now(), packet.AppendProbe(nil, &evidence.Flow{Src: c.src, Dst: c.dst, Proto: evidence.TCP, SrcPort: 61000 + port, DstPort: 33434}, 64, 1))
+			}
+			return conn.Close()
+		}))
+		var wrong error
+		if got := (&rig{t: t}).counters(host); got[0]+got[1] != flows || slices.Min(got) < flows/4 {
+			wrong = fmt.Errorf("the gateways got %v probes for %v", got, c.dst)
+		}
+		if c.dst.Is6() {
+			knownbug.Shows(t, `the gateways got \[(0 200|200 0)]`, wrong)
+		} else if wrong != nil {
+			t.Error(wrong)
+		}
 	}
 }

@@ -36,8 +36,14 @@ type uplinks struct {
 	buf    []byte
 	until  clock.Time
 	// usual is the way that the kernel would pick by itself, or the zero value for a multipath route.
-	usual  map[[2]netip.Addr]nextHop
-	chosen map[evidence.Flow]nextHop
+	usual    map[[2]netip.Addr]nextHop
+	chosen   map[evidence.Flow]nextHop
+	standIns map[route]netip.Addr
+}
+
+type route struct {
+	nextHop
+	src, dst netip.Addr
 }
 
 func openUplinks(e Egress) (*uplinks, error) {
@@ -45,7 +51,10 @@ func openUplinks(e Egress) (*uplinks, error) {
 	if err != nil {
 		return nil, fmt.Errorf("netlink: %w", err)
 	}
-	return &uplinks{egress: e, fd: fd, buf: make([]byte, 8192), usual: map[[2]netip.Addr]nextHop{}, chosen: map[evidence.Flow]nextHop{}}, nil
+	return &uplinks{
+		egress: e, fd: fd, buf: make([]byte, 8192),
+		usual: map[[2]netip.Addr]nextHop{}, chosen: map[evidence.Flow]nextHop{}, standIns: map[route]netip.Addr{},
+	}, nil
 }
 
 func (u *uplinks) close() error { return unix.Close(u.fd) }
@@ -67,13 +76,14 @@ func (u *uplinks) choose(now clock.Time, b []byte) nextHop {
 		u.until = now.Add(routesLast)
 		clear(u.usual)
 		clear(u.chosen)
+		clear(u.standIns)
 	}
 	hop, known := u.chosen[p.Flow]
 	if !known {
 		if hop, _ = u.lookUp(&p.Flow, 0); hop == u.usualWay(p.Flow.Src, p.Flow.Dst) {
 			hop = nextHop{}
-		} else if p.Flow.Dst.Is4() && hop.gateway.Is6() {
-			hop.routeAs = u.routedBy(hop, p.Flow.Src, p.Flow.Dst)
+		} else if p.Flow.Dst.Is4() && hop.gateway.IsValid() {
+			hop.routeAs = u.standIn(hop, p.Flow.Src, p.Flow.Dst)
 		}
 		u.chosen[p.Flow] = hop
 	}
@@ -91,7 +101,25 @@ func (u *uplinks) usualWay(src, dst netip.Addr) nextHop {
 	return hop
 }
 
-// routedBy finds an address near dst that hashes to hop, since an IPv4 socket cannot be given an IPv6 gateway.
+// standIn returns hop's routeAs. An IPv4 socket cannot be given an IPv6 gateway, or one that is itself reached by a gateway.
+func (u *uplinks) standIn(hop nextHop, src, dst netip.Addr) netip.Addr {
+	key := route{hop, src, dst}
+	addr, known := u.standIns[key]
+	if !known {
+		if hop.gateway.Is6() || u.isIndirect(src, hop.gateway) {
+			addr = u.routedBy(hop, src, dst)
+		}
+		u.standIns[key] = addr
+	}
+	return addr
+}
+
+func (u *uplinks) isIndirect(src, dst netip.Addr) bool {
+	hop, _ := u.lookUp(&evidence.Flow{Src: src, Dst: dst}, 0)
+	return hop.gateway.IsValid()
+}
+
+// routedBy finds an address near dst that hashes to hop.
 func (u *uplinks) routedBy(hop nextHop, src, dst netip.Addr) netip.Addr {
 	const tries = 64
 	for i := range byte(tries) {
