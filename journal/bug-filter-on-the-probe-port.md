@@ -28,4 +28,13 @@ With the real engine, three sites and 20 seeds, the verdict lasted 91 to 124 s b
 
 **Test.** `TestTheVerdictOnAFilterOfTheProbePortEndsSoon`. **Cost.** Six more probes in a total outage.
 
-**Still open.** The first verdict: `TestKnownAFilterOnTheProbePortGetsAVerdictAtFirst`. Holding losses back until the test has ended would delay every true outage by as long, so it was not built.
+## The verdict that never ended
+
+On 60 more seeds, three were still `unproven` after three minutes. A first guess was that large witnesses found no large stand-ins. Printing the groups showed two other causes.
+
+In two, the first agent to reach port 443 filled the group with its new flows. The search for witnesses then stopped, though a proof needs a second agent.
+It now goes on for the other agents' ends, and their flows get room (`loneAgent` in `solve/incident`). Those two then ended in 62 and 64 s.
+
+**Test.** `TestTheFirstAgentWithNewFlowsDoesNotEndTheSearchForWitnesses`: 20 of 20 seeds stayed open before, and none now.
+
+**Still open.** In the third, seed 58, each of four groups needed a sample of new flows, and two had only three or four after three minutes. Why they came so slowly was not found. And there is the first verdict: `TestKnownAFilterOnTheProbePortGetsAVerdictAtFirst`. Holding losses back until the test has ended would delay every true outage by as long, so it was not built.

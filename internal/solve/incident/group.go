@@ -274,6 +274,15 @@ func (g *group) lacks(available int, now clock.Time) bool {
 	return 2*len(keep(g.Members, func(w *witness) bool { return g.useful(w, now) && !w.Estimated })) < min(available, MostWitnesses/2)
 }
 
+// loneAgent returns the agent that has all of a calm group's useful witnesses, if its proof needs another's too.
+func (g *group) loneAgent(now clock.Time) string {
+	useful := keep(g.Members, func(w *witness) bool { return g.useful(w, now) })
+	if g.Sight == readHurt || distinct(useful, agentOf) != 1 || distinct(g.Members, agentOf) < 3 {
+		return ""
+	}
+	return useful[0].Agent
+}
+
 // fill adds witnesses as far as there is room. Those that are of no use at present make way, but for a few that suffered or show a drain.
 func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
 	room := MostWitnesses
@@ -287,9 +296,9 @@ func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
 	absent := func(w *witness) bool {
 		return !slices.ContainsFunc(members, func(o *witness) bool { return o.key() == w.key() })
 	}
-	had := len(members)
+	had, lone := len(members), g.loneAgent(now)
 	for _, w := range fresh {
-		if (len(members) < room || (w.RTTMs > 0 || w.Suffered) && len(members) < room+keptAway) && absent(w) {
+		if (len(members) < room || (w.RTTMs > 0 || w.Suffered || lone != "" && w.Agent != lone) && len(members) < room+keptAway) && absent(w) {
 			w.Pinned, members = now, append(members, w)
 		}
 	}

@@ -146,12 +146,19 @@ func (in *Incident) Searches(now clock.Time) (searches []Search) {
 		wait = min(max(wait, now.Sub(in.Entered)/8), blindAfter)
 	}
 	for _, g := range in.Groups {
-		if !in.Open() || now.Sub(g.Searched) < wait || !g.lacks(max(len(g.Members), tracedEnough), now) {
+		if !in.Open() || now.Sub(g.Searched) < wait {
 			continue
+		}
+		members := g.Members
+		if !g.lacks(max(len(g.Members), tracedEnough), now) {
+			lone := g.loneAgent(now)
+			if members = keep(members, func(w *witness) bool { return w.Agent != lone }); lone == "" {
+				continue
+			}
 		}
 		g.Searched = now
 		var own []Search
-		for _, w := range g.Members {
+		for _, w := range members {
 			s := Search{Site: w.Site, Dest: w.Tuple.Dst, Count: 4}
 			if g.Placed && w.To > 0 {
 				s = Search{Link: w.lastStep(), Count: MostWitnesses}
