@@ -10,4 +10,4 @@
 
 **Tests.** `TestASiteColumnThatAnEarlierReleaseIgnoredCountsOnlyOnceTheListIsSetAgain`, `TestAListThatWouldNowBeRefusedStillLoadsAndIsPointedOut`, `TestWhatIsNoSiteIsRefused`, `TestWeightAtASiteWithNoAgentIsSpreadOverTheOthers`, `TestTrafficAtAMisspeltSiteStillCounts`.
 
-**Cost.** While a busy site has no agent, a fault at another site shows more than its true share. Each listed site that comes or goes costs a pass over the targets. A salvage sets a list anew, so an earlier release's list that comes back that way has its site column read.
+**Cost.** While a busy site has no agent, a fault at another site shows more than its true share. Each listed site that comes or goes costs a pass over the targets. The log has a new kind of entry, by which a salvage keeps an earlier release's list as it was meant.

@@ -31,6 +31,8 @@ const (
 	kindCommand
 	kindImportCharge
 	kindAffected
+	// kindInheritedPart is kindSettingPart for a list that an earlier release took in another history.
+	kindInheritedPart
 )
 
 // ErrNewerEntry means that a later version of the program wrote an entry. A

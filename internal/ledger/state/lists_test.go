@@ -56,5 +56,10 @@ func TestASiteColumnThatAnEarlierReleaseIgnoredCountsOnlyOnceTheListIsSetAgain(t
 		if got := must(s.Settings[api.Targets].Parse()).Targets[0]; got.Weight != 7 || (got.Sites != "") != (version == entryVersion) {
 			t.Errorf("under version %d the target is %+v", version, got)
 		}
+		salvager := New()
+		salvager.Apply(s.UploadOf(1, api.Targets, must(s.Setting(api.Targets).Text())).Entry(1, 0))
+		if !salvager.Settings[api.Targets].Equal(s.Settings[api.Targets]) {
+			t.Errorf("a salvage changes the meaning of a list of version %d", version)
+		}
 	}
 }

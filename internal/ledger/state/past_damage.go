@@ -110,7 +110,7 @@ func (d Doubts) Sift(s *State, entry []byte, confirmed func(Ticket) bool) {
 	case confirmed(c.name(ticketOf(inner))):
 		s.ApplyPastDamage(entry)
 		maps.DeleteFunc(d.Lists, func(name api.Setting, _ Setting) bool { return ListSubject(name) == c.Subject })
-	case kind(inner[1]) == kindSettingPart:
+	case kind(inner[1]) == kindSettingPart, kind(inner[1]) == kindInheritedPart:
 		if list := s.peekList(inner); list != nil {
 			d.Lists[list.Name] = *list
 		}

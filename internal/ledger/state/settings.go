@@ -58,6 +58,7 @@ func (s *State) Setting(name api.Setting) Setting {
 // Upload replaces a setting through entries that must be applied in order. The
 // setting changes with the last of them.
 type Upload struct {
+	kind  kind
 	id    uint64
 	name  api.Setting
 	parts [][]byte
@@ -65,10 +66,19 @@ type Upload struct {
 
 // NewUpload prepares text that has passed CheckSetting. The id must be unique.
 func NewUpload(id uint64, name api.Setting, text []byte) Upload {
-	u := Upload{id, name, slices.Collect(slices.Chunk(packer.EncodeAll(text, nil), settingPartBytes))}
+	u := Upload{kindSettingPart, id, name, slices.Collect(slices.Chunk(packer.EncodeAll(text, nil), settingPartBytes))}
 	// What is forbidden must hold at once.
 	if len(text) > longListBytes && name != api.Forbidden {
 		u.parts = append(u.parts, nil)
+	}
+	return u
+}
+
+// UploadOf is NewUpload for the text of this history's list, which is to mean the same in another.
+func (s *State) UploadOf(id uint64, name api.Setting, text []byte) Upload {
+	u := NewUpload(id, name, text)
+	if !s.Settings[name].Version5 {
+		u.kind = kindInheritedPart
 	}
 	return u
 }
@@ -78,7 +88,7 @@ func (u Upload) Awaits(part int) (_ Setting, waits bool) {
 	if len(u.parts[part]) > 0 {
 		return Setting{}, false
 	}
-	return Setting{Name: u.name, Packed: slices.Concat(u.parts...), Version5: true}, true
+	return Setting{Name: u.name, Packed: slices.Concat(u.parts...), Version5: u.kind == kindSettingPart}, true
 }
 
 // Parts is the number of entries.
@@ -86,7 +96,7 @@ func (u Upload) Parts() int { return len(u.parts) }
 
 // Entry returns one of the entries.
 func (u Upload) Entry(ticket Ticket, part int) []byte {
-	entry := appendText(newEntry(kindSettingPart, ticket, len(u.parts[part])), string(u.name))
+	entry := appendText(newEntry(u.kind, ticket, len(u.parts[part])), string(u.name))
 	return append(appendNumbers(entry, int64(u.id), int64(part), int64(len(u.parts))), u.parts[part]...)
 }
 
@@ -119,7 +129,7 @@ func (s *State) hadEarlierLists(other *State) bool {
 		slices.EqualFunc(s.Uploads[:shared], theirs[len(theirs)-shared:], func(a, b *upload) bool { return a.ID == b.ID && a.Next >= b.Next })
 }
 
-func (s *State) applySettingPart(body []byte) Outcome {
+func (s *State) applySettingPart(k kind, body []byte) Outcome {
 	in := readEntry(body)
 	name, id, part, parts := api.Setting(in.text()), in.Varint(), in.Varint(), in.Varint()
 	if in.Err() != nil {
@@ -139,7 +149,7 @@ func (s *State) applySettingPart(body []byte) Outcome {
 		return Outcome{}
 	}
 	u.Packed = append(u.Packed, in.Rest()...)
-	setting := Setting{Name: name, Packed: u.Packed, Version5: s.Version > version4}
+	setting := Setting{Name: name, Packed: u.Packed, Version5: s.Version > version4 && k == kindSettingPart}
 	// Only the last part with any text is short.
 	if u.Next++; u.Next == parts-1 && len(u.Packed)%settingPartBytes != 0 {
 		return Outcome{Took: true, Work: Work{Coming: &setting}}

@@ -177,8 +177,8 @@ func (s *State) applyBody(entry []byte) (out Outcome) {
 		out = s.applyCut(body)
 	case kindAnswer:
 		out = s.applyAnswer(body)
-	case kindSettingPart:
-		out = s.applySettingPart(body)
+	case kindSettingPart, kindInheritedPart:
+		out = s.applySettingPart(kind(entry[1]), body)
 	case kindChange:
 		out = s.applyChange(body)
 	case kindTier:

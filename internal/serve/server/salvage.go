@@ -135,7 +135,7 @@ func (n *Node) salvageList(ctx context.Context, folder string, stray *state.Stat
 			return n.ledger.LeaveInStray(folder, file, text)
 		case command == nil:
 			return nil
-		case n.saveSetting(ctx, *command, name, text) == nil:
+		case n.saveUpload(ctx, *command, stray.UploadOf(uint64(newTicket()), name, text)) == nil:
 			n.log.Warn("restored a list from a log that was set aside", "list", name)
 			return nil
 		}

@@ -60,7 +60,11 @@ func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 }
 
 func (n *Node) saveSetting(ctx context.Context, command state.Command, name api.Setting, text []byte) error {
-	upload, partial := state.NewUpload(uint64(newTicket()), name, text), command.Partial
+	return n.saveUpload(ctx, command, state.NewUpload(uint64(newTicket()), name, text))
+}
+
+func (n *Node) saveUpload(ctx context.Context, command state.Command, upload state.Upload) error {
+	partial := command.Partial
 	for part := range upload.Parts() {
 		n.readAhead(upload, part)
 		ticket := newTicket()
