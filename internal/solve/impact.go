@@ -45,6 +45,8 @@ func (in *problem) tolled() bool { return in.InNetwork || in.atHost() }
 
 // survey takes in the census that this cut has answered, and orders the next when it is due.
 func (s *Solver) survey(in *problem) {
+	in.noteLoss(s.Now)
+	s.pairVersions(in)
 	tl, found := &in.Toll, in.found
 	if !in.tolled() || tl.Since != in.verdict().Since {
 		*tl = toll{Since: in.verdict().Since}
@@ -193,8 +195,8 @@ func addReach(sum, r *seam.Reach) {
 
 // shown returns the verdict with its toll. That only adds to it, since a census misses the flows that a dead link cuts short.
 func (in *problem) shown() verdict.Verdict {
-	v, tl := *in.verdict(), &in.Toll
-	if !in.tolled() || v.Impact == nil || v.Evidence == nil {
+	v, tl := in.sized(), &in.Toll
+	if v.Counterpart = in.Counterpart; !in.tolled() || v.Impact == nil || v.Evidence == nil {
 		return v
 	}
 	hurt, e := *v.Impact, *v.Evidence

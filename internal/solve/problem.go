@@ -73,6 +73,11 @@ type problem struct {
 	Counted []place
 	Recount clock.Time
 	Toll    toll
+	// Figures are its latest, and BurstLoss is the mean if its loss comes in bursts.
+	Figures   []figure
+	BurstLoss float64
+	// Counterpart is as in verdict.Verdict.
+	Counterpart string
 	// Tried is when it last had a trial, and Retries counts those that it has called for since it was last placed.
 	Tried   clock.Time
 	Retries int

@@ -125,6 +125,8 @@ type Verdict struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Closed is set in the last version of a verdict that ends with no proof of repair. It is undetermined, and ReasonCode says how it ended.
 	Closed *Closing `json:"closed,omitempty"`
+	// Counterpart is the id of a verdict that seems to be the same fault, as the other version of IP meets it.
+	Counterpart string `json:"counterpart,omitempty"`
 	// MergedInto is the id of the verdict that took it in, if that is how.
 	MergedInto string     `json:"merged_into,omitempty"`
 	Candidates []Place    `json:"candidates,omitempty"`

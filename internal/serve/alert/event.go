@@ -25,14 +25,46 @@ type event struct {
 	since clock.Time
 	// pages are those of its faults that page by themselves.
 	faults, pages []*episode
-	storm         *episode
+	// resumed are those that have ended while their fault went on, which has since alerted anew.
+	resumed []*episode
+	storm   *episode
+}
+
+// admit adds an episode, in place of an earlier one of the same fault if there is one.
+func (ev *event) admit(e *episode, v *verdict.Verdict) {
+	sameFault := func(old *episode) bool {
+		was := old.latest
+		succeeded := (was.ReasonCode == verdict.ClosedByHand || was.ReasonCode == verdict.Expired) && was.Since == v.Since && was.Symptom == v.Symptom
+		return (was.ID == v.ID || succeeded) && !slices.Contains(ev.resumed, old)
+	}
+	if i := slices.IndexFunc(ev.faults, sameFault); i >= 0 {
+		ev.resumed = append(ev.resumed, ev.faults[i])
+	}
+	ev.faults = append(ev.faults, e)
+}
+
+// count returns how many faults some of its episodes are about.
+func (ev *event) count(episodes []*episode) int {
+	var apart []*episode
+	for _, e := range episodes {
+		if !slices.Contains(ev.resumed, e) && !slices.ContainsFunc(apart, func(o *episode) bool { return o.mirrors(e.labelled()) }) {
+			apart = append(apart, e)
+		}
+	}
+	return len(apart)
+}
+
+// mirrors reports whether v is the episode's fault in the other version of IP, and needs no call to another network or site.
+func (e *episode) mirrors(v *verdict.Verdict) bool {
+	told := e.labelled()
+	return v.Counterpart == told.ID && (told.Site == "" || told.Site == v.Site) && (len(v.ASNs) == 0 || !otherParty(told, v) && !firstParty(told, v))
 }
 
 // file puts an episode into its event as it gets critical labels, and returns the page that stands for it, or nil if it pages itself.
 func (h *history) file(e *episode, v *verdict.Verdict) *episode {
 	if e.event == nil {
 		e.event = h.eventOf(v)
-		e.event.faults = append(e.event.faults, e)
+		e.event.admit(e, v)
 	}
 	ev := e.event
 	if slices.Contains(ev.pages, e) {
@@ -41,7 +73,7 @@ func (h *history) file(e *episode, v *verdict.Verdict) *episode {
 	i := slices.IndexFunc(ev.pages, func(page *episode) bool { return page.covers(v) })
 	switch {
 	case ev.storm != nil:
-	case len(ev.faults) >= stormFaults, i < 0 && len(ev.pages) == ownPages:
+	case ev.count(ev.faults) >= stormFaults, i < 0 && ev.count(ev.pages) >= ownPages:
 		ev.storm = &episode{stages: []stage{{Verdict: v}}, event: ev}
 	case i >= 0:
 		if page := ev.pages[i]; !slices.Contains(page.rest, e) {
@@ -67,6 +99,9 @@ func (h *history) eventOf(v *verdict.Verdict) *event {
 }
 
 func (ev *event) takes(v *verdict.Verdict) bool {
+	if slices.ContainsFunc(ev.faults, func(e *episode) bool { return e.ends == 0 && e.mirrors(v) }) {
+		return true
+	}
 	after := v.Since.Sub(ev.since)
 	if ev.storm != nil && (after < 0 || v.SinceUnknown || v.State != verdict.Named) {
 		return after.Abs() <= stormSettles
@@ -82,6 +117,8 @@ func (e *episode) covers(v *verdict.Verdict) bool {
 	switch {
 	case e.ends != 0 || e.lost != 0 || told.Symptom != v.Symptom:
 		return false
+	case e.mirrors(v):
+		return true
 	case told.Site != "" && told.Site != v.Site:
 		// A silence on that site must hide no more than the other direction of its link.
 		return len(v.Links) == 1 && slices.ContainsFunc(told.Links, func(l verdict.Link) bool { return anyAdjoin([]netip.Addr{l.Far}, []netip.Addr{v.Links[0].Far}) })

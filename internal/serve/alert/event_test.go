@@ -114,3 +114,42 @@ func TestAnEventPagesAtMostThreeTimesAndNoOpenFaultLacksAPage(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultThatAlertsAnewIsNotCountedTowardsAStorm(t *testing.T) {
+	two := func() *weather { return newWeather(t).link(1, 1, 7, 0).link(2, 2, 8, 0) }
+	end := func(w *weather, n int, how func(*verdict.Verdict)) *weather {
+		w.set(fmt.Sprint("v-", n), verdict.Undetermined, how, func(v *verdict.Verdict) { v.Since = w.began })
+		return w
+	}
+	end(two(), 2, unconfirmed).link(2, 2, 8, 0).pages("Fault/v-1 firing; Fault/v-2 ended unconfirmed; Fault/v-2 firing")
+
+	w, want := two(), "Fault/v-1 firing; "
+	for n := 2; n < 2+stormFaults; n++ {
+		want += fmt.Sprintf("Fault/v-%d ended closed_by_hand; ", n)
+		end(w, n, closed(verdict.ClosedByHand, "")).link(n+1, 2, 8, 0).pages(want + fmt.Sprintf("Fault/v-%d firing", n+1))
+	}
+	pages := w.link(11, 3, 9, 0).pages(want + "Fault/v-10 firing; Storm/v-11 firing")
+	if summary := pages[len(pages)-1].Summary; !strings.HasPrefix(summary, "3 faults") {
+		t.Errorf("the storm says %q", summary)
+	}
+}
+
+// link6 names the IPv6 counterpart of another verdict.
+func (w *weather) link6(n, of int, asn uint32, after time.Duration) *weather {
+	w.set(fmt.Sprint("v-", n), verdict.Named, func(v *verdict.Verdict) {
+		v.Links, v.Counterpart = []verdict.Link{{Far: netip.MustParseAddr(fmt.Sprintf("2001:db8:%d::1", n))}}, fmt.Sprint("v-", of)
+		if v.Since = w.began.Add(after); asn != 0 {
+			ownedBy(asn)(v)
+		}
+	})
+	return w
+}
+
+func TestBothVersionsOfIPShareAPageUnlessTheyNeedDifferentCalls(t *testing.T) {
+	const one, both = "Fault/v-1 firing", "Fault/v-1 firing; Fault/v-2 firing"
+	newWeather(t).link(1, 1, 0, 0).link6(2, 1, 0, 0).pages(one)
+	newWeather(t).link(1, 1, 7, 0).link6(2, 1, 7, 2*together).pages(one)
+	newWeather(t).link(1, 1, 7, 0).link6(2, 1, 8, 0).pages(both)
+	newWeather(t).link(1, 1, 0, 0).link6(2, 1, 8, 0).pages(both)
+	newWeather(t).link(1, 1, 0, 0).link(2, 2, 0, 0).link6(3, 1, 0, 0).link6(4, 2, 0, 0).pages(both)
+}

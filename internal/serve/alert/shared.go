@@ -62,7 +62,7 @@ func idsOf(verdicts []*verdict.Verdict) string {
 func (ev *event) alert(r Reading) Alert {
 	first, open := ev.storm.labelled(), goingOn(ev.faults)
 	a := Alert{Name: Storm, Subject: first.ID, Starts: first.Watermark, Labelled: first, Verdict: ev.faults[0].latest}
-	a.Summary = fmt.Sprintf("%d faults began together at %s.", len(ev.faults), report.Time(ev.since))
+	a.Summary = fmt.Sprintf("%d faults began together at %s.", ev.count(ev.faults), report.Time(ev.since))
 	// No warning shares its labels, so only the storm itself can hold the pager's incident open.
 	if a.Ends, a.Outcome = jointEnd(ev.faults, r, (*episode).settled); len(open) == 0 {
 		a.Summary += " None is still seen." + unrepaired(ev.faults)

@@ -1,42 +1,83 @@
+//go:build long
+
 package scripts
 
 import (
 	"fmt"
-	"net/netip"
-	"slices"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/desk"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
 )
 
-func TestKnownADualStackLinkPagesTwice(t *testing.T) {
+func (l *life) dualStack() *life {
+	for i, link := range l.links {
+		link["a_addr6"], link["b_addr6"] = fmt.Sprintf("2001:db8:1:%d::", i+1), fmt.Sprintf("2001:db8:1:%d::1", i+1)
+	}
+	for i, site := range l.sites {
+		net := fmt.Sprintf("2001:db8:2:%d::", i+1)
+		site["gateway6"], site["agents6"] = net+"fe", []string{net + "1", net + "2"}
+	}
+	for i := range 20 {
+		net := fmt.Sprintf("2001:db8:%d::", 100+i)
+		l.prefixes = append(l.prefixes, object{"prefix": net + "/48", "router": fmt.Sprint("e", i%4), "target": net + "1"})
+	}
+	return l
+}
+
+// pages checks how many critical alerts the answers raise.
+func pages(want int) func(*testing.T, diary) {
+	return func(t *testing.T, d diary) {
+		onCall := desk.New()
+		for s, verdicts := range d {
+			if err := onCall.Hear(verdict.Answer{Watermark: lab.VirtualStart + clock.FromSeconds(float64(s+1)), Verdicts: verdicts}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, p := range onCall.Pages {
+			t.Logf("%s pages at %.0f s for the site %q: %s", p.Subject, second(p.At), p.Labelled.Site, p.Summary)
+		}
+		if len(onCall.Pages) != want {
+			t.Errorf("%d pages, want %d", len(onCall.Pages), want)
+		}
+	}
+}
+
+func TestADualStackFaultPagesOnce(t *testing.T) {
 	t.Parallel()
-	sc := network(t, diamond, loss("in-a2", "in", 0.1))
-	sc.DurationS, sc.ProbesPerAgentPerS = 80, 600
-	v6 := func(a netip.Addr) netip.Addr {
-		b := a.As4()
-		return netip.AddrFrom16([16]byte{0x20, 0x01, 0x0d, 0xb8, b[0], b[1], b[2], 15: b[3]})
+	for name, fault := range map[string]object{
+		"loss":        loss("m1-n1", "m1", 0.05),
+		"a dead link": loss("m1-n1", "m1", 1),
+		"delay":       delay("m1-n1", "m1", 40),
+		"a router":    {"kind": "router_loss", "router": "n1", "loss": 0.1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			newLife(80, between(35, forGood, fault)).dualStack().run(t, pages(1))
+		})
 	}
-	for i := range sc.Links {
-		sc.Links[i].AAddr6, sc.Links[i].BAddr6 = v6(sc.Links[i].AAddr), v6(sc.Links[i].BAddr)
+}
+
+// Both are as large, begin together and lie at the same hop. Only their round trips differ.
+func TestTwoDualStackFaultsPageOnceEach(t *testing.T) {
+	t.Parallel()
+	l := newLife(80, between(35, forGood, loss("m1-n1", "m1", 0.1)), between(35, forGood, loss("m3-n3", "m3", 0.1))).dualStack()
+	wires := map[string]any{}
+	for _, link := range l.links {
+		if wires[link["b_addr"].(string)], wires[link["b_addr6"].(string)] = link["id"], link["id"]; link["id"] == "m3-n3" {
+			link["delay_ms"] = 5
+		}
 	}
-	for i, site := range sc.Sites {
-		sc.Sites[i].Gateway6, sc.Sites[i].Agents6 = v6(site.Gateway), []netip.Addr{v6(site.Agents[0])}
-	}
-	for _, p := range slices.Clone(sc.Prefixes) {
-		p.Target = v6(p.Target)
-		p.Prefix = netip.PrefixFrom(p.Target, 64).Masked()
-		sc.Prefixes = append(sc.Prefixes, p)
-	}
-	result, err := lab.Virtual{Scenario: sc, Cores: 1}.Run(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	last := result.History.Lines[len(result.History.Lines)-1].Verdicts
-	var wrong error
-	if len(last) != 1 {
-		wrong = fmt.Errorf("there are %d verdicts", len(last))
-	}
-	knownbug.Shows(t, `there are 2 verdicts`, wrong)
+	l.run(t, func(t *testing.T, d diary) {
+		pages(2)(t, d)
+		for _, v := range d[80] {
+			for _, o := range d[80] {
+				if v.Counterpart == o.ID && len(v.Links) == 1 && len(o.Links) == 1 && wires[v.Links[0].Far.String()] != wires[o.Links[0].Far.String()] {
+					t.Errorf("%v is taken for %v", v.Links, o.Links)
+				}
+			}
+		}
+	})
 }

@@ -1,0 +1,87 @@
+package solve
+
+import (
+	"slices"
+	"time"
+
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+)
+
+// A dual-stack link has an address of each version, and without a list of aliases no probe proves that they are one link.
+// So each version keeps its verdict and its exact name, and says which other it resembles. The two then share a page.
+
+// A sighting is where a site's flow arrives at the far end of a suspected link.
+type sighting struct {
+	site string
+	ttl  int
+	seam.Hop
+}
+
+// pairVersions gives a problem its counterpart, once it has one. Each has at most one, so a third fault is never taken in.
+func (s *Solver) pairVersions(p *problem) {
+	single := func(o *problem) bool { return o.open() && o.life.Listed() && s.problem(o.Counterpart) == nil }
+	if o := s.problem(p.Counterpart); o == nil {
+		p.Counterpart = ""
+	} else if p.open() && o.open() && !beganTogether(p, o) {
+		p.Counterpart, o.Counterpart = "", ""
+	}
+	if !single(p) {
+		return
+	}
+	for _, o := range s.Problems {
+		if single(o) && p.resembles(o) {
+			p.Counterpart, o.Counterpart = o.ID, p.ID
+			return
+		}
+	}
+}
+
+// resembles reports whether two problems in different versions of IP are alike in onset, size and place.
+func (p *problem) resembles(o *problem) bool {
+	return p.inIPv6() != o.inIPv6() && p.Symptom == o.Symptom && beganTogether(p, o) &&
+		p.couldCause(o.Rate, o.Excess) && o.couldCause(p.Rate, p.Excess) && anyPair(p.sightings(), o.sightings(), sameSpot)
+}
+
+func (p *problem) inIPv6() bool {
+	return slices.ContainsFunc(p.suspectedLinks(), func(l verdict.Link) bool { return l.Far.Is6() })
+}
+
+func beganTogether(a, b *problem) bool { return a.Began.meets(b.Began) || a.Began.atOnce(b.Began) }
+
+// sameSpot reports whether one site reaches two addresses of different versions at the same hop, after the same time.
+func sameSpot(a, b sighting) bool {
+	return a.site == b.site && a.ttl == b.ttl && a.Addr.Is4() != b.Addr.Is4() && (a.RTT-b.RTT).Abs() <= time.Millisecond+min(a.RTT, b.RTT)/20
+}
+
+// suspectedLinks are those that it names, or else its likeliest candidate's.
+func (p *problem) suspectedLinks() []verdict.Link {
+	v := p.verdict()
+	if len(v.Links) == 0 && len(v.Candidates) > 0 {
+		return v.Candidates[0].Links
+	}
+	return v.Links
+}
+
+// sightings has one for each site, hop and address.
+func (p *problem) sightings() (all []sighting) {
+	var flows []*seam.Flow
+	for _, t := range p.found {
+		for _, m := range t.Members {
+			flows = append(flows, m.Flow)
+		}
+	}
+	for _, h := range p.Harms {
+		flows = append(flows, h.Sufferers...)
+	}
+	links, seen := p.suspectedLinks(), map[sighting]bool{}
+	for _, f := range flows {
+		for ttl, hop := range f.Hops {
+			key := sighting{f.Site, ttl, seam.Hop{Addr: hop.Addr}}
+			if hop.RTT > 0 && hop.Addr.IsValid() && slices.ContainsFunc(links, func(l verdict.Link) bool { return l.Far == hop.Addr }) && !seen[key] {
+				all, seen[key] = append(all, sighting{f.Site, ttl, hop}), true
+			}
+		}
+	}
+	return all
+}

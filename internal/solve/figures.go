@@ -1,0 +1,63 @@
+package solve
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
+	"hopscope/internal/solve/incident"
+)
+
+// A verdict's loss is that of the time from its onset to its last harm. A trial's figure is not always that:
+// it weighs each burst by itself, and takes in some probes from after a repair before it sees one.
+
+// A figure is the loss as it stood, from the probes up to a time.
+type figure struct {
+	Measured clock.Time
+	Loss     float64
+}
+
+// noteLoss keeps the figures of the last seconds, since a repair is dated only some time after it.
+func (p *problem) noteLoss(now clock.Time) {
+	const kept = 60
+	v := p.verdict()
+	if p.Spell == now {
+		p.Figures, p.BurstLoss = nil, 0
+	}
+	if p.Symptom != loss || p.life.Phase != incident.Hurt && p.life.Phase != incident.HoldDown {
+		return
+	}
+	if p.life.ReadAt == now {
+		if mean, known := p.life.BurstLoss(); known {
+			p.BurstLoss = math.Round(mean*1e4) / 1e4
+		}
+	}
+	if n := len(p.Figures); v.Loss > 0 && (n == 0 || p.Figures[n-1].Measured < v.Measured) {
+		p.Figures = append(p.Figures[max(0, n-kept):], figure{v.Measured, v.Loss})
+	}
+}
+
+// shownLoss is the mean over bursts, or once the harm has stopped the last figure from before that.
+func (p *problem) shownLoss() float64 {
+	if p.BurstLoss > 0 {
+		return p.BurstLoss
+	}
+	after := slices.IndexFunc(p.Figures, func(f figure) bool { return p.life.LastHurt.Sub(f.Measured) < time.Second })
+	if p.life.Phase == incident.Hurt || after < 0 {
+		return p.verdict().Loss
+	}
+	return p.Figures[max(0, after-1)].Loss
+}
+
+// sized returns the verdict with that loss.
+func (p *problem) sized() verdict.Verdict {
+	v := *p.verdict()
+	if v.Loss = p.shownLoss(); v.Loss != p.verdict().Loss && v.Evidence != nil {
+		e := *v.Evidence
+		e.Low, e.High = min(e.Low, v.Loss), max(e.High, v.Loss)
+		v.Evidence = &e
+	}
+	return v
+}

@@ -1,0 +1,39 @@
+//go:build long
+
+package scripts
+
+import (
+	"slices"
+	"testing"
+
+	"hopscope/internal/model/verdict"
+)
+
+func TestARepairedOutageKeepsItsLoss(t *testing.T) {
+	t.Parallel()
+	newLife(90, between(35, 60.3, loss("m1-n1", "m1", 1))).run(t, func(t *testing.T, d diary) {
+		if v := d.only(t, 90); v.State != verdict.Cleared || v.Loss < 0.999 {
+			t.Errorf("it is %s, with a loss of %v", v.State, v.Loss)
+		}
+	})
+}
+
+func TestBurstsShowTheirMeanLoss(t *testing.T) {
+	t.Parallel()
+	const mean = 0.1
+	newLife(150, with(between(35, forGood, loss("m1-n1", "m1", mean)), "burst_ms", 500)).run(t, func(t *testing.T, d diary) {
+		var shown []float64
+		for _, verdicts := range d[90:] {
+			if len(verdicts) > 0 && verdicts[0].Open() {
+				shown = append(shown, verdicts[0].Loss)
+			}
+		}
+		if shown == nil {
+			t.Fatal("there is no verdict")
+		}
+		// A minute holds about a dozen bursts, so its true mean varies by half.
+		if t.Logf("from %v to %v", slices.Min(shown), slices.Max(shown)); slices.Min(shown) < mean/4 || slices.Max(shown) > 3*mean {
+			t.Fail()
+		}
+	})
+}
