@@ -216,6 +216,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
+- [Garbage could fill a node's machine](bug-garbage-could-fill-the-machine.md)
+- [A history that had filled its disk never made room](bug-history-never-made-room.md)
+- [A write that the history's disk lost was served, and copied](bug-lost-write-in-the-history.md)
 - [Forbidding an address, or freeing a router's links, stopped the watermark](bug-two-stalls-of-a-shard.md)
 - [A network's series lacked some of its loss, and a report some spells](bug-series-lacked-a-networks-loss.md)
 - [A voter that began empty did not wait for one that was added again](bug-wiped-voter-forgave-a-returning-one.md)
@@ -580,6 +583,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A drag across a chart reached no page](bug-drag-reached-no-page.md)
 - [A drain changed a verdict's provider](bug-drain-changed-the-provider.md)
 - [Two kinds of drain passed for repairs](bug-drains-that-few-traces-show.md)
+- [Drains passed for repairs where no single witness showed them](bug-drains-that-no-witness-showed.md)
+- [A drained dead link's verdict moved to a sibling that died](bug-drained-verdict-moved-to-a-sibling.md)
+- [A dead member was cleared when lighter loss with no name ended](bug-dead-member-cleared-with-unnamed-loss.md)
+- [A verdict reopened with only its old witnesses](bug-reopened-with-old-witnesses.md)
+- [Heavy loss on a few flows was cleared as it eased](bug-few-sufferers-diluted.md)
 - [A dual-stack link paged twice](bug-dual-stack-link-paged-twice.md)
 - [A network's series showed no loss for a fault that followed a heavier one](bug-earlier-harm-is-the-baseline.md)
 - [A delay that eased to under a tenth was cleared](bug-eased-delay-was-cleared.md)
@@ -696,3 +704,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link's window did not hold that link when it went down](bug-window-and-a-dead-link.md)
 - [Advice moved traffic to a way that lost ten times more](bug-advice-to-a-worse-way.md)
 - [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)
+- [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)
+- [A report charged time that nobody watched](bug-report-charged-unseen-time.md)
+- [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)
+- [A route change gave an AS path that never existed](bug-route-change-from-a-stub.md)
