@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func (s *Solver) pairVersions(p *problem) {
 	single := func(o *problem) bool { return o.open() && o.life.Listed() && s.problem(o.Counterpart) == nil }
 	if o := s.problem(p.Counterpart); o == nil {
 		p.Counterpart = ""
-	} else if p.open() && o.open() && !beganTogether(p, o) {
+	} else if p.proved() && o.proved() && !p.resembles(o) {
 		p.Counterpart, o.Counterpart = "", ""
 	}
 	if !single(p) {
@@ -40,7 +41,19 @@ func (s *Solver) pairVersions(p *problem) {
 // resembles reports whether two problems in different versions of IP are alike in onset, size and place.
 func (p *problem) resembles(o *problem) bool {
 	return p.inIPv6() != o.inIPv6() && p.Symptom == o.Symptom && beganTogether(p, o) &&
-		p.couldCause(o.Rate, o.Excess) && o.couldCause(p.Rate, p.Excess) && anyPair(p.sightings(), o.sightings(), sameSpot)
+		p.couldCause(o.Rate, o.Excess) && o.couldCause(p.Rate, p.Excess) && nested(p.sightings(), o.sightings())
+}
+
+// nested reports whether one claim lies within the other. Two branches' claims may be alike at their first hop.
+func nested(some, others []sighting) bool {
+	within := func(inner, outer []sighting) bool {
+		met := map[netip.Addr]bool{}
+		for _, a := range inner {
+			met[a.Addr] = met[a.Addr] || anyPair([]sighting{a}, outer, sameSpot)
+		}
+		return len(inner) > 0 && !slices.ContainsFunc(inner, func(a sighting) bool { return !met[a.Addr] })
+	}
+	return within(some, others) || within(others, some)
 }
 
 func (p *problem) inIPv6() bool {

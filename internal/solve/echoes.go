@@ -402,7 +402,7 @@ func (s *Solver) isEcho(w *harm) bool {
 	if s.uses(ruleEchoSize) {
 		w.Unlike = append(slices.Clip(w.Unlike), s.unlike(w)...)
 	}
-	if w.total() && w.Partial > w.Began.To && len(s.causes(w)) > 0 {
+	if all := s.causes(w); len(all) > 0 && s.hasSpread(w, all[0]) {
 		// Its date is that of the echo which it has come on top of.
 		w.Began = period{w.Partial.Add(-s.params.Window / 2), w.Partial, w.Seen}
 	}

@@ -24,7 +24,7 @@ func (p *problem) noteLoss(now clock.Time) {
 	const kept = 60
 	v := p.verdict()
 	if p.Spell == now {
-		p.Figures, p.BurstLoss = nil, 0
+		p.Figures, p.BurstLoss, p.AsNamed = nil, 0, namedSize{}
 	}
 	if p.Symptom != loss || p.life.Phase != incident.Hurt && p.life.Phase != incident.HoldDown {
 		return
@@ -51,10 +51,27 @@ func (p *problem) shownLoss() float64 {
 	return p.Figures[max(0, after-1)].Loss
 }
 
-// sized returns the verdict with that loss.
+type namedSize struct {
+	Loss  float64
+	Share float64
+}
+
+func (p *problem) noteNamedSize() {
+	if v := p.verdict(); v.State == verdict.Named && v.Impact != nil {
+		p.AsNamed = namedSize{p.shownLoss(), p.Toll.share(v.Impact.TrafficShare)}
+	}
+}
+
+// sized returns the verdict with that loss. A name whose sites have gone silent keeps the size that it had,
+// since what was lost after that was sent to agents that had stopped.
 func (p *problem) sized() verdict.Verdict {
 	v := *p.verdict()
-	if v.Loss = p.shownLoss(); v.Loss != p.verdict().Loss && v.Evidence != nil {
+	if v.Loss = p.shownLoss(); (v.ReasonCode == verdict.Unwatched || v.ReasonCode == verdict.Expired) && v.LastNamed != nil && v.Impact != nil && p.AsNamed.Loss > 0 {
+		hurt := *v.Impact
+		hurt.TrafficShare = p.AsNamed.Share
+		v.Loss, v.Impact = p.AsNamed.Loss, &hurt
+	}
+	if v.Loss != p.verdict().Loss && v.Evidence != nil {
 		e := *v.Evidence
 		e.Low, e.High = min(e.Low, v.Loss), max(e.High, v.Loss)
 		v.Evidence = &e

@@ -40,11 +40,17 @@ type toll struct {
 	Fewest int
 }
 
+// share adds to the traffic that the findings first counted.
+func (tl *toll) share(counted float64) float64 {
+	return min(1, max(counted, tl.Across.Share, tl.Opposite*oneIf(tl.OnlyWayIn), cmp.Or(tl.Replies.Share, tl.Opposite)))
+}
+
 // tolled reports whether the incident has a place that a census can cover.
 func (in *problem) tolled() bool { return in.InNetwork || in.atHost() }
 
 // survey takes in the census that this cut has answered, and orders the next when it is due.
 func (s *Solver) survey(in *problem) {
+	defer in.noteNamedSize()
 	in.noteLoss(s.Now)
 	s.pairVersions(in)
 	tl, found := &in.Toll, in.found
@@ -202,7 +208,7 @@ func (in *problem) shown() verdict.Verdict {
 	hurt, e := *v.Impact, *v.Evidence
 	sites := distinct(slices.Concat(e.Sites, tl.Across.Sites, tl.Replies.Sites), cmp.Compare)
 	prefixes := distinct(slices.Concat(e.Prefixes, tl.Across.Prefixes, tl.Replies.Prefixes), netip.Prefix.Compare)
-	hurt.TrafficShare, hurt.Sites = min(1, max(hurt.TrafficShare, tl.Across.Share, tl.Opposite*oneIf(tl.OnlyWayIn), cmp.Or(tl.Replies.Share, tl.Opposite))), max(hurt.Sites, len(sites), tl.Fewest)
+	hurt.TrafficShare, hurt.Sites = tl.share(hurt.TrafficShare), max(hurt.Sites, len(sites), tl.Fewest)
 	hurt.Prefixes = max(hurt.Prefixes, len(prefixes), int(math.Ceil(tl.Across.PrefixCount-1e-6)))
 	e.Sites, e.Prefixes, e.PrefixCount = sites, prefixes[:min(len(prefixes), seam.MaxPrefixes)], hurt.Prefixes
 	e.Site, e.BetweenSites, e.Echoed = tl.Site, tl.BetweenSites, len(tl.Replies.Sites) > 0

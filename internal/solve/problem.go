@@ -65,6 +65,7 @@ type problem struct {
 	Stirred bool
 	// Echoed lists the suspects whose harm was put down to its replies.
 	Echoed []place
+	Spared []sparing
 	// Doubtful holds the sizes of the harms that were put down to it only because they are small.
 	Doubtful []*harm
 	// Harms are the latest from each trial that has not placed it.
@@ -76,6 +77,8 @@ type problem struct {
 	// Figures are its latest, and BurstLoss is the mean if its loss comes in bursts.
 	Figures   []figure
 	BurstLoss float64
+	// AsNamed is its size when it last had a name.
+	AsNamed namedSize
 	// Counterpart is as in verdict.Verdict.
 	Counterpart string
 	// Tried is when it last had a trial, and Retries counts those that it has called for since it was last placed.
@@ -182,7 +185,7 @@ func (s *Solver) linkProblems() {
 		p := known[life.Verdict.ID]
 		if p == nil {
 			p = s.Problems[i-1]
-			s.Problems[i-1] = &problem{ID: p.ID, Symptom: p.Symptom, life: p.life}
+			s.Problems[i-1] = &problem{ID: p.ID, Symptom: p.Symptom, BurstLoss: p.BurstLoss, AsNamed: p.AsNamed, life: p.life}
 			s.succeed(p, life)
 		}
 		p.life, p.found, p.echoes = life, nil, nil

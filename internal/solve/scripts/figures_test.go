@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"hopscope/internal/lab"
 	"hopscope/internal/model/verdict"
 )
 
@@ -34,6 +35,22 @@ func TestBurstsShowTheirMeanLoss(t *testing.T) {
 		// A minute holds about a dozen bursts, so its true mean varies by half.
 		if t.Logf("from %v to %v", slices.Min(shown), slices.Max(shown)); slices.Min(shown) < mean/4 || slices.Max(shown) > 3*mean {
 			t.Fail()
+		}
+	})
+}
+
+// stoppedBehindAWayIn stops the agents of a site at 70 s, while the link into it loses 5%.
+func stoppedBehindAWayIn() *life {
+	l := newLife(130, between(35, forGood, loss("s0-a", "a", 0.05)))
+	l.upset = func(run *lab.Virtual) { run.Stopped = func(s float64, agent int) bool { return s >= 70 && agent < 2 } }
+	return l
+}
+
+func TestAWayInKeepsItsSizeOnceItsSiteIsSilent(t *testing.T) {
+	t.Parallel()
+	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) {
+		if v := d[130][0]; v.Loss > 0.15 || v.Impact.TrafficShare < 0.08 {
+			t.Errorf("it is %s, with a loss of %v for %v of traffic", v.ReasonCode, v.Loss, v.Impact.TrafficShare)
 		}
 	})
 }
