@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -40,20 +41,24 @@ func (s *Solver) pairVersions(p *problem) {
 
 // resembles reports whether two problems in different versions of IP are alike in onset, size and place.
 func (p *problem) resembles(o *problem) bool {
-	return p.inIPv6() != o.inIPv6() && p.Symptom == o.Symptom && beganTogether(p, o) &&
-		p.couldCause(o.Rate, o.Excess) && o.couldCause(p.Rate, p.Excess) && nested(p.sightings(), o.sightings())
+	if p.inIPv6() == o.inIPv6() || p.Symptom != o.Symptom || !beganTogether(p, o) || !p.couldCause(o.Rate, o.Excess) || !o.couldCause(p.Rate, p.Excess) {
+		return false
+	}
+	some, others := p.sightings(), o.sightings()
+	return agree(some, others) || agree(others, some)
 }
 
-// nested reports whether one claim lies within the other. Two branches' claims may be alike at their first hop.
-func nested(some, others []sighting) bool {
-	within := func(inner, outer []sighting) bool {
-		met := map[netip.Addr]bool{}
-		for _, a := range inner {
-			met[a.Addr] = met[a.Addr] || anyPair([]sighting{a}, outer, sameSpot)
+// agree reports whether two claims have hops in common, and match at each. Two branches may be alike at their first.
+func agree(some, others []sighting) bool {
+	met := map[netip.Addr]bool{}
+	for _, a := range some {
+		for _, b := range others {
+			if a.site == b.site && a.ttl == b.ttl && a.Addr.Is4() != b.Addr.Is4() {
+				met[a.Addr] = met[a.Addr] || (a.RTT-b.RTT).Abs() <= time.Millisecond+min(a.RTT, b.RTT)/20
+			}
 		}
-		return len(inner) > 0 && !slices.ContainsFunc(inner, func(a sighting) bool { return !met[a.Addr] })
 	}
-	return within(some, others) || within(others, some)
+	return len(met) > 0 && !slices.Contains(slices.Collect(maps.Values(met)), false)
 }
 
 func (p *problem) inIPv6() bool {
@@ -61,11 +66,6 @@ func (p *problem) inIPv6() bool {
 }
 
 func beganTogether(a, b *problem) bool { return a.Began.meets(b.Began) || a.Began.atOnce(b.Began) }
-
-// sameSpot reports whether one site reaches two addresses of different versions at the same hop, after the same time.
-func sameSpot(a, b sighting) bool {
-	return a.site == b.site && a.ttl == b.ttl && a.Addr.Is4() != b.Addr.Is4() && (a.RTT-b.RTT).Abs() <= time.Millisecond+min(a.RTT, b.RTT)/20
-}
 
 // suspectedLinks are those that it names, or else its likeliest candidate's.
 func (p *problem) suspectedLinks() []verdict.Link {

@@ -7,7 +7,7 @@ import (
 )
 
 // An echo spares some flows of a place. If it comes to spare none, another fault may have begun there.
-// So it also seems when a trial sets those flows aside. While the loss is still its cause's, they themselves must be seen to suffer.
+// So it also seems when a trial outvotes their agent. Nothing has begun if they are still well, and the loss is still its cause's.
 
 // A sparing lists the flows that a trial last saw an echo spare.
 type sparing struct {
@@ -34,7 +34,12 @@ func (s *Solver) hasSpread(w *harm, cause *problem) bool {
 	}
 	i := slices.IndexFunc(cause.Spared, func(o sparing) bool { return o.Trial == t.ID && len(o.Flows) > 0 })
 	sameLoss := w.Symptom == loss && min(w.Rate, cause.Rate) > 0.85*max(w.Rate, cause.Rate)
-	return whole && (!sameLoss || i < 0 || slices.ContainsFunc(t.Members, func(m *member) bool {
-		return slices.Contains(cause.Spared[i].Flows, m.Flow.ID) && well(m.since(w.Partial)) < -s.params.Bracket
-	}))
+	if !whole || !sameLoss || i < 0 {
+		return whole
+	}
+	var since count
+	for _, m := range t.Members {
+		since.add(m.since(w.Partial), oneIf(slices.Contains(cause.Spared[i].Flows, m.Flow.ID)))
+	}
+	return well(since) < s.params.Margin
 }
