@@ -32,6 +32,14 @@ That is read from the code: the run kept no figures. A node now leaves its own p
 `TestLinuxAndTheEmulatorShareTheirQuirks/syns_apart` once lacked Linux's second SYN-ACK, at a load average over 100. It sent by a timetable, so a stall of 300 ms before the first SYN put both within one round trip, and Linux rightly gave the second a bare ACK.
 An added stall of 350 ms gave that failure. Each gap now runs from the last send, and all the cases pass with that stall.
 
+## Where the realistic network's holes are
+
+Of the 5,085 holes at routers that limit each asker, 1,570 are at one router that a site enters by two parallel links. Each agent has 450 flows there and gets one reply a second, so those cannot be filled in 100 s.
+About 1,100 are at another site's gateway, which has one address, and two silent routers after it. A hop is inferred only from a next node that has itself been seen behind it three times, and there are too many such nodes for the replies.
+
+**Tried, and taken out.** Inferring a rationed gateway from its TTL's trunk alone took the holes from 12.9% to 11.7%, and left seed 2 as it was. But it worked for only two of that site's four agents. A guess is that the others' misses, before they learn the ration, count against the trunk as a silent twin's would. Start there.
+Seed 2 fails another limit, with or without it: 2.9% of busy links are not shown, against 2%.
+
 ## Failures whose cause is not mended
 
 | test | what was seen |
