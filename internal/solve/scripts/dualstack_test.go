@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/desk"
 	"hopscope/internal/model/clock"
@@ -79,5 +80,16 @@ func TestTwoDualStackFaultsPageOnceEach(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestKnownADualStackFaultHasTwoVerdicts(t *testing.T) {
+	t.Parallel()
+	newLife(70, between(35, forGood, loss("m1-n1", "m1", 0.1))).dualStack().run(t, func(t *testing.T, d diary) {
+		var wrong error
+		if len(d[70]) != 1 {
+			wrong = fmt.Errorf("there are %d verdicts", len(d[70]))
+		}
+		knownbug.Shows(t, `there are 2 verdicts`, wrong)
 	})
 }

@@ -3,9 +3,11 @@
 package scripts
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/verdict"
 )
@@ -52,5 +54,16 @@ func TestAWayInKeepsItsSizeOnceItsSiteIsSilent(t *testing.T) {
 		if v := d[130][0]; v.Loss > 0.15 || v.Impact.TrafficShare < 0.08 {
 			t.Errorf("it is %s, with a loss of %v for %v of traffic", v.ReasonCode, v.Loss, v.Impact.TrafficShare)
 		}
+	})
+}
+
+func TestKnownAWayInReadsDeadJustAfterItsSitesAgentsStop(t *testing.T) {
+	t.Parallel()
+	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) {
+		var wrong error
+		if s := slices.IndexFunc(d, func(all []verdict.Verdict) bool { return len(all) > 0 && all[0].Loss > 0.5 }); s >= 0 {
+			wrong = fmt.Errorf("at %d s it shows a loss of %v", s, d[s][0].Loss)
+		}
+		knownbug.Shows(t, `it shows a loss of`, wrong)
 	})
 }
