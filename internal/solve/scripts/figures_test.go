@@ -64,6 +64,6 @@ func TestKnownAWayInReadsDeadJustAfterItsSitesAgentsStop(t *testing.T) {
 		if s := slices.IndexFunc(d, func(all []verdict.Verdict) bool { return len(all) > 0 && all[0].Loss > 0.5 }); s >= 0 {
 			wrong = fmt.Errorf("at %d s it shows a loss of %v", s, d[s][0].Loss)
 		}
-		knownbug.Shows(t, `it shows a loss of`, wrong)
+		knownbug.Shows(t, `at \d+ s it shows a loss of \S+`, wrong)
 	})
 }
