@@ -614,6 +614,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Kept flows ignored a raised `--full-share`](bug-kept-flows-ignore-a-raised-share.md)
 - [IPv6 that came after the start was never probed](bug-late-ipv6-never-probed.md)
 - [Route changes whose traces came late were never listed](bug-late-route-changes.md)
+- [A site column that matched no agent ended all paging](bug-site-column-ended-paging.md)
+- [Names and weights were cut in the wrong place](bug-cells-cut-in-the-wrong-place.md)
+- [Salvage listed a retired agent again](bug-salvage-listed-a-retired-agent.md)
+- [Windows that were added at once were refused](bug-windows-added-at-once.md)
 - [A prefix across a named link read healthy after one slow survey](bug-late-survey-leaves-a-prefix-healthy.md)
 - [A later fault elsewhere passed for an echo](bug-later-fault-taken-for-an-echo.md)
 - [A named 3% link hid another 3% behind it](bug-light-loss-hidden-by-as-much.md)
@@ -697,6 +701,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A shorter route made a host pass for a firewall](bug-shorter-route-made-a-host-a-firewall.md)
 - [A closed verdict lent its date and place to a later fault](bug-successor-took-a-later-fault.md)
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
+- [Two `onlink` gateways on one device counted as one uplink](bug-onlink-gateways.md)
+- [The agent's open bugs, and why they are open](what-the-agent-cannot-tell.md)
 - [A refused STAMP probe took another probe out of the counts](bug-stamp-checksum-taken-for-an-id.md)
 - [Three firewalls passed every challenge](bug-firewalls-that-passed-a-challenge.md)
 - [Branches of unequal length made loss on a healthy network](bug-uneven-branches-made-a-host-a-firewall.md)

@@ -35,12 +35,16 @@ func (s *State) Retirement(site string) Change {
 
 func (s *State) lastBatches(site string) (ids []evidence.BatchID) {
 	for name, agent := range s.Agents {
-		if agent.Site != site {
-			continue
+		if agent.Site == site {
+			ids = append(ids, s.lastBatchesOf(name)...)
 		}
-		for start, inc := range agent.Incarnations {
-			ids = append(ids, evidence.BatchID{Agent: name, Incarnation: start, Seq: inc.Counted[len(inc.Counted)-1].Last})
-		}
+	}
+	return ids
+}
+
+func (s *State) lastBatchesOf(agent string) (ids []evidence.BatchID) {
+	for start, inc := range s.Agents[agent].Incarnations {
+		ids = append(ids, evidence.BatchID{Agent: agent, Incarnation: start, Seq: inc.Counted[len(inc.Counted)-1].Last})
 	}
 	return ids
 }
@@ -106,7 +110,7 @@ func (d Doubts) Sift(s *State, entry []byte, confirmed func(Ticket) bool) {
 	case confirmed(c.name(ticketOf(inner))):
 		s.ApplyPastDamage(entry)
 		maps.DeleteFunc(d.Lists, func(name api.Setting, _ Setting) bool { return ListSubject(name) == c.Subject })
-	case kind(inner[1]) == kindSettingPart:
+	case kind(inner[1]) == kindSettingPart, kind(inner[1]) == kindInheritedPart:
 		if list := s.peekList(inner); list != nil {
 			d.Lists[list.Name] = *list
 		}
