@@ -7,7 +7,8 @@
 **Cause.** The calm was proved on the sum of all witnesses, where that is 0.3%.
 
 **Fix.** After loss that spared some flows, those that suffered must rule out 3% by themselves, or be watched for 25 s. And none of them may stand out through the calm without an excuse.
-The first rule alone put the clear off by 46 s.
+Nor may one that was well under the harm, since the loss may have passed to it. The first rule alone put the clear off by 46 s, and the first two by 67 s.
+The third did nothing for light loss that passes on within the first hold-down: 3 of 60 seeds of that unit test clear, with it or without.
 
 **Cost.** Such a repair can take 25 s to clear where its sufferers are few.
 

@@ -279,10 +279,13 @@ func (g *group) mayHaveEased(ws []*witness, counts func(*witness) series, since 
 	return g.Share < 1 && g.AddedMs == 0 && sum(keep(ws, suffered), counts, since).versus(g.Baseline, g.over(lesser)) < needed
 }
 
-// lingers reports whether a flow that suffered, where others were spared, has stood out through the calm with no excuse. One is too few to show in any sum.
+// lingers reports whether loss that spared some flows has stayed on one, or passed to one that was well under it. One is too few to show in any sum.
 func (g *group) lingers(ws []*witness, since clock.Time) bool {
 	return g.Share < 1 && g.AddedMs == 0 && slices.ContainsFunc(ws, func(w *witness) bool {
-		return w.Suffered && w.Excuse == noExcuse && w.Cover == 0 && g.standsOut(w, since)
+		if w.Excuse != noExcuse || w.Cover > 0 || !g.standsOut(w, since) {
+			return false
+		}
+		return w.Suffered || w.Worst.versus(g.Baseline, w.counts().from(since).sum().rate()) >= fairlySure
 	})
 }
 
