@@ -59,3 +59,11 @@ In the first pair, false all-clears fell from 7 to 0 and second ids from 29 to 1
 
 Half of the days later got a twist: new targets, new agents, a `close`, a change of kind, a second fault behind the first, or a policer before it. Twists have dice of their own, so `--no-twists` replays every day in this journal whose seed is under 5000000.
 A day also fails if 90 s of harm in sight of probes has no verdict. That was 32 of the first 240 days, and nearly all had never had one. The scorer at first counted the successor of a closed verdict as a second id.
+
+| days that had, of 119 from seed 5000000 | false all-clear | hidden | stuck | second id, without a `close` | false blame |
+| --- | --- | --- | --- | --- | --- |
+| before [more signs of a drain](bug-drains-that-no-witness-showed.md) | 1 | 18 | 5 | 10 | 0 |
+| with them, and other changes to the agent | 1 | 19 | 8 | 10 | 2 |
+
+**So fresh days show no gain.** Four of the 8 stuck verdicts are at a policer that probes keep full. Day 5000033 is the new rule's: flows whose baselines held the delay lose them at the repair, and pass for bystanders that left.
+On day 5000041 a usual round trip held an earlier delay, and on 5000083 it was probably taken during a reroute. The false blames are days 5000035 and 5000060.
