@@ -614,6 +614,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Kept flows ignored a raised `--full-share`](bug-kept-flows-ignore-a-raised-share.md)
 - [IPv6 that came after the start was never probed](bug-late-ipv6-never-probed.md)
 - [Route changes whose traces came late were never listed](bug-late-route-changes.md)
+- [A comment in a stored do-not-probe list stopped all probing](bug-a-comment-forbade-the-targets.md)
 - [A site column that matched no agent ended all paging](bug-site-column-ended-paging.md)
 - [Names and weights were cut in the wrong place](bug-cells-cut-in-the-wrong-place.md)
 - [Salvage listed a retired agent again](bug-salvage-listed-a-retired-agent.md)

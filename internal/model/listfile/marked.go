@@ -14,6 +14,10 @@ var (
 	// numbered matches up to a # that has text right after it, or stands in a table after its border or an empty cell.
 	numbered = regexp.MustCompile(`^[\s\x{a0}\x{feff}\x{200b}"']*(#[^\s#]|[|,;][|,;\s"']*#)`)
 	ticket   = regexp.MustCompile(`^#[\pL_-]*\d[\w-]*:?$`)
+	// term matches the words of a network's comments that have a ticket's shape.
+	term = regexp.MustCompile(`^#(?i:rfc|bcp|ipv|v|asn?|vlan|vrf)[-_]?\d`)
+	// clause matches several words and their punctuation.
+	clause = regexp.MustCompile(`^[^,;|\t]+ [^,;|\t]+[,;] `)
 )
 
 // unnumbered returns such a row from after its first # to any other.
@@ -32,7 +36,7 @@ func (f *reading) mayBeNumbered(text string) bool {
 	switch column := slices.IndexFunc(names, isAddressName); {
 	case at <= 0:
 		return false
-	case f.omitsNothing && (ticket.MatchString(words[0]) && !dateLike.MatchString(words[0][1:]) && at == 1 || holdsAddressCell(rest)):
+	case f.omitsNothing && looksLikeARow(rest, words[0], at):
 		return true
 	case separator == ' ':
 		// A title may look like such a header, so the address must stand right under its name.
@@ -56,9 +60,25 @@ func (f *reading) namesAbove(text string) (names []string, separator rune) {
 	return names, separator
 }
 
-// holdsAddressCell reports whether a line's first address starts a cell, other than the first.
-func holdsAddressCell(text string) bool {
+// looksLikeARow tells a row from prose with no help from a header, given its first word and which word is its first address.
+func looksLikeARow(text, first string, address int) bool {
+	if term.MatchString(first) {
+		return false
+	}
+	if ticket.MatchString(first) && !dateLike.MatchString(first[1:]) {
+		words := addressCell(text)
+		return address == 1 || words != nil && addressLike.MatchString(words[0])
+	}
+	words := addressCell(text)
+	prose := func(word string) bool { return !addressLike.MatchString(word) && !through.MatchString(word) }
+	return words != nil && !slices.ContainsFunc(words, prose) && !clause.MatchString(text)
+}
+
+// addressCell returns the words of the cell that holds a line's first address, unless that is the first cell.
+func addressCell(text string) []string {
 	cells := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(",;|\t", r) })
-	at := slices.IndexFunc(cells, addressLike.MatchString)
-	return at > 0 && addressLike.MatchString(wordsOf(cells[at:])[0])
+	if at := slices.IndexFunc(cells, addressLike.MatchString); at > 0 {
+		return wordsOf(cells[at : at+1])
+	}
+	return nil
 }
