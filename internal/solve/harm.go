@@ -63,6 +63,8 @@ type harm struct {
 	Excess time.Duration
 	// Unlike lists the placed problems that it has proved too light to be an echo of.
 	Unlike []string
+	// Lighter is set while its count leans to that, and is too small to prove it.
+	Lighter bool
 	// Outlasts lists those in whose pauses it goes on.
 	Outlasts []string
 	// Count is those flows' probes, since the slot Counted.
@@ -131,8 +133,11 @@ func (v *view) harmOf() *harm {
 		other := func(x *witness) bool { return x.Flow.Site == f.Site && x.Flow.Agent != f.Agent }
 		w.OneAgent = len(w.Reach.Sites) == 1 && !slices.ContainsFunc(sufferers, other) && slices.ContainsFunc(slices.Concat(v.panel, v.others), other)
 	}
-	if w.Count, w.Counted = counted(sufferers), v.began; w.Count.K == w.Count.N {
+	if w.Count, w.Counted = counted(v.withoutWorse(sufferers)), v.began; w.Count.K == w.Count.N {
 		w.Rate = 1
+	} else if w.Whole {
+		// The sufferers leave out the flows that have been lucky so far.
+		w.Count = counted(v.withoutWorse(keep(v.panel, func(x *witness) bool { return x.suffers[v.cell] > 0.5 })))
 	}
 	for i, n := 0, min(len(sufferers), 12); i < n; i++ {
 		w.Sufferers = append(w.Sufferers, sufferers[i*len(sufferers)/n].Flow)
@@ -149,7 +154,7 @@ func (v *view) harmOf() *harm {
 	}
 	w.Traced = len(keep(sufferers, func(x *witness) bool { return x.Flow.Peer })) > 1 || len(keep(v.homeward(), func(x *witness) bool { return x.gain[v.cell] > v.Bracket })) > 1
 	var before count
-	for _, x := range sufferers {
+	for _, x := range v.withoutWorse(sufferers) {
 		before.add(x.Before, 1)
 	}
 	w.News, w.Retracing = v.wereWell(before), mostlyUnsure(sufferers) || v.rerouted() && !v.waited(v.Window)
@@ -234,7 +239,7 @@ func reachOf(ws []*witness) (r seam.Reach) {
 // overdue reports whether harm must be shown though a limit has not been ruled out: its flows
 // were seen well, they suffered before the trial added to them, and the test is dragging on.
 func (t *trial) overdue(now clock.Time, began period) bool {
-	if t.relapsed() {
+	if t.relapsed() || t.Plateau.Lasted {
 		return true
 	}
 	// A target that died under another fault has no date of its own.

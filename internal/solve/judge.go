@@ -497,6 +497,10 @@ func (v *view) giveUp(open []*rival) {
 		return
 	case !isEven(v.cell) && v.why == noDirection && (v.bracketed() || !echo && !v.waited(2*v.Patience)) && v.inForce(v.Opened) <= v.stretched(v.Term):
 		// It takes long to find the flows of a diluted fault.
+	case echo && v.Harm != nil && v.Harm.Lighter && !v.amongMany() && v.inForce(v.Opened) <= v.stretched(v.Term):
+		// More probes may show that it is too light for an echo.
+	case echo && v.sparedSuffer() && !v.waited(3*v.Patience):
+		return // That loss needs more probes to outweigh the echo.
 	case hopeless && (echo || len(w.Prefixes) > 0 && v.waited(v.Patience) && v.Dosed || v.waited(3*v.Patience)),
 		echo && v.bearing.outward() < v.Bracket && v.waited(2*v.Patience), v.inForce(v.Opened) > v.stretched(v.Term):
 		v.end = wasUnplaced

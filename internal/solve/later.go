@@ -35,6 +35,21 @@ func (p *problem) spared(w *harm) bool {
 	return w.Over == p.ID || slices.Contains(w.Outlasts, p.ID) || w.WellUntil.Sub(since) > long && p.life.Pause < long/2 && !w.Rerouted
 }
 
+// sparedSuffer reports whether the flows that an uneven loss spares all have a much lighter one. A reply crosses a fault or does not, so no one echo does both.
+func (v *view) sparedSuffer() bool {
+	spared := total(keep(v.panel, func(w *witness) bool { return w.gain[v.cell%len(rates)] < 0 }))
+	cell, gain := spared.best()
+	return v.Symptom == loss && v.Live && !v.amongMany() && !isEven(v.cell) && v.p > 0.5 && isEven(cell) && gain >= v.Bracket
+}
+
+// seemsLighter reports whether an even loss is so far under what one crossing of a possible cause takes.
+func (s *Solver) seemsLighter(w *harm) bool {
+	return w.Even && slices.ContainsFunc(s.causes(w), func(in *problem) bool {
+		oneWay, _ := s.crossings(w, in)
+		return w.Count.rate() < 0.9*oneWay.rate()
+	})
+}
+
 // outlasts returns the earlier faults that come and go, and in whose pauses a harm's flows lose as much as ever.
 // It reads other trials' counts, so no look may call it.
 func (s *Solver) outlasts(t *trial, w *harm) (ids []string) {

@@ -134,13 +134,25 @@ func (v *view) hurt(ws []*witness) []*witness {
 	return keep(ws, func(w *witness) bool { return w.N > 0 && w.suffers[v.cell] > 0.5 && w.gain[v.cell] > 0 })
 }
 
+// withoutWorse leaves out the flows that lose far more than the harm takes, unless they are most. Their replies may cross a named fault, whose past they would tell.
+func (v *view) withoutWorse(ws []*witness) []*witness {
+	rest := keep(ws, func(w *witness) bool {
+		past := sumOf(w.Past)
+		return !v.otherwiseHurt(w) && (past.K < 4 || past.rate() < 2*v.over(v.p)) && (!w.dead() || 4*v.p > 1)
+	})
+	if v.listed <= int(oneIf(v.Joined != 0)) || 2*len(rest) < len(ws) {
+		return ws
+	}
+	return rest
+}
+
 // date returns when the flows began to suffer.
 func (v *view) date(sufferers []*witness) period {
 	if v.Symptom == delay {
 		// Round trips of the past are not held. Every probe of a slow flow is slow, so gauges are prompt.
 		return period{v.Onset.Add(-v.stretched(2 * v.Patience)), v.Onset, v.Onset.Add(v.Patience)}
 	}
-	sufferers = v.unshadowed(sufferers)
+	sufferers = v.withoutWorse(v.unshadowed(sufferers))
 	past := pastOf(sufferers)
 	if len(v.Cured) > 0 && v.Heard > v.Cured[len(v.Cured)-1].Until.Add(v.Patience) {
 		for i, b := range past {

@@ -26,6 +26,7 @@ func (s *Solver) joinHarm(t *trial) {
 		if h.Outlasts = s.outlasts(t, h); t.Harm != nil {
 			h.follow(t.Harm)
 		}
+		h.Lighter = s.seemsLighter(h)
 	}
 	own := s.dropRejudged(t, h)
 	// A trial's counts outlast the harm that a verdict was cleared of.
