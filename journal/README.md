@@ -720,3 +720,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A report charged time that nobody watched](bug-report-charged-unseen-time.md)
 - [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)
 - [A route change gave an AS path that never existed](bug-route-change-from-a-stub.md)
+- [An MTU hole was charged with another network's loss](bug-mtu-hole-charged-with-anothers-loss.md)

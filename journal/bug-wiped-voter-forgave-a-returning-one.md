@@ -15,3 +15,5 @@
 Take A, B and C, and remove C. Copy the disks of A and B. In one story both then lose power, and start with C still in `--peers`: they must serve.
 In the other, C is added again, and later A and B start from the copies while C is silent. Disks, flags and messages are the same, so this is the limit of a rolled-back majority in the manual.
 To refuse the `add` until they have restarted would not help, since the copies are older than that restart.
+
+A second reader (a model) checked this argument, and agrees.

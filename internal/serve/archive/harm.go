@@ -93,6 +93,9 @@ func blankEnded(calm []series.Cell, before grid, earlier []api.Incident, by cloc
 
 // leftOver returns the share of probes that were lost beyond an incident's measured size, and whether a baseline leaves it under half of that size.
 func leftOver(in *api.Incident, during grid, cells []series.Cell, baseline float64) (share float64, tooHigh bool) {
+	if in.Verdict.Only != 0 {
+		return 0, false // Its size is a share of one kind of probe, and the cells hold all kinds.
+	}
 	var sent, lost, own float64
 	for i, c := range cells {
 		from := during.From.Add(time.Duration(i) * during.Step)

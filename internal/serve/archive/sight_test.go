@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/series"
 	"hopscope/internal/model/verdict"
 )
@@ -48,5 +49,21 @@ func TestAFaultThatOutlastsACloseIsChargedOnce(t *testing.T) {
 	lost := must(c.nodes[0].series(api.Query{ASN: 1}, 20*time.Minute, 30*time.Minute, 10*time.Minute)).Points[0].Lost
 	if len(r.Incidents) != 2 || r.Incidents[0].Minutes != 5 || r.Incidents[1].Minutes != 5 || lost != 1000 {
 		t.Errorf("%d probes are charged, in %+v", lost, r.Incidents)
+	}
+}
+
+// All probes lose 20% elsewhere, and from minute 70 the provider drops the large ones, which are a third.
+func TestAnMTUHoleIsNotChargedWithAnothersLoss(t *testing.T) {
+	c := newCluster(t, 1)
+	for n := range 75 {
+		c.count(minute(n), true, series.Cell{Sent: 1000, Lost: uint64(n/50*200 + n/70*270)}, series.Network.Of(1), series.LinkKey(hop(1), hop(2)))
+	}
+	versions := life("v-1", 70, 75, []uint32{1}, repaired)
+	for i := range versions {
+		versions[i].Loss, versions[i].Only = 1, evidence.Large
+	}
+	c.reportOn(versions...)
+	if lost := must(c.nodes[0].series(api.Query{ASN: 1}, 70*time.Minute, 75*time.Minute, 5*time.Minute)).Points[0].Lost; lost != 5*270 {
+		t.Errorf("it is charged %d probes", lost)
 	}
 }
