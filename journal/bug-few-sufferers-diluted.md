@@ -10,6 +10,8 @@
 Nor may one that was well under the harm, since the loss may have passed to it. The first rule alone put the clear off by 46 s, and the first two by 67 s.
 The third did nothing for light loss that passes on within the first hold-down: 3 of 60 seeds of that unit test clear, with it or without.
 
+Day 20061 had three witnesses. Two went on losing 5% and were excused as lossy hosts, and the third cleared the verdict. Excuses must now leave three, and in so small a group each is asked by itself. Leaving two was not enough.
+
 **Cost.** Such a repair can take 25 s to clear where its sufferers are few.
 
-**Left.** A flow that is its host's only witness passes for a lossy host.
+**Left.** In a larger group, a flow that is its host's only witness passes for a lossy host.
