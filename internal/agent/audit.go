@@ -18,7 +18,7 @@ type standing uint8
 
 const (
 	believed standing = iota
-	// A host that has begun to filter would send the same as the firewall, so an unsure target gives no results.
+	// A host that has begun to filter would send the same as the firewall, so an unsure target's answers are no results.
 	unsure
 	impostor
 )
@@ -35,7 +35,7 @@ type audit struct {
 	closes, cut bool
 	// pingless says that it refuses connections, and has ignored a challenge's pings.
 	pingless bool
-	// refused says that the last round's ping drew an error from as far as those answers.
+	// refused says that the last round's ping drew a router's error from as far as those answers.
 	refused bool
 	misses  uint8
 	askedAt clock.Time
@@ -130,9 +130,9 @@ func (c *Core) sendAudit() {
 func (a *audit) hear(p *probe, r *reply) {
 	switch ping := p.flow.key.Proto == evidence.ICMP; {
 	case p.flow.key.Dst != a.host:
-	case ping && (r.byError || r.refused):
+	case ping && r.refused:
 		a.refused = slices.ContainsFunc(p.flow.target.flows, func(f *flow) bool { return distance(f.usualReplyTTL) == distance(r.ttl) })
-	case r.arrived && (ping || r.from == a.host && !a.refused):
+	case r.arrived && (ping || r.from == a.host):
 		*a = audit{host: a.host, closes: a.closes || !ping, askedAt: a.askedAt}
 	}
 }
@@ -148,6 +148,8 @@ func (a *audit) refutes(f *flow, r *reply) bool {
 	return a.standing == impostor && r.ttl == a.replyTTL
 }
 
-func (a *audit) excuses(p *probe) bool {
-	return a.standing == unsure && p.ttl == 0 && p.flow.key.Dst == a.host
+// unwatched reports whether f's results are left out. A dead flow is loss whoever answered it before, and a verdict must see that end.
+func (c *Core) unwatched(f *flow) bool {
+	a := &f.target.audit
+	return a.standing == unsure && f.key.Dst == a.host && !f.dead() && !c.isPinned(f)
 }

@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"hopscope/internal/agent/packet"
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -21,7 +23,6 @@ func TestAFirewallThatPassesAChallengeMakesLoss(t *testing.T) {
 		rejecter
 	}{
 		{name: "the last router", router: "j3", shorter: 1},
-		{name: "the last router forges errors", router: "j3", shorter: 1, rejecter: rejecter{forges: true}},
 		{name: "the last router seems further", router: "j3", shorter: 2, answers: pingless},
 		{name: "only padded SYNs", router: "j2", shorter: 3, leastBytes: 200},
 		{name: "mute, and no trace shows it", router: "j2", answers: pingless, rejecter: rejecter{early: true, mute: true}},
@@ -86,4 +87,42 @@ func TestAuditsAreASmallPartOfATargetsLease(t *testing.T) {
 	if pings := count(log, 20, 420, func(p sentPacket) bool { return p.flow.Proto == evidence.ICMP }); pings == 0 || pings > leased/8 {
 		t.Errorf("%d pings beside %d leased probes", pings, leased)
 	}
+}
+
+func TestAHostThatFiltersPingsShowsLossOnlyOnceItIsDead(t *testing.T) {
+	t.Parallel()
+	for _, rejects := range []bool{true, false} {
+		w := firewallWorld(t, 1, 0, 1)
+		a := w.start(0)
+		send := a.send
+		a.send = func(at clock.Time, b []byte) bool {
+			var p packet.Packet
+			if at > second(60) || at < second(20) || p.Parse(b) != nil || p.Flow.Proto == evidence.TCP {
+				return at > second(60) || send(at, b)
+			}
+			if rejects {
+				w.deliver(at.Add(testTick), packet.AppendError(nil, packet.PortUnreachable, p.Flow.Dst, a.flows.list[0].usualReplyTTL, p.Raw, nil))
+			}
+			return true
+		}
+		w.runUntil(80)
+		_, early := a.tally(0, 60)
+		if sent, lost := a.tally(70, 80); early > 0 || sent == 0 || lost < sent {
+			t.Errorf("rejects is %v: %d were lost while it lived, and %d of %d after", rejects, early, lost, sent)
+		}
+	}
+}
+
+// It sends just what a host that rejects pings does.
+func TestKnownALastRouterThatForgesErrorsAtTheTargetsDistanceIsBelieved(t *testing.T) {
+	t.Parallel()
+	w := firewallWorld(t, 1, 0, 1)
+	a := w.start(0)
+	w.rejectIn(a, "j3", rejecter{from: 20, forges: true})
+	w.runUntil(60)
+	var wrong error
+	if sent, lost := a.tally(45, 60); lost < sent {
+		wrong = fmt.Errorf("%d rejected probes count as answered", sent-lost)
+	}
+	knownbug.Shows(t, `\d+ rejected probes count as answered`, wrong)
 }

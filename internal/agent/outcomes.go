@@ -172,7 +172,10 @@ func (c *Core) record(b *evidence.Batch, p *probe) bool {
 		f.target.host.Ration.Weigh(c.now, p.sent, p.fate == answered)
 	}
 	switch {
-	case p.ttl == 0 && (p.purpose == sounding || p.balked()), p.excusedByMTU(), f.target.audit.excuses(p), f.oneWay != nil && f.target.absence.excuses(p):
+	case p.ttl == 0 && (p.purpose == sounding || p.balked()), p.excusedByMTU(), f.oneWay != nil && f.target.absence.excuses(p):
+		return false
+	case p.ttl == 0 && c.unwatched(f):
+		c.watchOutcome(f, p.fate == answered)
 		return false
 	case p.isCheck():
 		if !c.judgeCheck(p) {
