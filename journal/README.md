@@ -589,6 +589,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A verdict reopened with only its old witnesses](bug-reopened-with-old-witnesses.md)
 - [Heavy loss on a few flows was cleared as it eased](bug-few-sufferers-diluted.md)
 - [A dual-stack link paged twice](bug-dual-stack-link-paged-twice.md)
+- [Closing one of two live faults raised a storm](bug-close-raised-a-storm.md)
+- [A verdict's loss was wrong for bursts, after a repair, and after agents stopped](bug-loss-of-bursts-and-repairs.md)
+- [An echo paged once its spared flows were outvoted](bug-outvoted-agent-redated-an-echo.md)
+- [Unnamed harm pages again as other sites suffer](bug-unnamed-harm-pages-again.md)
 - [A network's series showed no loss for a fault that followed a heavier one](bug-earlier-harm-is-the-baseline.md)
 - [A delay that eased to under a tenth was cleared](bug-eased-delay-was-cleared.md)
 - [An empty history ruled out too much](bug-empty-history-rules-out-too-much.md)

@@ -30,8 +30,7 @@ func repeated(n int, lines string) (text string) {
 	return text
 }
 
-func TestADeadProviderIsSizedByAllThatItCutsOff(t *testing.T) {
-	t.Parallel()
+func deadProvider(t *testing.T) *scenario.Scenario {
 	net, err := gen.Realistic.New("internet", "tiny", 94013)
 	if err != nil {
 		t.Fatal(err)
@@ -43,12 +42,18 @@ func TestADeadProviderIsSizedByAllThatItCutsOff(t *testing.T) {
 	if err := class.Stage(net, gen.Options{WarmS: 40}); err != nil {
 		t.Fatal(err)
 	}
+	return net.Scenario
+}
+
+func TestADeadProviderIsSizedByAllThatItCutsOff(t *testing.T) {
+	t.Parallel()
+	net := deadProvider(t)
 	untilS := net.Events[0].AtS + 20
-	result, err := lab.Virtual{Scenario: net.Scenario, Cores: 1, Until: &untilS}.Run(t.Context())
+	result, err := lab.Virtual{Scenario: net, Cores: 1, Until: &untilS}.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	judge, lines := score.NewJudge(net.Scenario), result.History.Lines
+	judge, lines := score.NewJudge(net), result.History.Lines
 	truth, shown := judge.Storm(new(judge.Score(lines)), nil, nil), verdict.Impact{}
 	for _, v := range lines[len(lines)-1].Verdicts {
 		shown.TrafficShare, shown.Sites = shown.TrafficShare+v.Impact.TrafficShare, max(shown.Sites, v.Impact.Sites)

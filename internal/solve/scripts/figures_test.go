@@ -59,11 +59,21 @@ func TestAWayInKeepsItsSizeOnceItsSiteIsSilent(t *testing.T) {
 
 func TestKnownAWayInReadsDeadJustAfterItsSitesAgentsStop(t *testing.T) {
 	t.Parallel()
-	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) {
-		var wrong error
-		if s := slices.IndexFunc(d, func(all []verdict.Verdict) bool { return len(all) > 0 && all[0].Loss > 0.5 }); s >= 0 {
-			wrong = fmt.Errorf("at %d s it shows a loss of %v", s, d[s][0].Loss)
-		}
-		knownbug.Shows(t, `at \d+ s it shows a loss of \S+`, wrong)
-	})
+	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) { knownbug.Shows(t, heavyLoss, d.firstHeavyLoss()) })
+}
+
+func TestKnownBurstsCanBeShownWithTheLossOfOne(t *testing.T) {
+	t.Parallel()
+	l := newLife(110, with(between(35, forGood, loss("m1-n1", "m1", 0.1)), "burst_ms", 500))
+	l.upset = func(run *lab.Virtual) { run.Scenario.Seed = 16 }
+	l.run(t, func(t *testing.T, d diary) { knownbug.MayShow(t, heavyLoss, d.firstHeavyLoss()) })
+}
+
+const heavyLoss = `at \d+ s it shows a loss of \S+`
+
+func (d diary) firstHeavyLoss() error {
+	if s := slices.IndexFunc(d, func(all []verdict.Verdict) bool { return len(all) > 0 && all[0].Loss > 0.5 }); s >= 0 {
+		return fmt.Errorf("at %d s it shows a loss of %v", s, d[s][0].Loss)
+	}
+	return nil
 }
