@@ -216,6 +216,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
+- [Upgrades with faults open, and agents that restart too](upgrades-with-agents-restarting.md)
+- [An idle node never copied its damaged history again](bug-idle-node-copied-no-history.md)
+- [A returning voter erased incidents and probes that only it had](bug-returning-voter-erased-incidents.md)
 - [Garbage could fill a node's machine](bug-garbage-could-fill-the-machine.md)
 - [A history that had filled its disk never made room](bug-history-never-made-room.md)
 - [A write that the history's disk lost was served, and copied](bug-lost-write-in-the-history.md)
@@ -615,6 +618,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Kept flows ignored a raised `--full-share`](bug-kept-flows-ignore-a-raised-share.md)
 - [IPv6 that came after the start was never probed](bug-late-ipv6-never-probed.md)
 - [Route changes whose traces came late were never listed](bug-late-route-changes.md)
+- [A comment in a stored do-not-probe list stopped all probing](bug-a-comment-forbade-the-targets.md)
 - [A site column that matched no agent ended all paging](bug-site-column-ended-paging.md)
 - [Names and weights were cut in the wrong place](bug-cells-cut-in-the-wrong-place.md)
 - [Salvage listed a retired agent again](bug-salvage-listed-a-retired-agent.md)
@@ -622,6 +626,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A prefix across a named link read healthy after one slow survey](bug-late-survey-leaves-a-prefix-healthy.md)
 - [A later fault elsewhere passed for an echo](bug-later-fault-taken-for-an-echo.md)
 - [A named 3% link hid another 3% behind it](bug-light-loss-hidden-by-as-much.md)
+- [A named fault's echo hid lighter loss](bug-outage-hid-lighter-loss.md)
+- [Heavy loss was capped as a limit, and had no verdict](bug-level-loss-capped-as-a-limit.md)
 - [A name stayed a segment, since the router in it was asked too seldom](bug-router-asked-too-seldom.md)
 - [A name for light loss outlasted its repair, beside later faults](bug-light-name-outlasted-its-direction.md)
 - [Unnamed loss on light prefixes paged](bug-light-prefixes-page.md)
