@@ -35,10 +35,8 @@ type audit struct {
 	closes, cut bool
 	// pingless says that it refuses connections, and has ignored a challenge's pings.
 	pingless bool
-	// refused says that the last round's ping drew a router's error from as far as those answers.
-	refused bool
-	misses  uint8
-	askedAt clock.Time
+	misses   uint8
+	askedAt  clock.Time
 }
 
 // noteBelieved takes a challenge that found no firewall.
@@ -88,12 +86,12 @@ func (c *Core) reviewIdentity(t *target) {
 	case !a.cut && !f.mayBeLastRouter(), a.misses == 0 && c.now.Sub(a.askedAt) < calmEvery:
 		return
 	case a.misses < auditMisses:
-	case (a.cut || a.refused) && !t.listens:
+	case a.cut && !t.listens:
 		a.standing = impostor
 	default:
 		a.standing = unsure
 	}
-	a.askedAt, a.misses, a.refused = c.now, min(a.misses+1, auditMisses), false
+	a.askedAt, a.misses = c.now, min(a.misses+1, auditMisses)
 	if t.pings || a.closes || a.standing != believed {
 		c.askHost(f, echoMethod)
 	}
@@ -128,11 +126,7 @@ func (c *Core) sendAudit() {
 }
 
 func (a *audit) hear(p *probe, r *reply) {
-	switch ping := p.flow.key.Proto == evidence.ICMP; {
-	case p.flow.key.Dst != a.host:
-	case ping && r.refused:
-		a.refused = slices.ContainsFunc(p.flow.target.flows, func(f *flow) bool { return distance(f.usualReplyTTL) == distance(r.ttl) })
-	case r.arrived && (ping || r.from == a.host):
+	if ping := p.flow.key.Proto == evidence.ICMP; p.flow.key.Dst == a.host && r.arrived && (ping || r.from == a.host) {
 		*a = audit{host: a.host, closes: a.closes || !ping, askedAt: a.askedAt}
 	}
 }

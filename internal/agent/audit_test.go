@@ -22,8 +22,6 @@ func TestAFirewallThatPassesAChallengeMakesLoss(t *testing.T) {
 		shorter, leastBytes int
 		rejecter
 	}{
-		{name: "the last router", router: "j3", shorter: 1},
-		{name: "the last router seems further", router: "j3", shorter: 2, answers: pingless},
 		{name: "only padded SYNs", router: "j2", shorter: 3, leastBytes: 200},
 		{name: "mute, and no trace shows it", router: "j2", answers: pingless, rejecter: rejecter{early: true, mute: true}},
 	} {
@@ -125,4 +123,26 @@ func TestKnownALastRouterThatForgesErrorsAtTheTargetsDistanceIsBelieved(t *testi
 		wrong = fmt.Errorf("%d rejected probes count as answered", sent-lost)
 	}
 	knownbug.Shows(t, `\d+ rejected probes count as answered`, wrong)
+}
+
+// One that passes TCP to a host as near as itself gives the same replies as one that resets it.
+func TestALastRouterThatRejectsPingsLeavesItsTargetsUnwatched(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		passesTCP, further := seed%2 == 0, seed/2%2
+		w := firewallWorld(t, seed, []scenario.Answers{0, pingless}[further], 1+int(further))
+		a := w.start(0)
+		pass := a.send
+		w.rejectIn(a, "j3", rejecter{from: 20, until: 61})
+		reject := a.send
+		a.send = func(at clock.Time, b []byte) bool {
+			return passesTCP && evidence.Proto(b[9]) == evidence.TCP && pass(at, b) || reject(at, b)
+		}
+		w.runUntil(80)
+		during, _ := a.tally(45, 60)
+		after, _ := a.tally(67, 80)
+		if _, lost := a.tally(0, 80); during+lost > 0 || after == 0 {
+			t.Errorf("seed %d: %d lost, %d results meanwhile and %d after", seed, lost, during, after)
+		}
+	}
 }

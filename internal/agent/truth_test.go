@@ -137,6 +137,9 @@ func countsAgree(t *testing.T, seed uint64, firewall string, shorter int) error 
 			late++
 		}
 	}
+	if firewall != "" {
+		sent -= all.unwatchedBy(a)
+	}
 	if reported < sent*97/100 || min(lost, large, oneWay, late) < 20 {
 		return fmt.Errorf("%d of %d probes were reported, and %d lost; of the records, %d were large, %d one-way and %d late", reported, sent, lost, large, oneWay, late)
 	}
@@ -153,4 +156,16 @@ func trueCounts(probes []*truth) (sum evidence.Probes) {
 		}
 	}
 	return sum
+}
+
+// unwatchedBy counts the probes to targets whose answers may be a firewall's. They are rightly left out.
+func (all truths) unwatchedBy(a *testAgent) (n int) {
+	for _, t := range a.targets.list {
+		for key, probes := range all {
+			if t.audit.standing == unsure && key.Dst == t.audit.host {
+				n += len(probes)
+			}
+		}
+	}
+	return n
 }
