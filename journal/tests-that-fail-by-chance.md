@@ -48,3 +48,9 @@ Seed 2 fails another limit, with or without it: 2.9% of busy links are not shown
 | `TestAnUnplacedFaultClearsThoughSomeOfItsRepliesCrossALaterOne/15` | One build left a third, undetermined verdict. Later changes moved the seed, and it passes. Not traced. |
 | `TestBorrowingNamesALoneUplinksDirection/IPv6` | In one whole run of CI, a true segment of two links had not narrowed to the uplink after 60 s. 28 more runs took 6 to 18 s. Its network in virtual time, with STAMP let through, took over 21 s on 1 seed of 150: 52 s on seed 101. The slowest ten were the same before the latest fixes. [That seed's cause](bug-router-asked-too-seldom.md) has since been mended. |
 | `TestEveryScreenBlamesALossyRouterAndNothingElse` | It waited 45 s on the wall clock for a router that loses 15% to be named, and in 1 run of 4 it was not. It had never landed, and was taken out after 3a7f0130. Bring it back on a recorded verdict. Until then a router's screens have no test in Chromium. |
+
+## One storm said nothing of how orders are served
+
+`TestOrdersAreServed/60` wants a quarter of the ordered probes. A change to the timing of a few pings took its seed from 28.3% to 24.4%.
+On ten seeds the build before gave 22.1% to 29.0%, with a mean of 26.2%, and failed on three. The build after gave 23.7% to 28.7%, with a mean of 26.6%, and failed on two.
+So the test had passed by luck. It now pools those ten seeds, the failing ones included, against the same quarter.

@@ -151,9 +151,13 @@ type summary struct {
 	asked, sent, lost float64
 }
 
-func (c *clerk) summaries() map[string]*summary {
+func summaries(clerks []*clerk) map[string]*summary {
+	var streams []*service
+	for _, c := range clerks {
+		streams = slices.AppendSeq(streams, maps.Values(c.streams))
+	}
 	kinds := map[string]*summary{}
-	for _, s := range c.streams {
+	for _, s := range streams {
 		if kinds[s.kind] == nil {
 			kinds[s.kind] = new(summary)
 		}
@@ -175,33 +179,51 @@ func (k *summary) String() string {
 	return text
 }
 
+func serveOrders(t *testing.T, faults int, seed uint64) *clerk {
+	const faultAt = 60
+	sc := generate(t, "small")
+	sc.Seed += seed
+	sc.DurationS, sc.Events = faultAt+25, lossyLinks(sc, faults, faultAt)
+	c := &clerk{
+		Solver: solve.New(solve.Defaults()), auditor: newAuditor(sc), flows: map[seam.FlowID]*seam.Flow{}, streams: map[stream]*service{},
+		answered: map[evidence.Flow]uint64{},
+		from:     lab.VirtualStart.Add(faultAt * time.Second), to: lab.VirtualStart.Add((faultAt + 22) * time.Second),
+	}
+	wire := newWire(sc, mappingTTL)
+	if _, err := (lab.Virtual{Scenario: sc, Tap: c.tap, Sent: wire.count, Solver: func() engine.Solver { return c }}).Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	wire.checkCaps(t, sc)
+	return c
+}
+
+// In a storm the share that is served moves by three points from seed to seed, so ten are pooled.
 func TestOrdersAreServed(t *testing.T) {
 	t.Parallel()
-	const faultAt = 60
-	for _, faults := range []int{3, 60} {
+	for faults, seeds := range map[int]int{3: 1, 60: 10} {
 		t.Run(fmt.Sprint(faults), func(t *testing.T) {
 			t.Parallel()
-			sc := generate(t, "small")
-			sc.DurationS, sc.Events = faultAt+25, lossyLinks(sc, faults, faultAt)
-			c := &clerk{
-				Solver: solve.New(solve.Defaults()), auditor: newAuditor(sc), flows: map[seam.FlowID]*seam.Flow{}, streams: map[stream]*service{},
-				answered: map[evidence.Flow]uint64{},
-				from:     lab.VirtualStart.Add(faultAt * time.Second), to: lab.VirtualStart.Add((faultAt + 22) * time.Second),
+			clerks := make([]*clerk, seeds)
+			t.Run("seed", func(t *testing.T) {
+				for n := range clerks {
+					t.Run(fmt.Sprint(n), func(t *testing.T) {
+						t.Parallel()
+						clerks[n] = serveOrders(t, faults, uint64(n))
+					})
+				}
+			})
+			if t.Failed() {
+				return
 			}
-			wire := newWire(sc, mappingTTL)
-			if _, err := (lab.Virtual{Scenario: sc, Tap: c.tap, Sent: wire.count, Solver: func() engine.Solver { return c }}).Run(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			wire.checkCaps(t, sc)
 			var text strings.Builder
-			kinds := c.summaries()
+			kinds := summaries(clerks)
 			for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 				fmt.Fprintf(&text, "\n%-16s %v", kind, kinds[kind])
 			}
 			t.Log(text.String())
 			// The solver often asks for more than a target's cap or an agent's rate allows.
 			for _, kind := range []string{"end to end", "hop, limit 1000", "retrace"} {
-				if k := kinds[kind]; k == nil || len(k.delays) < 50 {
+				if k := kinds[kind]; k == nil || len(k.delays) < 50*seeds {
 					if faults > 3 {
 						t.Errorf("%s: too few were served to tell", kind)
 					}
