@@ -626,7 +626,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A prefix across a named link read healthy after one slow survey](bug-late-survey-leaves-a-prefix-healthy.md)
 - [A later fault elsewhere passed for an echo](bug-later-fault-taken-for-an-echo.md)
 - [A named 3% link hid another 3% behind it](bug-light-loss-hidden-by-as-much.md)
-- [In a storm, trials ordered four times what agents can send](bug-storm-ordered-too-much.md)
 - [A named fault's echo hid lighter loss](bug-outage-hid-lighter-loss.md)
 - [Heavy loss was capped as a limit, and had no verdict](bug-level-loss-capped-as-a-limit.md)
 - [A name stayed a segment, since the router in it was asked too seldom](bug-router-asked-too-seldom.md)

@@ -116,18 +116,11 @@ func (t *trial) dose(c *court) float64 {
 		dose = startDose * c.plenty()
 	case t.holding(c.now):
 		dose = holdDose * c.plenty()
-	case t.Finding.placed() && c.crowded():
-		dose = holdDose // It is served after those that have no name yet.
 	}
 	if t.Symptom == delay || t.Rise > 0.2 || t.Suspect.isEnd() {
 		dose /= 3 // Each probe tells more, or there are few flows to carry them.
 	}
 	return dose
-}
-
-// crowded reports whether a storm's named faults alone could take all the probes for trials.
-func (c *court) crowded() bool {
-	return c.listed >= stormFaults && float64(c.listed)*(c.PanelRate+c.PairRate+2*c.ControlRate) > c.Focus*float64(c.gauges.Fleet)/1e6
 }
 
 // starting is how long a trial keeps to its first dose.
