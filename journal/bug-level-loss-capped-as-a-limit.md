@@ -1,5 +1,8 @@
 # Heavy loss was capped as a limit, and had no verdict
 
+**Both bugs here are open: their fixes, in 81345471, were taken back.** With them, `TestAReleaseThatComputesOtherwiseGoesOnFromTheLast` got no verdict for its second fault, and other tests had two false all-clears and a false name.
+Which of the two fixes did that, and whether only by moving the dice, was not traced. `TestKnownHeavyLossThatIsCappedAsALimitHasNoVerdict` is expected to fail. The rest tells the attempt.
+
 **Found by** `lab days`: on seed 5000054, a link that carried 12% of the probes lost 60% for minutes, and all read `healthy`.
 
 **Cause.** Beside silent routers, or on some flows only, a swing moves too little of the load to prove a fault. The trial then capped the place as a guess, and a guess showed nothing.
@@ -19,8 +22,6 @@ These were measured before the last of the guards below, and the names before th
 - Leaving it to a later trial. By then the calm has often aged out of the flows' past, or their paths have changed.
 - Taking 30 probes for a calm: 2 of 30 policed runs got a verdict. It takes 300.
 - The echo of a named outage is level too, and got a verdict. Loss that began with a named fault is left to the rules for echoes.
-
-**Test.** `TestHeavyLossThatKeepsOneLevelHasAVerdict`.
 
 **Cost.** A hidden policer that is tipped over in one step and stays full for 25 s looks the same. How much more often that now gets a verdict was not measured, nor was any fleet over 48 agents.
 

@@ -173,7 +173,7 @@ func (s *Solver) goesOn(r *restingLoss, usual float64) bool {
 	case 3*min(early.rate(), late.rate()) < max(early.rate(), late.rate()), uneven >= s.params.Witness, !r.bore(late):
 		r.Seconds = r.Seconds[len(r.Seconds)/2:]
 		return true
-	case evidence < s.params.Hurt || all.rate() < 2*slightLoss || r.mayBeHosts():
+	case evidence < s.params.Hurt || all.rate() < usual+slightLoss || r.mayBeHosts():
 		return true
 	case s.lowerGuesses(r):
 		r.Seconds, r.Loaded = r.Seconds[len(r.Seconds)/2:], s.Now
@@ -233,9 +233,7 @@ func (s *Solver) isShown(r *restingLoss) bool {
 
 // showAtRest gives a loss that has lasted at rest its verdict, before the trial probes more than its panel and so fills the limit.
 func (v *view) showAtRest() {
-	// A busy place also loses a little if a few of its flows meet a full limit elsewhere, whose load its own calm says nothing of.
-	elsewhere := v.Rested < heavy && (!isEven(v.cell) || v.gain < v.Hurt)
-	if v.gain < v.Witness || elsewhere || !v.waited(settleFor) || len(v.hurt(v.panel)) == 0 {
+	if v.gain < v.Witness || !v.waited(settleFor) || len(v.hurt(v.panel)) == 0 {
 		if v.waited(v.Window) {
 			v.end = wasUnplaced
 		}

@@ -147,12 +147,10 @@ func (v *view) testDose() {
 	if atRest && r.rise() == 0 && !r.obscured && v.limitsHaveRoom() {
 		v.Dosed = true
 	}
-	switch owed := v.owesPlateau(r, odds); {
+	switch {
 	case v.Dosed:
 		v.noteProof(r.doses)
 	case atRest:
-	case owed:
-		v.Plateau.Hushed = v.Plateau.Hushed || !rested && odds < v.Bracket || v.isLimit(r, odds)
 	case !rested && odds < v.Bracket:
 		v.end, v.Swing = atLimit, swing{}
 	case v.isLimit(r, odds):
@@ -381,9 +379,6 @@ func (v *view) swing(p prescription) {
 		for _, m := range v.course[max(0, len(v.course)-8):] {
 			s.Lull = max(s.Lull, oneIf(lull && n > 0)*lullShare*m.load/slotLength.Seconds())
 		}
-	}
-	if v.Plateau.Hushed {
-		s.Lull = leastPoliced
 	}
 	if s.Lull == 0 {
 		p.share(v.tested, v.Panel, min(pushDose*v.PanelRate, flowRate*float64(len(v.tested))))

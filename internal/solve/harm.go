@@ -239,7 +239,7 @@ func reachOf(ws []*witness) (r seam.Reach) {
 // overdue reports whether harm must be shown though a limit has not been ruled out: its flows
 // were seen well, they suffered before the trial added to them, and the test is dragging on.
 func (t *trial) overdue(now clock.Time, began period) bool {
-	if t.relapsed() || t.Plateau.Lasted {
+	if t.relapsed() {
 		return true
 	}
 	// A target that died under another fault has no date of its own.

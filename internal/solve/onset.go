@@ -137,7 +137,10 @@ func (v *view) hurt(ws []*witness) []*witness {
 // withoutWorse leaves out the flows that lose far more than the harm takes, unless they are most. Their replies may cross a named fault, whose past they would tell.
 func (v *view) withoutWorse(ws []*witness) []*witness {
 	rest := keep(ws, func(w *witness) bool {
-		past := sumOf(w.Past)
+		var past count
+		for _, b := range w.Past {
+			past.add(b.Count, 1)
+		}
 		return !v.otherwiseHurt(w) && (past.K < 4 || past.rate() < 2*v.over(v.p)) && (!w.dead() || 4*v.p > 1)
 	})
 	if v.listed <= int(oneIf(v.Joined != 0)) || 2*len(rest) < len(ws) {

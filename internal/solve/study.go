@@ -76,7 +76,7 @@ const (
 
 // Rules lists them all.
 var Rules = []Rule{
-	ruleObscured, ruleOneLevel, ruleFewHosts, ruleOldHarm,
+	ruleObscured, ruleFewHosts, ruleOldHarm,
 	ruleDrain, ruleHopRepair, ruleLossyHosts, ruleDelayStep, ruleUnmoved, rulePutBack,
 	ruleListeners, ruleTwins, ruleDatagrams, ruleBorrowed, ruleInverse, ruleRehash,
 	ruleAnchor, ruleOwnTrial, ruleOneEvent, ruleSpells, ruleSameSuspects, ruleMergeHoldDown, ruleOwnHarm, ruleEchoOfBursts, ruleLaterRise,

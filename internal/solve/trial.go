@@ -69,7 +69,6 @@ type trial struct {
 	// Rationed is set while a limit on its target's replies may explain the loss.
 	Rationed bool
 	Swing    swing
-	Plateau  plateau
 	// Cured are the faults that its flows have lately had. Their loss is no part of what is normal there.
 	Cured []cure
 	// Masks are all the verdicts that they have lately been under. What they lost then says nothing of their targets.

@@ -3,15 +3,17 @@
 package accuracy
 
 import (
+	"fmt"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/score"
 )
 
-// On these networks no swing of the load tells the fault from a limit. Without the rule one-level, none has a verdict.
-func TestHeavyLossThatKeepsOneLevelHasAVerdict(t *testing.T) {
+// On these networks no swing of the load tells the fault from a limit.
+func TestKnownHeavyLossThatIsCappedAsALimitHasNoVerdict(t *testing.T) {
 	t.Parallel()
 	class, err := gen.ClassNamed("heavy-loss")
 	check(t, err)
@@ -25,7 +27,9 @@ func TestHeavyLossThatKeepsOneLevelHasAVerdict(t *testing.T) {
 			unnoticed = append(unnoticed, seed)
 		}
 	}
-	if t.Logf("no verdict in 30 s on seeds %v", unnoticed); len(unnoticed) > 3 {
-		t.Error("want one on most")
+	var wrong error
+	if len(unnoticed) > 0 {
+		wrong = fmt.Errorf("no verdict in 30 s on seeds %v", unnoticed)
 	}
+	knownbug.Shows(t, `no verdict in 30 s on seeds`, wrong)
 }
