@@ -16,3 +16,6 @@ and is listed as soon as the witnesses suffer: in the same answer, if they do at
 **Test.** `TestHarmThatOutlastsACloseHasAVerdict`.
 
 **Cost.** Witnesses are probed for up to a day after a close. Ids skip a number. A successor that is not listed is in checkpoints but not in the log, so a solver that starts afresh loses it.
+
+**Two later fixes passed their own tests, and came too late to land.** The hub and the log can keep unlisted successors beside each answer, for a new solver to adopt as out of sight.
+And a silent witness can pass to the newest agent with its address and egress, in its own site or once that is retired, which keeps a verdict through a rename.

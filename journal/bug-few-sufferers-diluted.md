@@ -10,8 +10,11 @@
 Nor may one that was well under the harm, since the loss may have passed to it. The first rule alone put the clear off by 46 s, and the first two by 67 s.
 The third did nothing for light loss that passes on within the first hold-down: 3 of 60 seeds of that unit test clear, with it or without.
 
-Day 20061 had three witnesses. Two went on losing 5% and were excused as lossy hosts, and the third cleared the verdict. Excuses must now leave three, and in so small a group each is asked by itself. Leaving two was not enough.
-
 **Cost.** Such a repair can take 25 s to clear where its sufferers are few.
 
-**Left.** In a larger group, a flow that is its host's only witness passes for a lossy host.
+**Left.** A flow that is its host's only witness passes for a lossy host.
+
+**Tried, and left out** for want of time to measure them. Each mended one day that showed its bug only with a rule that was later taken back.
+
+- On day 20061 two of three witnesses went on losing 5%, were excused as lossy hosts, and the third cleared the verdict. It held once excuses had to leave three, and each of so few was asked by itself.
+- On day 1090033 of `lab days` a late trial took bursts for a limit, which closed their verdict as `no_fault`. It held once no limit could close new loss that had paused and come back.

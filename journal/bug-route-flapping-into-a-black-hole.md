@@ -10,3 +10,5 @@ Five of the twelve runs, all with spells of 10 s or more, were cleared in the fi
 **Cause of what is left.** A first pause that outlasts the hold-down looks just as a repair does. A hold-down of 25 s for every dead end was considered, and not tried: it would delay each true repair, and a 30 s pause would still pass it.
 
 **Test.** `TestARouteThatFlapsIntoABlackHoleKeepsAVerdict` holds the short spells.
+
+**Tried later, and not landed.** A hold-down of 48 s for a dead end of under 30 s, whose flows are back on their old paths, kept spells of 20 s in 50 open.

@@ -80,7 +80,7 @@ func (s *Solver) explanation(p *problem, flows []*seam.Flow) (by *problem, expla
 		}):
 			faults++
 		case s.found[p.Symptom].any(f, func(t *trial) bool { return t.dismisses(p) }), !p.News && s.Lossy.explain(p.Symptom, f),
-			p.Symptom == loss && !p.AtRest && !p.mayBeBursts() && s.lostAtRest(f) == 0 && s.limited.any(f, func(l *limit) bool { return l.Shown > 1 && l.Until.Add(-limitFor) > p.Began.At }):
+			p.Symptom == loss && !p.AtRest && s.lostAtRest(f) == 0 && s.limited.any(f, func(l *limit) bool { return l.Shown > 1 && l.Until.Add(-limitFor) > p.Began.At }):
 			benign++
 		}
 	}
@@ -89,9 +89,6 @@ func (s *Solver) explanation(p *problem, flows []*seam.Flow) (by *problem, expla
 	}
 	return nil, 4*benign > 3*len(flows)
 }
-
-// mayBeBursts reports whether its loss is new, and comes and goes. That can follow a test's load by chance, so only its witnesses may end it.
-func (p *problem) mayBeBursts() bool { return p.News && p.life.Pause > 0 }
 
 // cameAfter reports whether a steady fault plainly began after another problem's flows were seen to get worse, so that it cannot be why.
 func (p *problem) cameAfter(earlier *problem) bool {

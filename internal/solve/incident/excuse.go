@@ -125,8 +125,7 @@ func (g *group) canTell(rest, all []*witness, repaired bool) bool {
 	}
 	size := g.Rate * g.Share
 	tookPart := 3*len(keep(rest, suffered)) >= len(keep(all, suffered)) && (g.Rate >= light || before.versus(g.over(size/4), g.over(size*0.75)) < fairlySure)
-	// Loss that narrows to half of the flows often spares any one or two.
-	return (repaired || tookPart && len(rest) >= min(len(all), tracedEnough)) && g.represented(rest)
+	return (repaired || tookPart) && g.represented(rest)
 }
 
 // remnants returns the witnesses that suffer by themselves, and whose hop misses as many of their probes while it answers their agents' other flows.

@@ -281,8 +281,7 @@ func (g *group) mayHaveEased(ws []*witness, counts func(*witness) series, since 
 
 // lingers reports whether loss that spared some flows has stayed on one, or passed to one that was well under it. One is too few to show in any sum.
 func (g *group) lingers(ws []*witness, since clock.Time) bool {
-	// So few witnesses cannot show whether any flow was spared.
-	return (g.Share < 1 || len(g.Members) <= tracedEnough) && g.AddedMs == 0 && slices.ContainsFunc(ws, func(w *witness) bool {
+	return g.Share < 1 && g.AddedMs == 0 && slices.ContainsFunc(ws, func(w *witness) bool {
 		if w.Excuse != noExcuse || w.Cover > 0 || !g.standsOut(w, since) {
 			return false
 		}
