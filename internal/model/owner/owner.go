@@ -129,7 +129,10 @@ func (m Map) mayHideANetwork(v *verdict.Verdict, list List) bool {
 		last := list.otherEnd(l.Far)
 		known := last.ASN == near || last.Prefix.IsSingleIP() && last.ASN == far.ASN || slices.Contains(far.Upstream, near)
 		shown := func(o verdict.Link) bool { return o.HiddenHops < l.HiddenHops && (o.Near == l.Near || o.Far == l.Far) }
-		return near != far.ASN && (l.HiddenHops > 1 || l.HiddenHops == 1 && !known) && !slices.ContainsFunc(v.Links, shown)
+		// A path between two parts of one network, such as two sites, may leave it and come back by a link that another has numbered.
+		numbered, _ := list(l.Far)
+		returns := last.ASN != 0 && last.ASN != near || numbered.ASN != 0 && numbered.ASN != near
+		return (near != far.ASN || returns) && (l.HiddenHops > 1 || l.HiddenHops == 1 && !known) && !slices.ContainsFunc(v.Links, shown)
 	})
 }
 

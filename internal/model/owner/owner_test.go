@@ -181,3 +181,12 @@ func TestANetworkThatIsWhollyATunnelIsKnownByTheOtherEndOfALink(t *testing.T) {
 		}
 	}
 }
+
+func TestAHiddenRouterBetweenTwoSitesOfOneNetworkMayBeItsProviders(t *testing.T) {
+	// The far router is network 2's, on a link that network 4 has numbered.
+	m := Map{addr("4.1"): {Owner: verdict.Owner{ASN: 2}}}
+	v := verdict.Verdict{Place: verdict.Place{Links: []verdict.Link{{Near: addr("2.1"), Far: addr("4.1"), HiddenHops: 1}}}}
+	if m.Name(&v, testList()); len(v.ASNs) > 0 {
+		t.Errorf("got the networks %v", v.ASNs)
+	}
+}
