@@ -14,3 +14,5 @@ An inherited incident that was open at the loss ends as `unseen`.
 **Cost.** A node that catches up decodes both copies of the few periods that differ.
 
 **Left.** Of two inherited copies of one period, only the fuller is kept.
+
+A second reader (a model) had that test also check the sum before the salvage. It holds, but not for a voter whose clock was 1,000 hours fast, which is past the time that history is kept. There only the salvage brings the probes back.

@@ -33,3 +33,6 @@ On `lab bench --loop --size tiny --faults 10 --gap 12 --hold 45 --runs 20 --seed
 - One lists a first link that the fleet's other flows clear, and that its trial had hardly probed. One joins two faults in a verdict.
 - In mesh 109136, the gap of two hops holds a silent router and one that gives 20 replies a second, which answered none of the trial's flows. The faulty link is in the gap. Clos 8130426 looks the same.
 - Scatter 91129, chain 76208 with egresses and chain 3340004 made no false claim on their own replays, and nor did over 70 cases of bursts. So they left the known issues. No cause was found for any, and all may remain.
+
+The attempt is commit 256acacd, which the history keeps without its changes. Its parts for a router's addresses and for slow routers stand alone.
+Overlapping faults 8156 also failed and passed with another change of the same day, so that false blame may not be this one's.

@@ -54,3 +54,4 @@ Seed 2 fails another limit, with or without it: 2.9% of busy links are not shown
 `TestOrdersAreServed/60` wants a quarter of the ordered probes. A change to the timing of a few pings took its seed from 28.3% to 24.4%.
 On ten seeds the build before gave 22.1% to 29.0%, with a mean of 26.2%, and failed on three. The build after gave 23.7% to 28.7%, with a mean of 26.6%, and failed on two.
 So the test had passed by luck. It now pools those ten seeds, the failing ones included, against the same quarter.
+A second reader (a model) agreed about the share, and had the delays judged seed by seed again.

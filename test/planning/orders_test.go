@@ -215,24 +215,39 @@ func TestOrdersAreServed(t *testing.T) {
 			if t.Failed() {
 				return
 			}
-			var text strings.Builder
-			kinds := summaries(clerks)
-			for _, kind := range slices.Sorted(maps.Keys(kinds)) {
-				fmt.Fprintf(&text, "\n%-16s %v", kind, kinds[kind])
-			}
-			t.Log(text.String())
-			// The solver often asks for more than a target's cap or an agent's rate allows.
-			for _, kind := range []string{"end to end", "hop, limit 1000", "retrace"} {
-				if k := kinds[kind]; k == nil || len(k.delays) < 50*seeds {
-					if faults > 3 {
-						t.Errorf("%s: too few were served to tell", kind)
-					}
-				} else if k.sent < k.asked/4 || k.delays[len(k.delays)/2] > 2.5 {
-					t.Errorf("%s: want a quarter of the probes, and the first within 2.5 s", kind)
-				}
-			}
+			checkService(t, clerks, faults)
 		})
 	}
+}
+
+func checkService(t *testing.T, clerks []*clerk, faults int) {
+	var text strings.Builder
+	kinds := summaries(clerks)
+	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
+		fmt.Fprintf(&text, "\n%-16s %v", kind, kinds[kind])
+	}
+	t.Log(text.String())
+	// The solver often asks for more than a target's cap or an agent's rate allows.
+	for _, kind := range []string{"end to end", "hop, limit 1000", "retrace"} {
+		told := true
+		for _, c := range clerks {
+			if k := summaries([]*clerk{c})[kind]; k == nil || len(k.delays) < 50 {
+				told = false
+			} else if k.medianDelay() > 2.5 {
+				t.Errorf("%s: want the first probe within 2.5 s", kind)
+			}
+		}
+		if !told && faults > 3 {
+			t.Errorf("%s: too few were served to tell", kind)
+		} else if told && kinds[kind].sent < kinds[kind].asked/4 {
+			t.Errorf("%s: want a quarter of the probes", kind)
+		}
+	}
+}
+
+func (k *summary) medianDelay() float64 {
+	slices.Sort(k.delays)
+	return k.delays[len(k.delays)/2]
 }
 
 // lossyLinks has some transit links with 0.01% of traffic or more lose 3%.

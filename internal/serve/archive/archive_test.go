@@ -248,9 +248,9 @@ func TestANodeFromAnotherHistoryTakesTheClusters(t *testing.T) {
 		c.count(epoch, false, series.Cell{Sent: 10}, series.SiteKey("ams"))
 		stray.restart(0)
 		c.settle()
-		taken := sent(must(stray.series(ams, 0, 10*time.Minute, 0)))
+		taken, kept := sent(must(stray.series(ams, 0, 10*time.Minute, 0))), sent(must(stray.series(ams, 0, time.Hour, 0)))
 		c.count(minute(20), false, series.Cell{Sent: 100}, series.SiteKey("ams")) // Its log is salvaged.
-		if c.settle(); taken != 11 || sent(must(stray.series(ams, 0, time.Hour, 0))) != 111 {
+		if c.settle(); taken != 11 || lead < DefaultKeep && kept != 111 || sent(must(stray.series(ams, 0, time.Hour, 0))) != 111 {
 			t.Errorf("ahead by %v, it has %+v", lead, must(stray.series(ams, 0, time.Hour, 0)))
 		}
 	}
