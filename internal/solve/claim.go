@@ -22,6 +22,8 @@ type claim struct {
 	// holds are the places whose flows the claim explains.
 	holds []place
 	ends  []bounds
+	// near and far are the evidence that replies suffer at its first router, and at its last.
+	near, far float64
 	// beside leads to the routers that other traces show where it has a hole, and akin to those that only seem to be its own.
 	beside, akin []place
 	// awaited leads to the parallel links whose flows have yet to show whether they suffer.
@@ -65,7 +67,7 @@ func (v *view) allowed() float64 {
 
 // uneased scales the evidence of probes that came back, so that as much of it is asked at any time.
 // It grows for as long as they are sent, and a run of luck would pass a falling threshold sooner or later.
-func (v *view) uneased() float64 { return min(1, -math.Log(v.allowed())/(v.Sure-0.5)) }
+func (v *view) uneased() float64 { return min(1, -math.Log(v.allowed())/(v.Sure-0.5+v.tries())) }
 
 // claimOf returns the narrowest claim that holds nearly all the chance of the given rivals.
 func (v *view) claimOf(rivals []*rival, best *rival) claim {
@@ -317,7 +319,15 @@ func (v *view) addRouter(c *claim, r *rival) {
 	}
 	if len(nexts) > 1 {
 		c.Scope, c.Routers, c.Links = verdict.ScopeRouter, slices.Clone(v.aliasesOf(r.drawable().Near)), wider.Links
+		c.Links = v.linksAt(c.Routers, c.Links)
 	}
+}
+
+// linksAt returns those of some links that lead into a router or out of it.
+func (at *atlas) linksAt(router []netip.Addr, links []verdict.Link) []verdict.Link {
+	return slices.DeleteFunc(slices.Clone(links), func(l verdict.Link) bool {
+		return !anyPair(router, []netip.Addr{l.Near, l.Far}, func(a, b netip.Addr) bool { return at.router(a).Kin == at.router(b).Kin })
+	})
 }
 
 func (b bounds) link() verdict.Link {
@@ -427,14 +437,14 @@ func (v *view) loudestOf(routers map[int]bool) (loudest float64) {
 }
 
 // latelyWell reports whether the replies of a claim's last router no longer suffer. One fault may have followed another on the same flows.
-func (v *view) latelyWell(ends []bounds) bool {
+func (v *view) latelyWell(ends []bounds, evidence float64) bool {
 	var late count
 	for _, b := range ends {
 		for _, h := range b.hops {
 			late.add(h.late, oneIf(h.ttl == b.to)*b.suffers[v.cell])
 		}
 	}
-	return !v.bursts && late.versus(v.over(v.least), v.base) <= -v.Bracket
+	return !v.bursts && late.versus(v.over(v.least), v.base) <= -evidence
 }
 
 // narrow cuts a named segment down as its own routers' replies come in. What lies outside it was removed before.
@@ -472,13 +482,13 @@ func (v *view) narrow(all []*rival) {
 		c := claim{}
 		c.along, c.doubt = best.on[i].enclose(chances, inside, v.allowed())
 		v.spell(&c, all, best)
-		near, far := v.bracket(c.ends)
-		if v.mayNotNarrow(&c, along.stretch, near) {
+		c.near, c.far = v.bracket(c.ends)
+		if c.Scope == verdict.ScopeRouter || (plea{v, &c, all, best}).flaw(toNarrow) != nil {
 			return
 		}
 		if f.TwoWay {
 			// Flows that cross a link and come back well do not clear its other direction.
-			if near > -v.Witness || far < v.Bracket {
+			if c.near > -v.Witness || c.far < v.Bracket {
 				return
 			}
 			c.mirror()
@@ -488,12 +498,6 @@ func (v *view) narrow(all []*rival) {
 		}
 		return
 	}
-}
-
-// mayNotNarrow reports whether anything stands against cutting the finding down to a claim, whose first router's replies give the evidence near.
-func (v *view) mayNotNarrow(c *claim, was stretch, near float64) bool {
-	return c.along.from > was.from && (near >= v.Bracket || v.mayLieBefore(c.along, near)) || c.along.to < was.to && v.runsOn(c) ||
-		c.unfilled || v.forgets(c) || c.Scope == verdict.ScopeRouter || v.lull > 0 || v.latelyWell(c.ends)
 }
 
 // narrowing reports whether a finding may yet be cut down. That costs few probes, and limited routers take long.

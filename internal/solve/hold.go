@@ -128,7 +128,7 @@ func (v *view) renew(all []*rival) bool {
 	switch late := f.Lapsed != 0 && v.now.Sub(f.Lapsed) > blindAfter; {
 	case inside >= plenty, late && inside >= enough:
 		f.Lapsed = 0
-	case late:
+	case late, !v.justified(&claim{along: b}, all, toKeep):
 		c := claim{}
 		c.along, c.doubt = crossing{witness: b.witness, within: b.stretch}.enclose(chances, 1, 1-plenty)
 		return c.doubt <= 1-plenty && v.widen(&c, all)
@@ -155,22 +155,45 @@ func (v *view) along() (found bounds) {
 	return found
 }
 
-// widen gives the finding a longer stretch of its flow, if that can be named.
-func (v *view) widen(c *claim, all []*rival) bool {
-	f := &v.Finding
+// justified spells a stretch of the finding's flow by the likeliest rival on it, and reports whether nothing bars it from a use.
+func (v *view) justified(c *claim, all []*rival, u use) bool {
 	best := first(all, func(r *rival) bool {
 		return r.against == 0 && !r.isEnd() && slices.ContainsFunc(r.on, func(x crossing) bool { return x.witness == c.along.witness })
 	})
-	if best == nil || f.Scope == verdict.ScopeRouter || v.routers(c.along) > v.MaxRouters {
-		return false
+	if best == nil {
+		return u == toKeep
 	}
-	if v.spell(c, all, best); c.unfilled || c.Scope == verdict.ScopeRouter {
+	v.spell(c, all, best)
+	c.near, c.far = v.bracket(c.ends)
+	return plea{v, c, all, best}.flaw(u) == nil
+}
+
+// widen gives the finding a longer stretch of its flow, if that can be named.
+func (v *view) widen(c *claim, all []*rival) bool {
+	f := &v.Finding
+	if f.Scope == verdict.ScopeRouter {
+		return v.widenRouter(c, all)
+	}
+	if !v.justified(c, all, toWiden) || c.Scope == verdict.ScopeRouter {
 		return false
 	}
 	if f.TwoWay {
 		c.mirror()
 	}
 	f.Place, f.Holds, f.Along, f.From, f.To, f.Lapsed = c.Place, c.holds, c.along.Flow.ID, c.along.from, c.along.to, 0
+	return true
+}
+
+// widenRouter lists the link into a named router too. Only its own replies clear that link, and they may be too few to do so again.
+func (v *view) widenRouter(c *claim, all []*rival) bool {
+	f := &v.Finding
+	if !v.justified(c, all, toWiden) || len(v.linksAt(f.Routers, c.Links)) < len(c.Links) || c.along.steps() > 2 {
+		return false
+	}
+	for _, l := range c.Links {
+		f.Links = including(slices.Clip(f.Links), l)
+	}
+	f.Along, f.From, f.To, f.Lapsed = c.along.Flow.ID, c.along.from, c.along.to, 0
 	return true
 }
 

@@ -10,47 +10,26 @@ import (
 
 // The rivals' chances rest on the map, and on there being one fault. An objection is a sign that either is wrong.
 
-// objection returns what still stands against a claim's place, if anything.
+// objection extends a new claim as far as it must reach, and returns what still stands against its place, if anything.
 func (v *view) objection(c *claim, all []*rival, best *rival) verdict.ReasonCode {
-	if v.barred(ruleUnsurePaths, mostlyUnsure(v.hurt(v.panel)) || v.stopsUnknown()) {
-		return pathsUnsure
+	p := plea{v, c, all, best}
+	flaw := p.flaw(toEnclose)
+	if flaw == nil {
+		v.extendEnds(c, all, best)
+		flaw = p.flaw(toName)
 	}
-	// Lost replies are the weaker evidence, and must not overrule flows that point elsewhere.
-	if v.barred(ruleRivalsLeft, c.doubt > v.allowed() || best.outdone > v.Margin*2/3 || c.along.beyondRungs() || 3*c.strangers > len(c.ends)) {
-		return tooWide
+	if flaw == nil {
+		return ""
 	}
-	v.extendEnds(c, all, best)
-	switch _, farToCome := v.toCome(c.ends); {
-	case v.barred(ruleMostRouters, v.routers(c.along)+len(c.akin) > v.MaxRouters || len(c.beside) > 0 && c.along.to-c.along.from+len(c.beside) > v.MaxRouters || len(c.awaited) > 0):
-		for _, p := range slices.Concat(c.beside, c.akin, c.awaited) {
-			v.Open = including(v.Open, p)
+	switch v.rule = flaw.rule; {
+	case flaw.rule == ruleMostRouters:
+		for _, beside := range slices.Concat(c.beside, c.akin, c.awaited) {
+			v.Open = including(v.Open, beside)
 		}
-		return tooWide
-	case v.barred(ruleLull, v.lull >= v.Witness || v.bursts && !v.recurs):
-		return tooWeak
-	case v.barred(ruleDelayRetraced, v.Symptom == delay && (evenness(c.ends) < 0 || !v.heardAlong(c.along))):
-		return pathsUnsure // Some of the flows no longer go as they were traced.
-	case v.barred(ruleHopsAgree, v.far <= -v.Bracket || v.latelyWell(c.ends) || c.along.from <= 2 && v.atGateway(c) >= v.Bracket):
-		return hopsDisagree
-	case v.barred(ruleUnevenWeak, !isEven(best.cell) && v.far < v.Bracket && (v.gain < 2*v.Hurt || farToCome)):
-		return tooWeak // A few unlucky flows can pass for a fault that spares the rest.
-	case v.barred(ruleUnevenSlight, !isEven(v.cell) && v.cell%len(rates) == 0):
-		return tooWeak
-	case v.barred(ruleUnevenEcho, (!isEven(best.cell) || !isEven(v.cell)) && v.bearing.without-v.bearing.twins < v.Outward-1 && !v.bracketed()):
-		return noDirection // So can a few that cross another fault, among many whose replies do.
-	case v.barred(ruleSeveral, v.mayBeSeveral(c, all) || v.awaitsMerge(c, best)):
-		return tooWide
-	case v.barred(ruleSickEnds, v.bearing.siblings < v.Witness && v.far < v.Witness && (slices.ContainsFunc(all, v.wholeEnd) || v.byHost()) ||
-		slices.ContainsFunc(all, func(r *rival) bool { return r.isEnd() && r.fit > 1.2*best.fit+v.Hurt })):
-		return mayBeEnds
-	case v.barred(ruleOneAgent, v.claimRestsOnOne(c)):
-		return oneAgent
-	case v.barred(ruleAllMembers, c.mixed):
-		return pathsUnsure
-	case v.barred(ruleMapped, !v.mapped(c) || c.unfilled || v.sprays(c.along)):
-		return pathsUnsure
+	case flaw.rule == ruleMapped && v.mayHaveLeft(c) && v.mayTrace():
+		v.trace(c.along.witness, 0)
 	}
-	return ""
+	return flaw.reason
 }
 
 // extendEnds takes in the links on either side of a claim that its own routers and flows do not remove.
@@ -59,13 +38,17 @@ func (v *view) extendEnds(c *claim, all []*rival, best *rival) {
 		c.along.to = c.along.legs[c.along.to+1].within.to
 		v.spell(c, all, best)
 	}
-	// Replies that suffer before the claim outweigh all but a thorough clearing of the link before it.
-	for v.near, v.far = v.bracket(c.ends); v.mayLieBefore(c.along, v.near) ||
-		v.near >= v.Bracket && c.along.from > 1 && !v.clearedAt(all, c.along.witness, c.along.from); {
+	for c.near, c.far = v.bracket(c.ends); v.mayLieBefore(c.along, c.near) || v.suffersBefore(c, all, v.Bracket); {
 		c.along.from = c.along.legs[c.along.from].within.from
 		v.spell(c, all, best)
-		v.near, v.far = v.bracket(c.ends)
+		c.near, c.far = v.bracket(c.ends)
 	}
+	v.near, v.far = c.near, c.far
+}
+
+// suffersBefore reports whether the replies of a claim's first router suffer, by so much evidence. That outweighs all but a thorough clearing of the link before.
+func (v *view) suffersBefore(c *claim, all []*rival, evidence float64) bool {
+	return c.near >= evidence && c.along.from > 1 && !v.clearedAt(all, c.along.witness, c.along.from)
 }
 
 // mostlyUnsure reports whether half of some flows may have left their paths unseen.
@@ -209,29 +192,38 @@ func (v *view) clearedAt(all []*rival, w *witness, ttl int) bool {
 // mapped reports whether flows that suffer have been seen on the claim since the onset. They may have been rerouted.
 func (v *view) mapped(c *claim) bool {
 	suffering, seen, everRetraced := 0, 0, false
-	same, other := false, false
 	for _, b := range c.ends {
 		if everRetraced = everRetraced || b.Flow.Traced > b.Flow.Since; b.gain[v.cell] <= 0 {
 			continue
 		}
-		suffering++
-		far, alike := b.hopAt(b.to), b.path[b.to].Kin == c.along.path[c.along.to].Kin
-		fresh := v.retraced(b.witness) || far.N > far.K && !v.Remapped
-		if same, other = same || fresh && alike, other || fresh && !alike; fresh || b.Flow.Echo {
+		if suffering++; v.seenSinceOnset(b) || b.Flow.Echo {
 			seen++
 		}
 	}
-	// The others may have a hole where the claim's own flow has a router that it has since left.
-	if v.Live && other && !same {
-		if v.mayTrace() {
-			v.trace(c.along.witness, 0)
-		}
+	if v.mayHaveLeft(c) {
 		return false
 	}
 	if v.Remapped || v.rerouted() {
 		return 4*seen >= 3*suffering
 	}
 	return seen >= min(3, suffering) || !v.Live && (!everRetraced || v.waited(v.Patience))
+}
+
+func (v *view) seenSinceOnset(b bounds) bool {
+	far := b.hopAt(b.to)
+	return v.retraced(b.witness) || far.N > far.K && !v.Remapped
+}
+
+// mayHaveLeft reports whether the flows that were seen since the onset all end a claim at another router than its own flow does.
+// They may have a hole where that has a router which it has since left.
+func (v *view) mayHaveLeft(c *claim) bool {
+	same, other := false, false
+	for _, b := range c.ends {
+		if alike := b.path[b.to].Kin == c.along.path[c.along.to].Kin; b.gain[v.cell] > 0 && v.seenSinceOnset(b) {
+			same, other = same || alike, other || !alike
+		}
+	}
+	return v.Live && other && !same
 }
 
 // mayBeDetour reports whether added delay may be a longer route where no trace shows it: a way back, or among silent routers.
