@@ -216,6 +216,15 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 
 - [A `#` hid the rest of a row, and an error message was an empty list](bug-hash-and-messages-in-lists.md)
 - [A backlog from before a reroute counted on the new path once its flow was shelved](bug-shelf-lost-earlier-paths.md)
+- [Forbidding an address, or freeing a router's links, stopped the watermark](bug-two-stalls-of-a-shard.md)
+- [A network's series lacked some of its loss, and a report some spells](bug-series-lacked-a-networks-loss.md)
+- [A voter that began empty did not wait for one that was added again](bug-wiped-voter-forgave-a-returning-one.md)
+- [One fast clock blocked `cluster recover`](bug-fast-clock-blocked-a-recovery.md)
+- [What a shard's crash dropped was not counted as unplaced](bug-crash-dropped-probes-uncounted.md)
+- [Four quick moves hid a flow's hops for good](bug-quick-moves-hid-hops-for-good.md)
+- [A trace that was imported late took no probes back](bug-late-trace-takes-nothing-back.md)
+- [A path that was restated before its trace took earlier probes](bug-restatement-before-its-trace.md)
+- [A start's first batch was dated by a guess](bug-first-batch-dated-by-a-guess.md)
 - [A voter read as joined before its disk could vouch for the log](bug-joined-before-its-disk-knew.md)
 - [A backlog from old starts cut an agent off its plan](bug-old-starts.md)
 - [A blackhole route is taken for a fault on the way back](bug-blackhole-route-taken-for-a-way-back.md)
@@ -597,6 +606,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A prefix across a named link read healthy after one slow survey](bug-late-survey-leaves-a-prefix-healthy.md)
 - [A later fault elsewhere passed for an echo](bug-later-fault-taken-for-an-echo.md)
 - [A named 3% link hid another 3% behind it](bug-light-loss-hidden-by-as-much.md)
+- [A name stayed a segment, since the router in it was asked too seldom](bug-router-asked-too-seldom.md)
 - [A name for light loss outlasted its repair, beside later faults](bug-light-name-outlasted-its-direction.md)
 - [Unnamed loss on light prefixes paged](bug-light-prefixes-page.md)
 - [A named link read healthy, or unprobed, by other addresses of its routers](bug-link-by-other-addresses.md)
@@ -676,8 +686,17 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A shorter route made a host pass for a firewall](bug-shorter-route-made-a-host-a-firewall.md)
 - [A closed verdict lent its date and place to a later fault](bug-successor-took-a-later-fault.md)
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
+- [A refused STAMP probe took another probe out of the counts](bug-stamp-checksum-taken-for-an-id.md)
+- [Three firewalls passed every challenge](bug-firewalls-that-passed-a-challenge.md)
 - [Branches of unequal length made loss on a healthy network](bug-uneven-branches-made-a-host-a-firewall.md)
 - [Changed tests, checked](changed-tests-checked.md)
 - [Why `TestPromisesOnLoopback` can fail](loopback-promises-on-a-starved-machine.md)
 - [A new cluster answered a read while it still needed every voter](bug-read-before-the-founding.md)
 - [`audit` did not say which file had rotted](bug-audit-did-not-name-the-history.md)
+- [A link's window did not hold that link when it went down](bug-window-and-a-dead-link.md)
+- [Advice moved traffic to a way that lost ten times more](bug-advice-to-a-worse-way.md)
+- [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)
+- [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)
+- [A report charged time that nobody watched](bug-report-charged-unseen-time.md)
+- [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)
+- [A route change gave an AS path that never existed](bug-route-change-from-a-stub.md)
