@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -93,5 +94,14 @@ func TestARoutersVerdictListsOnlyItsOwnLinks(t *testing.T) {
 	p.Routers, p.Links = router, linksBy("cd", "bc", "de")
 	if got := s.describeFound(p).Place.Links; !slices.Equal(got, linksBy("cd", "bc")) {
 		t.Errorf("it lists %v", got)
+	}
+}
+
+func TestARoutersNameStandsUnderAnotherOfItsAddresses(t *testing.T) {
+	p := pleaOn(stretch{3, 4})
+	p.atlas = newAtlas(&seam.Globals{Routers: map[netip.Addr]seam.Router{hopAddr('x'): {Kin: hopAddr('c')}}})
+	p.Finding.Scope, p.Finding.Holds = verdict.ScopeRouter, []place{{Kind: router, Near: hopAddr('x')}}
+	if p.best.place = (place{Kind: router, Near: hopAddr('c')}); !p.routerStands([]*rival{p.best}) {
+		t.Error("it is taken back")
 	}
 }
