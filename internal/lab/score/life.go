@@ -38,8 +38,29 @@ func (t *tracker) judgeLives(faults []Fault, endS float64) {
 		if ep.isFault() {
 			faults[ep.events[0]].SecondID, faults[ep.events[0]].Unmerged = t.secondID(ep)
 			faults[t.eventAt(ep, ep.end())].Stuck = t.stuck(ep, endS)
+			faults[ep.events[0]].Hidden = t.hidden(ep, endS)
 		}
 	}
+}
+
+// hidden says when a fault had gone on for DeadlineS with no open verdict that may be about it. Only the seconds count in which probes could see it.
+func (t *tracker) hidden(ep *episode, endS float64) string {
+	if !t.Watched || t.trafficAcross(ep.Event) < plainTraffic {
+		return ""
+	}
+	unshownS := 0
+	for atS := ep.AtS; atS < min(ep.end(), endS); atS++ {
+		if slices.ContainsFunc(t.tracks, func(tr *track) bool { v := tr.at(atS); return v != nil && v.open() && slices.Contains(v.about, ep) }) {
+			unshownS = 0
+		} else if unshownS += count(ep.goesOn(atS) && !t.outOfSight(ep, atS)); unshownS >= DeadlineS {
+			return fmt.Sprintf("no verdict in the %d s of harm up to %.1f s", DeadlineS, atS)
+		}
+	}
+	return ""
+}
+
+func (t *tracker) outOfSight(ep *episode, atS float64) bool {
+	return slices.ContainsFunc(t.Outages, func(o Outage) bool { return o.FromS <= atS && atS < o.ToS }) || t.isDrained(ep, atS)
 }
 
 // judgeEnd judges the end of a verdict against each fault that it was about.
@@ -105,10 +126,10 @@ func (j *Judge) isOfLimitedHost(v *verdict.Verdict, e *scenario.Event) bool {
 }
 
 // secondID lists the verdicts whose place covered this fault and no other, if there were several.
-// unmerged is set if more than one of them was never merged into another.
+// unmerged is set if more than one of them was never merged into another. One that was closed by hand is owed a successor.
 func (t *tracker) secondID(ep *episode) (ids string, unmerged bool) {
 	var said []string
-	apart := 0
+	apart, closed := 0, 0
 	for _, tr := range t.tracks {
 		i := slices.IndexFunc(tr.versions, func(v version) bool {
 			return v.open() && v.tie > byTime && v.only(ep) && v.read.from >= ep.AtS && v.read.from <= ep.end()
@@ -118,16 +139,17 @@ func (t *tracker) secondID(ep *episode) (ids string, unmerged bool) {
 			continue
 		}
 		said = append(said, fmt.Sprintf("%s %s at %.1f s", tr.id, tr.versions[i].State, tr.versions[i].read.from))
+		closed += count(slices.ContainsFunc(tr.versions, func(v version) bool { return v.Verdict != nil && v.ReasonCode == verdict.ClosedByHand }))
 		if slices.ContainsFunc(tr.versions, func(v version) bool { return v.Verdict != nil && v.MergedInto != "" }) {
 			said[len(said)-1] += ", later merged"
 		} else {
 			apart++
 		}
 	}
-	if len(said) < 2 {
+	if len(said) < 2+closed {
 		return "", false
 	}
-	return strings.Join(said, "; "), apart > 1
+	return strings.Join(said, "; "), apart > 1+closed
 }
 
 // stuck says which verdict was still open when probes had had graceS to see a fault's repair.
@@ -181,7 +203,7 @@ func (t *tracker) inSightFrom(ep *episode) float64 {
 		case atS < ep.end():
 		case atS >= from+graceS || math.IsInf(atS, 1):
 			return from
-		case slices.ContainsFunc(t.Outages, func(o Outage) bool { return o.FromS <= atS && atS < o.ToS }), t.isDrained(ep, atS):
+		case t.outOfSight(ep, atS):
 			from = math.Inf(1)
 		default:
 			from = min(from, atS)
