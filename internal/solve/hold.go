@@ -87,8 +87,7 @@ func (v *view) review() {
 		return
 	}
 	all, open := v.eliminate()
-	// Another fault may hurt some of the same flows, and hide the repair of one that hurt them all.
-	if len(open) == 0 || !v.stands(open) && !v.routerStands(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) || v.siblingsSufferAlike(all, open) {
+	if v.displaced(open) || !v.renew(all) || v.siblingsSufferAlike(all, open) {
 		v.Fell = 0
 		v.reopen()
 		return
@@ -105,6 +104,13 @@ func (v *view) review() {
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
 	}
+}
+
+// displaced reports whether the likeliest rivals no longer bear the finding out.
+func (v *view) displaced(open []*rival) bool {
+	f := &v.Finding
+	// Another fault may hurt some of the same flows, and hide the repair of one that hurt them all.
+	return len(open) == 0 || !v.stands(open) && !v.routerStands(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3
 }
 
 // routerStands reports whether a named router is still among the likeliest rivals. Its worst flows may now show another of its addresses.

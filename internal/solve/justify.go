@@ -50,7 +50,7 @@ func (p plea) flaw(u use) *flaw {
 }
 
 var flaws = [...]flaw{
-	{ruleUnsurePaths, pathsUnsure, toEnclose | toNarrow, func(p plea) bool { return mostlyUnsure(p.hurt(p.view.panel)) || p.stopsUnknown() }},
+	{ruleUnsurePaths, pathsUnsure, toEnclose | toNarrow, func(p plea) bool { return mostlyUnsure(p.hurt(p.panel)) || p.stopsUnknown() }},
 	{ruleRivalsLeft, tooWide, toEnclose | toNarrow, func(p plea) bool {
 		// Lost replies are the weaker evidence, and must not overrule flows that point elsewhere.
 		return p.c.doubt > p.allowed() || p.best.outdone > p.Margin*2/3
