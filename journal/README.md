@@ -667,6 +667,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Flows shrank and still counted as large](bug-shrunk-flows-counted-as-large.md)
 - [A site's window muted a named link in a provider's network](bug-site-window-mutes-transit.md)
 - [A slow clock left an early batch's probes unplaced](bug-slow-clock-unplaces-an-early-batch.md)
+- [Narrowing, widening and keeping a name skipped most checks](bug-names-kept-against-the-evidence.md)
+- [A router's verdict listed other links, and its name came and went](bug-routers-name-came-and-went.md)
 - [A router's own delay got a healthy link named](bug-slow-router-misplaced-a-delay.md)
 - [Three pages said what was not so](bug-small-untruths-on-pages.md)
 - [A report gave a spell the evidence of a later one](bug-spell-gets-anothers-evidence.md)

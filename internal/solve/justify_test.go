@@ -100,7 +100,7 @@ func TestARoutersVerdictListsOnlyItsOwnLinks(t *testing.T) {
 func TestARoutersNameStandsUnderAnotherOfItsAddresses(t *testing.T) {
 	p := pleaOn(stretch{3, 4})
 	p.atlas = newAtlas(&seam.Globals{Routers: map[netip.Addr]seam.Router{hopAddr('x'): {Kin: hopAddr('c')}}})
-	p.Finding.Scope, p.Finding.Holds = verdict.ScopeRouter, []place{{Kind: router, Near: hopAddr('x')}}
+	p.Finding.Routers = []netip.Addr{hopAddr('x')}
 	if p.best.place = (place{Kind: router, Near: hopAddr('c')}); !p.routerStands([]*rival{p.best}) {
 		t.Error("it is taken back")
 	}
