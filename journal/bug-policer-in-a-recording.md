@@ -34,5 +34,5 @@ A limit's loss starts slight and grows with the load. So a look now stands while
 
 **Left.** A policer that fills just as the load stops growing looks like a fault that begins then. Loss over 98% skips these tests, so that a dead link is named. With live agents about one full policer in 250 is still named.
 
-**Narrowed a little.** A limit that is just full picks moments and flows, and loses no more than its load has grown. So loss in bursts, or on some flows, must now exceed that growth.
+**Tried and taken back.** A limit that is just full picks moments and flows, and loses no more than its load has grown. So loss in bursts, or on some flows, had to exceed that growth.
 The script's false names fell only from 9 seeds of 20 to 7. In the one that was read, the loss seemed steady and even at one look. Asking the same of all loss was not tried: like rules cost true names, as above.

@@ -36,12 +36,7 @@ func (v *view) grewAtOnset() bool {
 // outgrewCalm reports whether the suspect's load is well over any that it has borne without loss. A panel shows only the flows that were there when it was drawn.
 func (v *view) outgrewCalm() bool {
 	// A gauge that has borne next to nothing began after the onset, as in a restarted solver. The flows' own past must then do.
-	const nothing = 0.125
-	borne := 0.8
-	if v.bursts || !isEven(v.cell) {
-		// A limit that is just full drops at the peaks of its load, and so picks moments and flows. It loses no more than the load has grown.
-		borne = max(borne, 1-v.meanRise())
-	}
+	const borne, nothing = 0.8, 0.125
 	load, carried := steady(v.gauges.across(v.selector(v.Suspect)))
 	return !v.Suspect.isEnd() && carried > nothing*load && carried < borne*load
 }
