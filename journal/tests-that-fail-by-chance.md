@@ -55,3 +55,9 @@ Seed 2 fails another limit, with or without it: 2.9% of busy links are not shown
 On ten seeds the build before gave 22.1% to 29.0%, with a mean of 26.2%, and failed on three. The build after gave 23.7% to 28.7%, with a mean of 26.6%, and failed on two.
 So the test had passed by luck. It now pools those ten seeds, the failing ones included, against the same quarter.
 A second reader (a model) agreed about the share, and had the delays judged seed by seed again.
+
+## One prefix of sixteen was not steered
+
+`TestTheExampleControllerSteersAwayAndBack` failed in one whole run of CI of three, at b90a3b4c. The uplink was named, but its list lacked `2001:db8:9::/64` after 30 s.
+That prefix was listed only under a second verdict, whose alternatives had `crosses_fault` null. The cause is not known, and nothing was changed for it.
+One guess is a hole at the uplink in that prefix's traces, since holes are no longer filled from another egress.
