@@ -10,3 +10,6 @@ Five of the twelve runs, all with spells of 10 s or more, were cleared in the fi
 **Cause of what is left.** A first pause that outlasts the hold-down looks just as a repair does. A hold-down of 25 s for every dead end was considered, and not tried: it would delay each true repair, and a 30 s pause would still pass it.
 
 **Test.** `TestARouteThatFlapsIntoABlackHoleKeepsAVerdict` holds the short spells.
+
+**Later.** A dead end with no name that lasted under 30 s now waits for the longest hold-down, 48 s, which is its cost. `TestAFlappingRouteOutlastsItsFirstPause` has spells of 20 s in 50.
+A longer first pause, or one after a longer or a named spell, is still a repair in every probe. The goal of 25 s cannot be met as well: `TestKnownAFlappingFaultTakesOver25SecondsToClear`.

@@ -34,6 +34,8 @@ const (
 // Solver is a seam.Solver that a checkpoint can hold.
 type Solver interface {
 	seam.Solver
+	// Unlisted returns what its heir must inherit beside the verdicts of the last step.
+	Unlisted() []verdict.Verdict
 	// Snapshot copies the state quickly, and returns a function that saves the copy for Restore.
 	Snapshot() func(io.Writer) error
 	Restore(io.Reader) error
@@ -64,7 +66,9 @@ type hubState struct {
 	// Listed holds the solver's last verdicts, with their records. Afresh is set until a solver that has lost its memory has been given them.
 	Listed []verdict.Verdict
 	Afresh bool
-	IDs    idSeries
+	// Unlisted is as in Solver.
+	Unlisted []verdict.Verdict
+	IDs      idSeries
 }
 
 // globals are replaced whole, never changed.
@@ -114,9 +118,9 @@ func (h *Hub) Atlas() *Atlas { return &Atlas{h.lists, h.Globals, h.centre.Watche
 // If Step itself panics, the hub and the shards must be replaced.
 func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, error) {
 	answer, d, crash := h.direct(reports)
-	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Retired: h.retired, SiteAt: h.centre.SiteAt, Suffix: h.IDs.suffix()}
+	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Retired: h.retired, SiteAt: h.centre.SiteAt, Heir: h.centre.Heir, Suffix: h.IDs.suffix()}
 	if h.Afresh {
-		cut.Afresh, cut.Inherited = true, h.Listed
+		cut.Afresh, cut.Inherited = true, slices.Concat(h.Listed, h.Unlisted)
 		h.Kept = h.Kept.Inherit(h.Listed, h.lists.Network)
 	}
 	for _, r := range reports {
@@ -132,7 +136,7 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 	crash = errors.Join(crash, h.hearBorrows(reports, cut))
 	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
 	if failure == nil {
-		h.Listed, h.Afresh = answer.Verdicts, false
+		h.Listed, h.Unlisted, h.Afresh = answer.Verdicts, h.solver.Unlisted(), false
 	}
 	answer.Verdicts = h.name(answer.Verdicts)
 	if !h.Health.trust(h.Now, failure, func() { h.replaceSolver(); d.Retell = true }) {

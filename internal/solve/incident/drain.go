@@ -168,7 +168,7 @@ func (g *group) relieved(now clock.Time) bool {
 // One that gets through by a link that has only now come up had likely died on that.
 func (w *witness) strays(f *seam.Flow, g *group, world *World) bool {
 	shift, ok := w.find(f, world)
-	if !ok || w.From != w.To || w.To == 0 {
+	if !ok || !w.atDeadEnd() {
 		return false
 	}
 	for from, step := range f.Steps() {

@@ -30,6 +30,8 @@ const (
 	tracedEnough = 3
 	// mostHold is the longest hold-down, which lets a verdict clear within a minute.
 	mostHold = 48 * time.Second
+	// A dead end that lasted under briefHole gets it too.
+	briefHole = 30 * time.Second
 )
 
 // holdDown is how long witnesses must be calm. It goes by the last spell of harm, the longest pause between spells,
@@ -242,6 +244,9 @@ func (g *group) judge(ws, remnants []*witness, counts func(*witness) series, t t
 	hold := holdDown(cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since), max(t.pause, r.Pause), cmp.Or(r.struck, 1))
 	if r.clump {
 		hold = mostHold // Clumps come at random, so one pause says little of the next.
+	}
+	if cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since) < briefHole && slices.ContainsFunc(ws, (*witness).atDeadEnd) {
+		hold = mostHold // A route that has just led into a hole may well flap.
 	}
 	heard = keep(heard, func(w *witness) bool { return counts(w).newest() >= r.Calm && !w.Unsure })
 	needed := max(fairlySure, sure*(1-watched.Seconds()/proofTakes.Seconds()))
