@@ -245,7 +245,7 @@ func (g *group) judge(ws, remnants []*witness, counts func(*witness) series, t t
 	if r.clump {
 		hold = mostHold // Clumps come at random, so one pause says little of the next.
 	}
-	if cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since) < briefHole && slices.ContainsFunc(ws, (*witness).atDeadEnd) {
+	if cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since) < briefHole && leftHole(ws) {
 		hold = mostHold // A route that has just led into a hole may well flap.
 	}
 	heard = keep(heard, func(w *witness) bool { return counts(w).newest() >= r.Calm && !w.Unsure })
@@ -289,6 +289,12 @@ func (g *group) lingers(ws []*witness, since clock.Time) bool {
 	return g.Share < 1 && g.AddedMs == 0 && slices.ContainsFunc(ws, func(w *witness) bool {
 		return w.Suffered && w.Excuse == noExcuse && w.Cover == 0 && g.standsOut(w, since)
 	})
+}
+
+// leftHole reports whether most flows that ended at a router are back on their old paths. A new link would show that the hole itself was repaired.
+func leftHole(ws []*witness) bool {
+	ended := keep(ws, func(w *witness) bool { return w.Suffered && w.Flow != nil && w.atDeadEnd() })
+	return 2*len(keep(ended, func(w *witness) bool { return slices.EqualFunc(w.Path, pathOf(w.Flow), mayBeOne) })) > len(ended)
 }
 
 // followParts follows the witnesses together, and then apart those whose harm the rest would dilute: the ones that suffered,

@@ -19,6 +19,6 @@ func TestKnownAFlappingFaultTakesOver25SecondsToClear(t *testing.T) {
 		if slices.ContainsFunc(d[len(d)-1], func(v verdict.Verdict) bool { return v.Open() }) {
 			wrong = errors.New("it is open 35 s after the repair")
 		}
-		knownbug.Shows(t, "open 35 s after", wrong)
+		knownbug.Shows(t, "it is open 35 s after", wrong)
 	})
 }
