@@ -49,3 +49,5 @@ func TestAFaultAfterAnAcceptedLossTakesNoIDOfTheLostHistory(t *testing.T) {
 		t.Errorf("the open verdict and the later one are %v", ids)
 	}
 }
+
+func (*aNumberer) Unlisted() []verdict.Verdict { return nil }
