@@ -34,8 +34,6 @@ const (
 // Solver is a seam.Solver that a checkpoint can hold.
 type Solver interface {
 	seam.Solver
-	// Unlisted returns what its heir must inherit beside the verdicts of the last step.
-	Unlisted() []verdict.Verdict
 	// Snapshot copies the state quickly, and returns a function that saves the copy for Restore.
 	Snapshot() func(io.Writer) error
 	Restore(io.Reader) error
@@ -66,7 +64,7 @@ type hubState struct {
 	// Listed holds the solver's last verdicts, with their records. Afresh is set until a solver that has lost its memory has been given them.
 	Listed []verdict.Verdict
 	Afresh bool
-	// Unlisted is as in Solver.
+	// Unlisted holds those that watch the places of closed ones.
 	Unlisted []verdict.Verdict
 	IDs      idSeries
 }
@@ -136,7 +134,10 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 	crash = errors.Join(crash, h.hearBorrows(reports, cut))
 	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
 	if failure == nil {
-		h.Listed, h.Unlisted, h.Afresh = answer.Verdicts, h.solver.Unlisted(), false
+		h.Listed, h.Afresh = answer.Verdicts, false
+		if s, ok := h.solver.(interface{ Unlisted() []verdict.Verdict }); ok {
+			h.Unlisted = s.Unlisted()
+		}
 	}
 	answer.Verdicts = h.name(answer.Verdicts)
 	if !h.Health.trust(h.Now, failure, func() { h.replaceSolver(); d.Retell = true }) {

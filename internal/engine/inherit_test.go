@@ -49,5 +49,3 @@ func TestAFaultAfterAnAcceptedLossTakesNoIDOfTheLostHistory(t *testing.T) {
 		t.Errorf("the open verdict and the later one are %v", ids)
 	}
 }
-
-func (*aNumberer) Unlisted() []verdict.Verdict { return nil }

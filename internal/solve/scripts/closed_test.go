@@ -54,7 +54,7 @@ func TestHarmThatOutlastsACloseHasAVerdict(t *testing.T) {
 
 // crashing is a solver that panics for long enough to lose its memory.
 type crashing struct {
-	engine.Solver
+	toldSolver
 	from float64
 }
 
@@ -62,7 +62,7 @@ func (c crashing) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	if s := second(cut.Now); s >= c.from && s <= c.from+3 {
 		panic("planned")
 	}
-	return c.Solver.Step(cut)
+	return c.toldSolver.Step(cut)
 }
 
 func TestAClosedVerdictsWitnessesOutlastACrash(t *testing.T) {
@@ -80,7 +80,7 @@ func TestAClosedVerdictsWitnessesOutlastACrash(t *testing.T) {
 			l := newLife(230, c.fault).closeFirstAt(160)
 			l.upset = func(run *lab.Virtual) {
 				run.Paused = func(s float64) bool { return s > 140 && s < 190 }
-				run.Solver, run.Survives = func() engine.Solver { return crashing{l.solver(), 170} }, func(error) bool { return true }
+				run.Solver, run.Survives = func() engine.Solver { return crashing{l.solver().(toldSolver), 170} }, func(error) bool { return true }
 			}
 			l.run(t, func(t *testing.T, d diary) {
 				d.isOpen(t, false, 160, 189)
