@@ -67,3 +67,5 @@ A day also fails if 90 s of harm in sight of probes has no verdict. That was 32 
 
 **So fresh days show no gain.** Four of the 8 stuck verdicts are at a policer that probes keep full. Day 5000033 is the new rule's: flows whose baselines held the delay lose them at the repair, and pass for bystanders that left.
 On day 5000041 a usual round trip held an earlier delay, and on 5000083 it was probably taken during a reroute. The false blames are days 5000035 and 5000060.
+
+Leaving out witnesses whose baseline is an estimate did not mend day 5000033.
