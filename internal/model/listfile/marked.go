@@ -13,7 +13,11 @@ var (
 	errNumbered = errors.New(`this line may be an entry or a comment; remove the # from its first cell, or start the line with "# "`)
 	// numbered matches up to a # that has text right after it, or stands in a table after its border or an empty cell.
 	numbered = regexp.MustCompile(`^[\s\x{a0}\x{feff}\x{200b}"']*(#[^\s#]|[|,;][|,;\s"']*#)`)
-	ticket   = regexp.MustCompile(`^#[\pL_-]*\d[\w-]*:?$`)
+	ticket   = regexp.MustCompile(`^#([\pL_/-]*|(?i:inc|chg|ticket|case|ref) )\d[\w-]*[.:)\]"']*[\s\x{a0},;|]`)
+	// joined matches a ticket with only a mark before the next number. No IPv6 address has a letter after f.
+	joined = regexp.MustCompile(`(#[\pL_-]*[g-zG-Z][\pL_-]*\d+)[-–—:=>]+(\d)`)
+	// parted matches what is no sentence running into the address after it: it has no words, or ends in a mark.
+	parted = regexp.MustCompile(`^\PL*$|[-–—:=>→]$`)
 	// term matches the words of a network's comments that have a ticket's shape.
 	term = regexp.MustCompile(`^#(?i:rfc|bcp|ipv|v|asn?|vlan|vrf)[-_]?\d`)
 	// clause matches several words and their punctuation.
@@ -21,7 +25,9 @@ var (
 )
 
 // unnumbered returns such a row from after its first # to any other.
-func unnumbered(text string) string { return strings.SplitN(text, "#", 3)[1] }
+func unnumbered(text string) string { return strings.SplitN(unjoined(text), "#", 3)[1] }
+
+func unjoined(text string) string { return joined.ReplaceAllString(text, "$1 $2") }
 
 // mayBeNumbered reports whether a line that reads as a comment may be such a row.
 func (f *reading) mayBeNumbered(text string) bool {
@@ -29,14 +35,14 @@ func (f *reading) mayBeNumbered(text string) bool {
 		return false
 	}
 	names, separator := f.namesAbove(text)
-	rest := strings.TrimLeftFunc(text, func(r rune) bool { return r != '#' })
+	rest := strings.TrimLeftFunc(unjoined(text), func(r rune) bool { return r != '#' })
 	words := wordsOf([]string{rest})
 	at := slices.IndexFunc(words, addressLike.MatchString)
 	cell, _, _ := strings.Cut(rest, string(separator))
 	switch column := slices.IndexFunc(names, isAddressName); {
 	case at <= 0:
 		return false
-	case f.omitsNothing && looksLikeARow(rest, words[0], at):
+	case f.omitsNothing && f.looksLikeARow(rest, words[:at]):
 		return true
 	case separator == ' ':
 		// A title may look like such a header, so the address must stand right under its name.
@@ -60,16 +66,16 @@ func (f *reading) namesAbove(text string) (names []string, separator rune) {
 	return names, separator
 }
 
-// looksLikeARow tells a row from prose with no help from a header, given its first word and which word is its first address.
-func looksLikeARow(text, first string, address int) bool {
-	if term.MatchString(first) {
+// looksLikeARow tells a row from prose with no help from a header, given the words before its first address.
+func (f *reading) looksLikeARow(text string, lead []string) bool {
+	if term.MatchString(lead[0]) {
 		return false
 	}
-	if ticket.MatchString(first) && !dateLike.MatchString(first[1:]) {
-		words := addressCell(text)
-		return address == 1 || words != nil && addressLike.MatchString(words[0])
-	}
 	words := addressCell(text)
+	if ticket.MatchString(text) && !dateLike.MatchString(strings.Trim(lead[0], "#.:")) {
+		// Doubt only refuses a new list, but in a stored one it would stop probes.
+		return !f.stored || parted.MatchString(strings.Join(lead[1:], " ")) || words != nil && addressLike.MatchString(words[0])
+	}
 	prose := func(word string) bool { return !addressLike.MatchString(word) && !through.MatchString(word) }
 	return words != nil && !slices.ContainsFunc(words, prose) && !clause.MatchString(text)
 }

@@ -95,3 +95,22 @@ func TestProseInADoNotProbeListForbidsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestWhateverPartsATicketFromItsAddressTheRowIsNotDropped(t *testing.T) {
+	const row, prose = "[192.0.2.0/24]", "[]"
+	for lead, stored := range map[string]string{
+		"#INC4411 - ": row, "#INC4411 – ": row, "#INC4411 -> ": row, "#INC4411 : ": row, "#4411. ": row,
+		"#INC4411:": row, "#INC4411-": row, "#INC 4411 ": row, "#INC4411 2024-01-31 ": row,
+		"#INC4411 - Example Ltd - ": row, "#INC4411 abuse desk: ": row,
+		// A new list is refused for these too, but a stored one cannot be, and they may name what must stay watched.
+		"#INC4411 Example Ltd ": prose, "#CHG12 never list ": prose,
+	} {
+		text := "#\n" + lead + "192.0.2.0/24\n"
+		if got := reader(Forbidden)(text); !strings.Contains(got, ":2: this line may be an entry or a comment") {
+			t.Errorf("%q: %s", text, got)
+		}
+		if got := reader(StoredForbidden)(text); got != stored {
+			t.Errorf("%q, stored: %s", text, got)
+		}
+	}
+}
