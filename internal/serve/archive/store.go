@@ -165,6 +165,9 @@ func openStore(path string, keep time.Duration) (*store, error) {
 	if info, err := os.Stat(path); err == nil && info.Size() > 0 && info.Size() < int64(4*os.Getpagesize()) {
 		return nil, fmt.Errorf("%w: it is cut short", errBroken)
 	}
+	if err := checkPages(path); err != nil {
+		return nil, err
+	}
 	s := &store{keep: keep}
 	err := safely(func() (err error) {
 		s.db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
