@@ -34,3 +34,8 @@ The removed voters could be read from membership entries that are not yet trimme
 Take A, B and C, list and add D, and remove C. Or go on from there: take C out of `--peers`, restart, list it again, restart, and copy the disks before adding it.
 Both have the bit set, the same peers and the same memberships. The first must serve, and the copies must wait for C. Only old segments' headers differ, and those are trimmed after `--retain`.
 So it waits, as b632c0dd itself does, and says which peer to take out. This is from reading that release's code.
+
+## The gap is a known issue
+
+The guarantees had gained a caveat for the first gap. That is gone, and `TestKnownAVoterAddedTwiceBetweenTwoStartsDoesNotGuardAgainstOldDisks` shows the bug.
+No rule at the start can close it. `cluster add` could refuse a former voter until the others have restarted, but the leader does not know when they did. That was not tried.

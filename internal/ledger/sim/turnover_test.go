@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/ledger/replica"
 )
 
@@ -50,6 +51,42 @@ func TestAVoterThatIsAddedAgainGuardsAgainstOldDisks(t *testing.T) {
 	if err := served(true); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// The disks and flags are those of a cluster that left a removed voter in --peers, which must serve.
+func TestKnownAVoterAddedTwiceBetweenTwoStartsDoesNotGuardAgainstOldDisks(t *testing.T) {
+	var wrong error
+	if err := NewWorld(1, 3, 0, nil).Play(func(w *World) {
+		o := newTurnover(w)
+		again := o.voters[2]
+		o.voters = o.voters[:2]
+		remove := func() {
+			o.change(again, replica.Outside)
+			again.kill()
+			o.expectService()
+		}
+		add := func() {
+			again.start()
+			o.change(again, replica.Voter)
+		}
+		remove()
+		for _, n := range o.voters {
+			n.kill()
+			n.peers = again.peers[:2]
+			n.start()
+			o.expectService()
+		}
+		add()
+		remove()
+		for _, n := range o.voters {
+			n.peers, n.backup = again.peers, n.disk.copy()
+		}
+		add()
+		wrong = o.rollBack(again)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, `old disks elected a leader without n2`, wrong)
 }
 
 // turnover is an operator who changes the voters by the manual.
