@@ -670,6 +670,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Retirement was guessed, both ways wrongly](bug-retirement-was-guessed.md)
 - [A voter that returned after an accepted loss erased the only history](bug-returning-voter-erased-history.md)
 - [One rotten bit hid an hour of series, and `audit` passed](bug-rot-hides-history.md)
+- [A later fault erased what an incident had hurt](bug-later-fault-erased-a-list.md)
+- [A whole list lacked the traffic of its last seconds](bug-list-lacked-the-last-seconds.md)
 - [Rot in `HISTORY` killed its node at each start](bug-rotten-history-killed-its-node.md)
 - [A do-not-probe row with a dash after its ticket was probed](bug-ticket-and-dash.md)
 - [A route that flaps into a black hole](bug-route-flapping-into-a-black-hole.md)

@@ -22,6 +22,19 @@ type Guesses []guess
 type guess struct {
 	verdict.Place
 	until clock.Time
+	// A name has the verdict's count of recurrences, and whether it has stood for another fault.
+	named, moved bool
+	spell        int
+}
+
+// moved reports whether the verdict has come back from a clear under a name that is no part of its old one.
+// Its record then has the rows of two faults, and a survey cannot tell which are whose.
+func (g Guesses) moved(v *verdict.Verdict) bool {
+	if len(g) == 0 || !g[0].named {
+		return false
+	}
+	outside := func(l verdict.Link) bool { return !slices.Contains(g[0].Links, l) }
+	return g[0].moved || g[0].spell != v.Recurrences && slices.ContainsFunc(v.Links, outside)
 }
 
 func samePlace(a, b verdict.Place) bool {
@@ -31,7 +44,7 @@ func samePlace(a, b verdict.Place) bool {
 // After returns those that stand once the verdict has been surveyed.
 func (g Guesses) After(v *verdict.Verdict, now clock.Time) Guesses {
 	if v.State == verdict.Named {
-		name := guess{v.Place, now.Add(narrowsFor)}
+		name := guess{Place: v.Place, until: now.Add(narrowsFor), named: true, moved: g.moved(v), spell: v.Recurrences}
 		if v.Scope == verdict.ScopeSegment {
 			name.until = now.Add(segmentNarrowsFor)
 		}
@@ -42,7 +55,7 @@ func (g Guesses) After(v *verdict.Verdict, now clock.Time) Guesses {
 	}
 	for _, p := range Places(v) {
 		if len(g) < mostGuesses && !slices.ContainsFunc(g, func(old guess) bool { return samePlace(old.Place, p) }) {
-			g = append(slices.Clip(g), guess{p, math.MaxInt64})
+			g = append(slices.Clip(g), guess{Place: p, until: math.MaxInt64})
 		}
 	}
 	return g
@@ -56,7 +69,7 @@ func (g Guesses) Outdone(v *verdict.Verdict, now clock.Time) *verdict.Verdict {
 			places = append(places, old.Place)
 		}
 	}
-	if v.State != verdict.Named || places == nil {
+	if v.State != verdict.Named || places == nil || g.moved(v) {
 		return nil
 	}
 	return &verdict.Verdict{State: verdict.Undetermined, Since: v.Began(), Candidates: places}

@@ -86,7 +86,7 @@ func (r *Record) Revision() uint64 {
 
 // Updates returns the steps that bring a record up to a survey of the verdict, or none if that shows nothing new. It uses up found.
 func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) []Update {
-	afresh := old == nil || v.State == verdict.Named && (!old.Named || !old.Covers(v) && now.Sub(old.Began) < narrowsFor)
+	afresh := old == nil || v.State == verdict.Named && (!old.Named || !old.Covers(v) && v.Recurrences == 0 && now.Sub(old.Began) < narrowsFor)
 	return updates(old, v, found, now, afresh)
 }
 

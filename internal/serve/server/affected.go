@@ -41,6 +41,17 @@ type surveyed struct {
 	cut clock.Time
 	// guesses are unknown to a new leader, which keeps their rows unless the record is young.
 	guesses affected.Guesses
+	// open is the version to survey once more when the verdict ends, for the traffic that has come since.
+	open *verdict.Verdict
+}
+
+// logged notes that the last try succeeded.
+func (s surveyed) logged(v, hurting *verdict.Verdict, cut clock.Time) surveyed {
+	next := surveyed{at: s.at, since: s.at, cut: cut, guesses: s.guesses.After(hurting, cut)}
+	if v != s.open && v.Open() && !affected.AtHosts(v) {
+		next.open = new(*v)
+	}
+	return next
 }
 
 // surveyIncidents has the leader keep the log's records of what each incident hurts. It reads the shards as a look-up
@@ -64,7 +75,7 @@ func (n *Node) surveyIncidents(ctx context.Context) {
 				for i, v := range verdicts {
 					tried := last[v.ID]
 					if tried.at = began; hurting != nil {
-						tried.since, tried.cut, tried.guesses = began, latest.Time, tried.guesses.After(hurting[i], latest.Time)
+						tried = tried.logged(v, hurting[i], latest.Time)
 					}
 					last[v.ID] = tried
 				}
@@ -85,7 +96,7 @@ func lateRecords(verdicts []verdict.Verdict, records map[string]*affected.Record
 	for i := range verdicts {
 		v := &verdicts[i]
 		switch tried, record := last[v.ID], records[v.ID]; {
-		case tried.since.IsZero(), !v.Open(), v.OutOfSight(), !record.Whole():
+		case tried.since.IsZero(), !v.Open() && tried.open == nil, v.OutOfSight(), !record.Whole():
 			tried.since = now
 			last[v.ID] = tried
 		case now.Sub(tried.since) > surveyPeriod(record)+lateAfter && !affected.AtHosts(v):
@@ -104,8 +115,17 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 		listed[v.ID] = true
 		// A suspect that gets its name keeps its place, but not the rows that stood in for a name.
 		covered, waited := records[v.ID].Covers(v) && (records[v.ID].Named || v.State != verdict.Named), now.Sub(last[v.ID].at)
+		tried := last[v.ID]
+		if tried.open != nil && v.OutOfSight() {
+			// Traffic that comes back, and clears it, has not been hurt.
+			tried.open = nil
+			last[v.ID] = tried
+		}
 		switch {
-		case waited < resurveyAfter, !v.Open() && records[v.ID] != nil:
+		case waited < resurveyAfter:
+		case !v.Open() && tried.open != nil:
+			fresh = append(fresh, tried.open)
+		case !v.Open() && records[v.ID] != nil:
 		case covered && (v.OutOfSight() || waited < surveyPeriod(records[v.ID])):
 		case affected.AtHosts(v):
 			hosts = append(hosts, v)
