@@ -591,6 +591,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A dead member was cleared when lighter loss with no name ended](bug-dead-member-cleared-with-unnamed-loss.md)
 - [A verdict reopened with only its old witnesses](bug-reopened-with-old-witnesses.md)
 - [Heavy loss on a few flows was cleared as it eased](bug-few-sufferers-diluted.md)
+- [A fresh solver forgot a closed verdict's witnesses](bug-fresh-solver-forgot-a-successor.md)
+- [Renaming every site made a dead link healthy](bug-renamed-sites-ended-a-verdict.md)
 - [A dual-stack link paged twice](bug-dual-stack-link-paged-twice.md)
 - [Closing one of two live faults raised a storm](bug-close-raised-a-storm.md)
 - [A verdict's loss was wrong for bursts, after a repair, and after agents stopped](bug-loss-of-bursts-and-repairs.md)

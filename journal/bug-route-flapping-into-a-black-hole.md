@@ -11,4 +11,5 @@ Five of the twelve runs, all with spells of 10 s or more, were cleared in the fi
 
 **Test.** `TestARouteThatFlapsIntoABlackHoleKeepsAVerdict` holds the short spells.
 
-**Tried later, and not landed.** A hold-down of 48 s for a dead end of under 30 s, whose flows are back on their old paths, kept spells of 20 s in 50 open.
+**Later.** A dead end with no name that lasted under 30 s now waits for the longest hold-down, 48 s, if its flows are back on their old paths. That is the cost. Waiting after every short dead end also held up a new branch that was seen to be repaired. `TestAFlappingRouteOutlastsItsFirstPause` has spells of 20 s in 50.
+A longer first pause, or one after a longer or a named spell, is still a repair in every probe. The goal of 25 s cannot be met as well: `TestKnownAFlappingFaultTakesOver25SecondsToClear`.

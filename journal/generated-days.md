@@ -69,3 +69,4 @@ A day also fails if 90 s of harm in sight of probes has no verdict. That was 32 
 On day 5000041 a usual round trip held an earlier delay, and on 5000083 it was probably taken during a reroute. The false blames are days 5000035 and 5000060.
 
 Commit b5a9e947, which the history keeps without its changes, has fixes for renamed sites, a fresh solver's witnesses and a flapping hole's first pause. It passes the linter and the solver's scripted tests, and has had no whole run of CI. It does not mend day 5000033.
+Leaving out witnesses whose baseline is an estimate did not mend day 5000033.

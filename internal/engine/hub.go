@@ -64,7 +64,9 @@ type hubState struct {
 	// Listed holds the solver's last verdicts, with their records. Afresh is set until a solver that has lost its memory has been given them.
 	Listed []verdict.Verdict
 	Afresh bool
-	IDs    idSeries
+	// Unlisted holds those that watch the places of closed ones.
+	Unlisted []verdict.Verdict
+	IDs      idSeries
 }
 
 // globals are replaced whole, never changed.
@@ -114,9 +116,9 @@ func (h *Hub) Atlas() *Atlas { return &Atlas{h.lists, h.Globals, h.centre.Watche
 // If Step itself panics, the hub and the shards must be replaced.
 func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, error) {
 	answer, d, crash := h.direct(reports)
-	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Retired: h.retired, SiteAt: h.centre.SiteAt, Suffix: h.IDs.suffix()}
+	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Retired: h.retired, SiteAt: h.centre.SiteAt, Heir: h.centre.Heir, Suffix: h.IDs.suffix()}
 	if h.Afresh {
-		cut.Afresh, cut.Inherited = true, h.Listed
+		cut.Afresh, cut.Inherited = true, slices.Concat(h.Listed, h.Unlisted)
 		h.Kept = h.Kept.Inherit(h.Listed, h.lists.Network)
 	}
 	for _, r := range reports {
@@ -133,6 +135,9 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
 	if failure == nil {
 		h.Listed, h.Afresh = answer.Verdicts, false
+		if s, ok := h.solver.(interface{ Unlisted() []verdict.Verdict }); ok {
+			h.Unlisted = s.Unlisted()
+		}
 	}
 	answer.Verdicts = h.name(answer.Verdicts)
 	if !h.Health.trust(h.Now, failure, func() { h.replaceSolver(); d.Retell = true }) {

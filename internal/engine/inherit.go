@@ -30,7 +30,7 @@ func (s *idSeries) suffix() string {
 
 // Inherit starts a generation, whose solver goes on from the committed verdicts in place of any that it has.
 func (h *Hub) Inherit(generation int, committed []verdict.Verdict) {
-	h.Listed, h.Afresh, h.IDs = committed, true, idSeries{Generation: generation, Forked: h.IDs.Forked}
+	h.Listed, h.Unlisted, h.Afresh, h.IDs = committed, nil, true, idSeries{Generation: generation, Forked: h.IDs.Forked}
 }
 
 // Fork gives later verdicts other ids than those of a history that was lost, which may have paged.

@@ -170,7 +170,7 @@ func (s *Solver) world(cut *seam.Cut) *incident.World {
 	c := s.court()
 	return &incident.World{
 		Off:    incident.Rules{Drain: !c.uses(ruleDrain), HopRepair: !c.uses(ruleHopRepair), LossyHosts: !c.uses(ruleLossyHosts), DelayStep: !c.uses(ruleDelayStep)},
-		Silent: cut.Silent, Retired: cut.Retired, SiteAt: cut.SiteAt, Router: s.atlas.router, Plenty: c.plenty(),
+		Silent: cut.Silent, Retired: cut.Retired, SiteAt: cut.SiteAt, Heir: cut.Heir, Router: s.atlas.router, Plenty: c.plenty(),
 		Limited: func(addr netip.Addr) bool { return s.atlas.Limits[addr] > 0 },
 		Carried: func(step seam.Step, since clock.Time) bool {
 			l := s.Gauges.lanes[step]

@@ -105,7 +105,11 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		}
 	}
 	found, directive, crash := step(plain)
-	return []Offer{s.Heir.rule(cut, found, &ruling{Directive: *directive})}, crash
+	offer := s.Heir.rule(cut, found, &ruling{Directive: *directive})
+	if offer.Answer != nil {
+		offer.Answer.Unlisted = s.hub.Unlisted
+	}
+	return []Offer{offer}, crash
 }
 
 // overhear skips all. The reports answer orders that this solver has not given.

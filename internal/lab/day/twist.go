@@ -71,7 +71,7 @@ func (d *Day) twist(run *lab.Virtual) {
 		run.Stopped = func(s float64, i int) bool { return spares.Contains(agents[i].Addrs[0]) == (s < d.TwistS) }
 	case closeByHand:
 		solver, hand := run.Solver, &operator{dueS: d.TwistS}
-		run.Solver = func() engine.Solver { return operated{solver(), hand} }
+		run.Solver = func() engine.Solver { return operated{solver().(fragile), hand} }
 	}
 }
 
@@ -84,7 +84,7 @@ type operator struct {
 
 // operated is a solver that is told of the close, as the ledger would.
 type operated struct {
-	engine.Solver
+	fragile
 	*operator
 }
 
@@ -92,7 +92,7 @@ func (o operated) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	if o.chosen != "" && !o.done {
 		cut.Closed, o.done = []verdict.Verdict{{ID: o.chosen, Closed: &verdict.Closing{At: cut.Now}}}, true
 	}
-	verdicts, orders := o.Solver.Step(cut)
+	verdicts, orders := o.fragile.Step(cut)
 	if i := slices.IndexFunc(verdicts, func(v verdict.Verdict) bool { return v.Open() }); i >= 0 && second(cut.Now) >= o.dueS {
 		o.chosen = verdicts[i].ID
 	}

@@ -22,6 +22,8 @@ const (
 type Solved struct {
 	Cut
 	Verdicts []verdict.Verdict `json:"verdicts,omitempty"`
+	// Unlisted ones watch the places of closed verdicts. Only a new engine reads them.
+	Unlisted []verdict.Verdict `json:"unlisted,omitempty"`
 }
 
 // Answer returns the verdicts with their evidence, and the sites that are behind
@@ -117,7 +119,12 @@ func answerEntry(a, committed Solved, disputed bool) ([]byte, error) {
 	for _, i := range wanted[:min(len(wanted), evidencePerAnswer)] {
 		verdicts[i].Evidence = a.Verdicts[i].Evidence
 	}
-	return jsonEntry(kindAnswer, 0, offeredAnswer{Solved{a.Cut, verdicts}, disputed})
+	offer := offeredAnswer{Solved: Solved{a.Cut, verdicts, a.Unlisted}, Disputed: disputed}
+	same := func(a, b verdict.Verdict) bool { return a.ID == b.ID && a.Record.Revised == b.Record.Revised }
+	if len(a.Unlisted) > 0 && slices.EqualFunc(a.Unlisted, committed.Unlisted, same) {
+		offer.Unlisted, offer.SameUnlisted = nil, true
+	}
+	return jsonEntry(kindAnswer, 0, offer)
 }
 
 func byID(verdicts []verdict.Verdict) map[string]*verdict.Verdict {
@@ -140,7 +147,10 @@ func (s *State) applyAnswer(body []byte) Outcome {
 	if a.Disputed {
 		a.Verdicts = s.guarded(a.Verdicts)
 	}
-	s.Committed = Solved{a.Cut, s.follow(a.Verdicts)}
+	if a.Disputed || a.SameUnlisted {
+		a.Unlisted = s.Committed.Unlisted
+	}
+	s.Committed = Solved{a.Cut, s.follow(a.Verdicts), a.Unlisted}
 	return Outcome{Took: true}
 }
 

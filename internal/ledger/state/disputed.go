@@ -10,6 +10,8 @@ import (
 type offeredAnswer struct {
 	Solved
 	Disputed bool `json:"disputed,omitempty"`
+	// SameUnlisted stands for those of the committed answer, since their records are large.
+	SameUnlisted bool `json:"same_unlisted,omitempty"`
 }
 
 // DisputedAnswerEntry is AnswerEntry for an answer that may come from a spoilt copy. It names nothing new, and ends nothing.

@@ -20,7 +20,7 @@ func TestADisputedAnswerNamesNothingNewAndEndsNothing(t *testing.T) {
 	l.solve(1, list(states{"same": named, "clears": named, "goes": named, "narrows": open, "doubted": named, "over": cleared})...)
 	offered := states{"same": named, "clears": cleared, "narrows": named, "doubted": open, "new": named, "worry": open, "brief": cleared}
 	l.Apply(CutEntry(at(2)))
-	entry, err := DisputedAnswerEntry(Solved{Cut{Time: at(2)}, list(offered)}, l.Latest())
+	entry, err := DisputedAnswerEntry(Solved{Cut: Cut{Time: at(2)}, Verdicts: list(offered)}, l.Latest())
 	if err != nil || !l.Apply(entry).Took {
 		t.Fatal("it was not taken: ", err)
 	}

@@ -42,7 +42,7 @@ func (l *timeline) load(site string, age float64) {
 
 func (l *timeline) solve(now float64, verdicts ...verdict.Verdict) {
 	cut := l.Apply(CutEntry(at(now))).Work.Cut
-	l.Apply(must(AnswerEntry(Solved{*cut, verdicts}, l.Latest())))
+	l.Apply(must(AnswerEntry(Solved{Cut: *cut, Verdicts: verdicts}, l.Latest())))
 }
 
 func (l *timeline) read(now float64) string {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,7 +26,7 @@ func (s *State) Bequeath(generation int) *Heritage {
 	if !s.beforeVersion3() {
 		s.Bequeathed = s.LastCut
 	}
-	return &Heritage{s.Committed.Verdicts, maps.Clone(s.Settings), generation, s.Totals.Results}
+	return &Heritage{slices.Concat(s.Committed.Verdicts, s.Committed.Unlisted), maps.Clone(s.Settings), generation, s.Totals.Results}
 }
 
 func generationOf(id string) int {

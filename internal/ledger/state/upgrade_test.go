@@ -14,7 +14,7 @@ func TestReplayingOldAnswersAddsNothingToThem(t *testing.T) {
 	for second := range 3 {
 		now := at(float64(second))
 		v.Watermark, v.ASNs = now, []uint32{uint32(second)}
-		for _, entry := range [][]byte{CutEntry(now), must(AnswerEntry(Solved{Cut{Time: now}, []verdict.Verdict{v}}, Solved{}))} {
+		for _, entry := range [][]byte{CutEntry(now), must(AnswerEntry(Solved{Cut: Cut{Time: now}, Verdicts: []verdict.Verdict{v}}, Solved{}))} {
 			entry[0] = version1
 			s.Apply(entry)
 		}
@@ -30,7 +30,7 @@ func TestAVerdictThatVersion1ClearedDoesNotEndAtTheUpgrade(t *testing.T) {
 	answer := func(second float64, version byte, state verdict.State) {
 		v := linkVerdict(state, "100.64.0.2", 1)
 		v.Watermark = at(second)
-		for _, entry := range [][]byte{CutEntry(v.Watermark), must(AnswerEntry(Solved{Cut{Time: v.Watermark}, []verdict.Verdict{v}}, Solved{}))} {
+		for _, entry := range [][]byte{CutEntry(v.Watermark), must(AnswerEntry(Solved{Cut: Cut{Time: v.Watermark}, Verdicts: []verdict.Verdict{v}}, Solved{}))} {
 			entry[0] = version
 			s.Apply(entry)
 		}

@@ -21,6 +21,8 @@ type Record struct {
 	PauseS float64 `json:"pause_s,omitempty"`
 	// UnseenSince is set while no witness shows how the place is.
 	UnseenSince clock.Time `json:"unseen_since,omitzero"`
+	// Unlisted is when the verdict succeeded one that was closed, until its witnesses suffer. No answer lists it before.
+	Unlisted clock.Time `json:"unlisted,omitzero"`
 	// Cleared is the spell that had ended, while the verdict is open again for harm that has yet to be placed.
 	Cleared *Spell `json:"cleared,omitempty"`
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"hopscope/internal/model/evidence"
 	"iter"
 	"maps"
 	"net/netip"
@@ -22,4 +23,17 @@ func (c *Centre) SiteAt(addr netip.Addr) string {
 		}
 	}
 	return ""
+}
+
+// Heir returns the newest agent that has another's address, and probes by the same egress. Its name is "" if there is none.
+func (c *Centre) Heir(agent string, addr netip.Addr) (name, site string) {
+	_, held := c.hosts[addr]
+	_, egress := evidence.SplitVantage(agent)
+	for i := len(c.Members) - 1; held && i >= 0; i-- {
+		m := c.Members[i]
+		if _, own := evidence.SplitVantage(m.Name); own == egress && slices.Contains(m.Hello.Addrs, addr) {
+			return m.Name, m.Hello.Site
+		}
+	}
+	return "", ""
 }

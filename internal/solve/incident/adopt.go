@@ -35,7 +35,7 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 		return in
 	case v.State == verdict.Cleared:
 		in.Phase, in.Entered = Cleared, min(now, max(v.Record.Revised, in.LastHurt))
-	case v.OutOfSight() || v.ReasonCode == verdict.Unproven:
+	case v.OutOfSight() || v.ReasonCode == verdict.Unproven || v.Record.Unlisted != 0:
 		if in.Phase = Unseen; v.Record.UnseenSince != 0 {
 			in.Entered = v.Record.UnseenSince
 		}
@@ -44,6 +44,7 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 		}
 	}
 	in.Pause, in.Former = time.Duration(v.Record.PauseS*float64(time.Second)), v.Record.Cleared
+	in.Unlisted = v.Record.Unlisted
 	for _, r := range v.Record.Groups {
 		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Unmoved: r.Unmoved, ShiftMs: r.ShiftMs, Onset: v.Since}
 		for _, w := range r.Witnesses {

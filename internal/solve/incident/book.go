@@ -31,6 +31,7 @@ type World struct {
 	Silent  []string
 	Retired func(site string) bool
 	SiteAt  func(netip.Addr) string
+	Heir    func(agent string, addr netip.Addr) (name, site string)
 	// Router knows every address, if only as a router of its own.
 	Router func(netip.Addr) seam.Router
 	// Limited reports whether a router is known to limit its replies.
@@ -157,6 +158,9 @@ func (b *Book) prepare(in *Incident, world *World) {
 			if w.Flow != nil {
 				w.Cover = world.Cover(in, w.Flow)
 			}
+			if !g.Recorded && !g.reports(w, b.Now) && w.followRename(world) {
+				w.Pinned, in.Stale = b.Now, true
+			}
 			w.noteFarSite(world)
 		}
 	}
@@ -172,7 +176,7 @@ func (b *Book) Publish() {
 		if v.Watermark = b.Now; in.Phase == Closed || v.Record != nil && (!in.Stale || b.Now.Sub(v.Record.Revised) < reviseEvery) {
 			continue
 		}
-		r := &verdict.Record{Version: verdict.RecordVersion, Revised: b.Now, PauseS: in.Pause.Seconds(), Cleared: in.Former}
+		r := &verdict.Record{Version: verdict.RecordVersion, Revised: b.Now, PauseS: in.Pause.Seconds(), Cleared: in.Former, Unlisted: in.Unlisted}
 		if in.Phase == Unseen {
 			r.UnseenSince = in.Entered
 		}

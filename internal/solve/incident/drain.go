@@ -152,7 +152,7 @@ func (g *group) bystandersLeft() bool {
 
 // leftWithHarm reports whether a witness of harm with no place was shown to change its ways as that ended.
 func (g *group) leftWithHarm(w *witness) bool {
-	shown := w.Elsewhere || w.Position == onStretch
+	shown := w.Elsewhere || w.Position == onStretch && !w.Estimated // A repair costs a flow its baseline, if that held the delay.
 	return !g.Placed && shown && !g.stayed(w) && w.Left >= g.Strong.Add(-lately) && w.Left.Sub(g.Strong) <= blindAfter
 }
 
@@ -168,7 +168,7 @@ func (g *group) relieved(now clock.Time) bool {
 // One that gets through by a link that has only now come up had likely died on that.
 func (w *witness) strays(f *seam.Flow, g *group, world *World) bool {
 	shift, ok := w.find(f, world)
-	if !ok || w.From != w.To || w.To == 0 {
+	if !ok || !w.atDeadEnd() {
 		return false
 	}
 	for from, step := range f.Steps() {

@@ -30,6 +30,8 @@ const (
 	tracedEnough = 3
 	// mostHold is the longest hold-down, which lets a verdict clear within a minute.
 	mostHold = 48 * time.Second
+	// A dead end that lasted under briefHole gets it too.
+	briefHole = 30 * time.Second
 )
 
 // holdDown is how long witnesses must be calm. It goes by the last spell of harm, the longest pause between spells,
@@ -243,6 +245,9 @@ func (g *group) judge(ws, remnants []*witness, counts func(*witness) series, t t
 	if r.clump {
 		hold = mostHold // Clumps come at random, so one pause says little of the next.
 	}
+	if cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since) < briefHole && leftHole(ws) {
+		hold = mostHold // A route that has just led into a hole may well flap.
+	}
 	heard = keep(heard, func(w *witness) bool { return counts(w).newest() >= r.Calm && !w.Unsure })
 	needed := max(fairlySure, sure*(1-watched.Seconds()/proofTakes.Seconds()))
 	if watched > max(hold, proofTakes+2*lately) {
@@ -287,6 +292,12 @@ func (g *group) lingers(ws []*witness, since clock.Time) bool {
 		}
 		return w.Suffered || w.Worst.versus(g.Baseline, w.counts().from(since).sum().rate()) >= fairlySure
 	})
+}
+
+// leftHole reports whether most flows that ended at a router are back on their old paths. A new link would show that the hole itself was repaired.
+func leftHole(ws []*witness) bool {
+	ended := keep(ws, func(w *witness) bool { return w.Suffered && w.Flow != nil && w.atDeadEnd() })
+	return 2*len(keep(ended, func(w *witness) bool { return slices.EqualFunc(w.Path, pathOf(w.Flow), mayBeOne) })) > len(ended)
 }
 
 // followParts follows the witnesses together, and then apart those whose harm the rest would dilute: the ones that suffered,

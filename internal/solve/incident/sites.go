@@ -25,3 +25,20 @@ func (w *World) retired(x *witness) bool { return x.atEitherSite(w.isRetired) }
 func (w *witness) atEitherSite(holds func(site string) bool) bool {
 	return holds(w.Site) || w.FarSite != "" && holds(w.FarSite)
 }
+
+// followRename passes a witness to the agent that has its address now, and reports whether that is another.
+// A private address may be in use at several sites, so it changes site only if its own has been retired.
+func (w *witness) followRename(world *World) bool {
+	if world.Heir == nil || w.Agent == "" {
+		return false
+	}
+	name, site := world.Heir(w.Agent, w.Tuple.Src)
+	if name == "" || name == w.Agent && site == w.Site || site != w.Site && !world.isRetired(w.Site) {
+		return false
+	}
+	if w.Agent, w.Site, w.FarSite = name, site, ""; w.Home != nil {
+		w.Home = new(*w.Home) // A record shares the old one.
+		w.Home.Agent, w.Home.Site = name, site
+	}
+	return true
+}

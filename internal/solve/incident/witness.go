@@ -118,6 +118,9 @@ func (w *witness) at(ttl int) netip.Addr {
 
 func (w *witness) farHop() netip.Addr { return w.at(w.To) }
 
+// atDeadEnd reports whether its stretch is only the router at which it was seen to end.
+func (w *witness) atDeadEnd() bool { return w.From == w.To && w.To > 0 }
+
 func (w *witness) traceable() bool { return w.To > 0 && w.Flow != nil && w.Flow.Live && !w.Echo }
 
 // crosses reports whether the witness's counts speak of its stretch.

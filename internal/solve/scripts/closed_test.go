@@ -5,6 +5,7 @@ package scripts
 import (
 	"testing"
 
+	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
@@ -46,6 +47,44 @@ func TestHarmThatOutlastsACloseHasAVerdict(t *testing.T) {
 				}
 				d.isOpen(t, false, closed, c.quiet)
 				d.isOpen(t, true, c.again, end)
+			})
+		})
+	}
+}
+
+// crashing is a solver that panics for long enough to lose its memory.
+type crashing struct {
+	toldSolver
+	from float64
+}
+
+func (c crashing) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
+	if s := second(cut.Now); s >= c.from && s <= c.from+3 {
+		panic("planned")
+	}
+	return c.toldSolver.Step(cut)
+}
+
+func TestAClosedVerdictsWitnessesOutlastACrash(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fault object
+		lasts bool
+	}{
+		"a slight delay":         {between(35, forGood, delay("m1-n1", "m1", 15)), true},
+		"a dead host":            {between(35, forGood, object{"kind": "target_loss", "prefix": "10.1.12.0/24", "loss": 1}), true},
+		"a delay that is mended": {between(35, 175, delay("m1-n1", "m1", 15)), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLife(230, c.fault).closeFirstAt(160)
+			l.upset = func(run *lab.Virtual) {
+				run.Paused = func(s float64) bool { return s > 140 && s < 190 }
+				run.Solver, run.Survives = func() engine.Solver { return crashing{l.solver().(toldSolver), 170} }, func(error) bool { return true }
+			}
+			l.run(t, func(t *testing.T, d diary) {
+				d.isOpen(t, false, 160, 189)
+				d.isOpen(t, c.lasts, 200, 230)
 			})
 		})
 	}

@@ -4,8 +4,10 @@ package scripts
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"hopscope/internal/agent"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
@@ -40,6 +42,29 @@ func TestOnlyARetirementInTheLogExpiresAVerdictEarly(t *testing.T) {
 					t.Errorf("it expired: %v", !c.expires)
 				}
 			})
+		})
+	}
+}
+
+func TestADeadLinksVerdictOutlastsARenameOfEverySite(t *testing.T) {
+	t.Parallel()
+	const renamed = 60
+	for name, share := range map[string]float64{"all flows": 0, "some flows": 0.3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLife(240, between(35, 190, with(loss("m1-n1", "m1", 1), "flow_share", share)))
+			l.upset = func(run *lab.Virtual) {
+				run.Restart = func(s float64, _ int, config *agent.Config) bool {
+					config.Name, config.Site = "new-"+config.Name, "new-"+config.Site
+					return s == renamed
+				}
+			}
+			l.tell = func(s float64, cut *seam.Cut) {
+				if s >= renamed {
+					cut.Silent, cut.Retired = nil, func(site string) bool { return strings.HasPrefix(site, "site") }
+				}
+			}
+			l.run(t, lasts(55, 190))
 		})
 	}
 }

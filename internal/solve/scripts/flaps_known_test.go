@@ -3,27 +3,22 @@
 package scripts
 
 import (
-	"fmt"
+	"errors"
+	"slices"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/verdict"
 )
 
-// The route leads into the hole for 20 s in every 50.
-func TestKnownAFlappingRouteIsClearedInItsFirstPause(t *testing.T) {
+func TestKnownAFlappingFaultTakesOver25SecondsToClear(t *testing.T) {
 	t.Parallel()
-	l := newLife(120, between(0, forGood, loss("a-x", "a", 1)), between(50, 70, costs("a-x", 2, 9)), between(100, 120, costs("a-x", 2, 9)))
-	spare := l.link("a", "x")
-	spare["cost_ab"], spare["cost_ba"] = 9, 9
-	l.link("x", "z")
-	l.run(t, func(t *testing.T, d diary) {
+	const repair = 95
+	newLife(repair+35, between(35, 55, loss("m1-n1", "m1", 0.3)), between(75, repair, loss("m1-n1", "m1", 0.3))).run(t, func(t *testing.T, d diary) {
 		var wrong error
-		for s := 70; s < 105 && wrong == nil; s++ {
-			if len(d[s]) == 1 && d[s][0].State == verdict.Cleared {
-				wrong = fmt.Errorf("cleared at %d s, though the route flaps again at 100 s", s)
-			}
+		if slices.ContainsFunc(d[len(d)-1], func(v verdict.Verdict) bool { return v.Open() }) {
+			wrong = errors.New("it is open 35 s after the repair")
 		}
-		knownbug.Shows(t, `cleared at \d+ s`, wrong)
+		knownbug.Shows(t, "it is open 35 s after", wrong)
 	})
 }

@@ -33,19 +33,19 @@ func TestADeadMemberKeepsItsVerdictBesideLossWithNoName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			l := newLife(190, between(40, c.until, loss("m1-n1", c.from, 0.1)), between(40, 125, with(loss("m1-n1", c.from, 1), "flow_share", 1.0/16)))
-			l.run(t, neverClears(125))
+			l.run(t, func(t *testing.T, d diary) {
+				d.noneCleared(t, 125)
+				lasts(124, 125)(t, d)
+			})
 		})
 	}
 }
 
-// neverClears checks that a verdict is open at a repair, and that none was cleared before it.
-func neverClears(repair int) func(*testing.T, diary) {
-	return func(t *testing.T, d diary) {
-		for s, verdicts := range d[:repair] {
-			if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.State == verdict.Cleared }) {
-				t.Fatalf("cleared at %d s", s)
-			}
+func (d diary) noneCleared(t *testing.T, before int) {
+	t.Helper()
+	for s, verdicts := range d[:before] {
+		if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.State == verdict.Cleared }) {
+			t.Fatalf("cleared at %d s", s)
 		}
-		lasts(repair-1, repair)(t, d)
 	}
 }
