@@ -22,7 +22,7 @@ type Change struct {
 	Uptime Uptime `json:"uptime,omitzero"`
 	// RetireSite stops a site from counting as behind, until it reports again.
 	RetireSite string `json:"retire_site,omitempty"`
-	// Heard goes with it, for salvage: the last batch of each start of that site's agents.
+	// Heard goes with a retirement, for salvage: the last batch of each start of the agents concerned.
 	Heard []evidence.BatchID `json:"heard,omitempty"`
 	// RetireAgent takes a silent agent off the list, until it reports again.
 	RetireAgent string `json:"retire_agent,omitempty"`

@@ -33,6 +33,17 @@ func (s *State) Retirement(site string) Change {
 	return Change{RetireSite: site, Heard: heard[:min(len(heard), maxHeard)]}
 }
 
+// AgentRetirement is the change that retires an agent, with its egresses.
+func (s *State) AgentRetirement(name string) Change {
+	var heard []evidence.BatchID
+	for vantage := range s.Agents {
+		if agent, _ := evidence.SplitVantage(vantage); agent == name || vantage == name {
+			heard = append(heard, s.lastBatchesOf(vantage)...)
+		}
+	}
+	return Change{RetireAgent: name, Heard: heard[:min(len(heard), maxHeard)]}
+}
+
 func (s *State) lastBatches(site string) (ids []evidence.BatchID) {
 	for name, agent := range s.Agents {
 		if agent.Site == site {
@@ -74,16 +85,31 @@ func (s *State) ApplyPastDamage(entry []byte) {
 	c, inner, isCommand := unwrap(entry)
 	// The lost commands count, or a late repeat would undo a later command.
 	s.Commands = max(s.Commands, c.After)
-	if change := changeIn(inner); isCommand && change.RetireSite != "" && !s.Overtaken(c) && !s.Revoked[c.Author] {
-		s.Sites[change.RetireSite] = new(siteRecord) // The entries that made it active may be lost.
-		if s.heard == nil {
-			s.heard = map[agentStart]uint64{}
-		}
-		for _, id := range change.Heard {
-			s.heard[agentStart{id.Agent, id.Incarnation}] = id.Seq
-		}
+	if isCommand && !s.Overtaken(c) && !s.Revoked[c.Author] {
+		s.recall(changeIn(inner))
 	}
 	s.Apply(entry)
+}
+
+// recall puts back what a retirement found, since the entries that led to it may be lost.
+func (s *State) recall(c Change) {
+	if c.RetireSite != "" {
+		s.Sites[c.RetireSite] = new(siteRecord)
+	}
+	if s.heard == nil {
+		s.heard = map[agentStart]uint64{}
+	}
+	for _, id := range c.Heard {
+		if s.heard[agentStart{id.Agent, id.Incarnation}] = id.Seq; c.RetireAgent == "" {
+			continue
+		}
+		if s.Agents[id.Agent] == nil {
+			s.Agents[id.Agent] = &agentRecord{Incarnations: map[uint64]*incarnation{}}
+		}
+		// It was listed, and silent.
+		agent := s.Agents[id.Agent]
+		agent.Retired, s.LastCut = false, max(s.LastCut, max(agent.Newest, agent.ImpairedAt).Add(api.SilentAfter+1))
+	}
 }
 
 // Doubts holds what lies past damage in another history's log, and may be left to the operator.

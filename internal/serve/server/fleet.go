@@ -65,5 +65,11 @@ func (n *Node) retireAgent(w http.ResponseWriter, r *http.Request, caller auth.P
 	if err != nil {
 		return err
 	}
-	return n.confirm(w, r, caller, n.saveChange(r.Context(), named(command, r, nil), state.Change{RetireAgent: name}))
+	return n.confirm(w, r, caller, n.saveAgentRetirement(r.Context(), named(command, r, nil), name))
+}
+
+func (n *Node) saveAgentRetirement(ctx context.Context, command state.Command, agent string) error {
+	var change state.Change
+	n.inspect(func(s *state.State) { change = s.AgentRetirement(agent) })
+	return n.saveChange(ctx, command, change)
 }

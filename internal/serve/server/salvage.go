@@ -150,7 +150,7 @@ func (n *Node) salvageRetirements(ctx context.Context, stray *state.State) error
 		n.inspect(func(s *state.State) { sites, agents = s.StrayRetirements(stray), s.StrayAgentRetirements(stray) })
 		again = false
 		for agent, command := range agents {
-			again = n.saveChange(ctx, command, state.Change{RetireAgent: agent}) != nil || again
+			again = n.saveAgentRetirement(ctx, command, agent) != nil || again
 		}
 		for site, command := range sites {
 			if n.saveRetirement(ctx, command, site) != nil {
