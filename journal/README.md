@@ -677,6 +677,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A whole list lacked the traffic of its last seconds](bug-list-lacked-the-last-seconds.md)
 - [Rot in `HISTORY` killed its node at each start](bug-rotten-history-killed-its-node.md)
 - [A do-not-probe row with a dash after its ticket was probed](bug-ticket-and-dash.md)
+- [A ticket hid the mask of a do-not-probe row](bug-ticket-before-a-mask.md)
 - [A route that flaps into a black hole](bug-route-flapping-into-a-black-hole.md)
 - [An agent that restarted with no IPv4 route did not say so](bug-route-lost-before-a-restart.md)
 - [A router's ticket listed healthy links, and too high a range](bug-routers-ticket.md)

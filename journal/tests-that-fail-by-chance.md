@@ -60,4 +60,5 @@ A second reader (a model) agreed about the share, and had the delays judged seed
 
 `TestTheExampleControllerSteersAwayAndBack` failed in one whole run of CI of three, at b90a3b4c. The uplink was named, but its list lacked `2001:db8:9::/64` after 30 s.
 That prefix was listed only under a second verdict, whose alternatives had `crosses_fault` null. The cause is not known, and nothing was changed for it.
-One guess is a hole at the uplink in that prefix's traces, since holes are no longer filled from another egress.
+The first guess, a hole in that prefix's traces, has no support in the log. At 30 s the IPv6 verdict was `undetermined` (`unlike_a_limit`), between the uplink and the next link.
+The verdict that named the IPv4 uplink had seven of the eight IPv6 prefixes in its list, as measured. Start by asking how they got there: it may have named the IPv6 uplink first.

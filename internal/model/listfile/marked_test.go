@@ -1,6 +1,7 @@
 package listfile
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -112,5 +113,29 @@ func TestWhateverPartsATicketFromItsAddressTheRowIsNotDropped(t *testing.T) {
 		if got := reader(StoredForbidden)(text); got != stored {
 			t.Errorf("%q, stored: %s", text, got)
 		}
+	}
+}
+
+func TestATicketInALaterCellHidesNoneOfAForbiddenRow(t *testing.T) {
+	// A stored list may repeat a prefix.
+	stored := func(text string) []string {
+		return slices.Compact(slices.Sorted(strings.FieldsSeq(strings.Trim(reader(StoredForbidden)(text), "[]"))))
+	}
+	for _, text := range []string{
+		"address,ticket,mask\n192.0.2.0,INC #4411,255.255.255.0\n",
+		"address;ticket;length\n192.0.2.0;#INC4411;24\n",
+		"start,note,end\n192.0.2.0,case #4411,192.0.2.99\n",
+		"prefix,customer,second prefix\n192.0.2.0/24,Example #2,198.51.100.0/24\n",
+	} {
+		plain := strings.ReplaceAll(text, "#", "")
+		if got, want := reader(Forbidden)(text), reader(Forbidden)(plain); got != want {
+			t.Errorf("%q: %s, but with no #: %s", text, got, want)
+		}
+		if got, want := stored(text), stored(plain); !slices.Equal(got, want) {
+			t.Errorf("%q, stored: %s, but with no #: %s", text, got, want)
+		}
+	}
+	if got := reader(StoredForbidden)("192.0.2.0/24,abuse #2 is ours, 10.0.0.0/8\n"); got != "[192.0.2.0/24]" {
+		t.Errorf("a comment made it %s", got)
 	}
 }
