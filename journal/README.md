@@ -584,6 +584,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A fault's dose test stood for a policer's loss](bug-dose-proof-lent-to-a-policer.md)
 - [Downtime resolved an unconfirmed page](bug-downtime-resolves-an-unconfirmed-page.md)
 - [A drag across a chart reached no page](bug-drag-reached-no-page.md)
+- [A drain on a timetable overtook the link's name](bug-drain-overtook-the-name.md)
 - [A drain changed a verdict's provider](bug-drain-changed-the-provider.md)
 - [Two kinds of drain passed for repairs](bug-drains-that-few-traces-show.md)
 - [Drains passed for repairs where no single witness showed them](bug-drains-that-no-witness-showed.md)

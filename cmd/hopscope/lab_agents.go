@@ -3,6 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"hopscope/internal/base/hugeheap"
@@ -51,6 +55,9 @@ func (c *labAgentsCommand) Run(ctx context.Context) error {
 		Scenario: sc, Share: c.Share, Routers: routers, Peers: c.Peers, RoundTrips: c.RoundTrips, Start: clock.From(c.Start),
 		Cluster: fleet.Cluster{Servers: c.Server, Credential: credential, Dir: c.Data},
 	}
+	if len(routers) == 0 && c.Share.Parts == 1 {
+		agents.Revised = rereadOnHangUp(c.Scenario)
+	}
 	return recordTo(c.Record, &agents.Tap, func() error {
 		stats, err := agents.Run(ctx)
 		if err != nil {
@@ -58,6 +65,21 @@ func (c *labAgentsCommand) Run(ctx context.Context) error {
 		}
 		return printJSON(stats)
 	})
+}
+
+func rereadOnHangUp(file string) <-chan *scenario.Scenario {
+	hangUps, revised := make(chan os.Signal, 1), make(chan *scenario.Scenario)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	go func() {
+		for range hangUps {
+			if sc, err := scenario.Load(file); err != nil {
+				slog.Error("the events stay as they were", "error", err)
+			} else {
+				revised <- sc
+			}
+		}
+	}()
+	return revised
 }
 
 // recordTo points tap at the file, if one is named, for as long as run takes.

@@ -33,6 +33,8 @@ type Agents struct {
 	Cluster    fleet.Cluster
 	// Start is the scenario's second 0.
 	Start clock.Time
+	// Revised, if set, gives the scenario anew when its events have changed. It goes with neither Routers nor other shares.
+	Revised <-chan *scenario.Scenario
 	// Tap, if set, sees each batch before it is spooled. It is called concurrently.
 	Tap func(*evidence.Batch) error
 }

@@ -60,7 +60,15 @@ func (a Agents) attachDirectly(ctx context.Context) (carrier, error) {
 	var lateInCalm atomic.Uint64
 	calm := time.AfterFunc(a.Start.Add(firstEvent(a.Scenario)).Sub(clock.Now()), func() { lateInCalm.Store(fleet.Late()) })
 	return carrier{
-		from: mesh.Bounds[mesh.Index], to: mesh.Bounds[mesh.Index+1], settle: fleet.Settle,
+		from: mesh.Bounds[mesh.Index], to: mesh.Bounds[mesh.Index+1],
+		settle: func(ctx context.Context, lane int) error {
+			select {
+			case sc := <-a.Revised:
+				fleet.Replace(emu.New(sc, a.Start))
+			default:
+			}
+			return fleet.Settle(ctx, lane)
+		},
 		conn: func(agent int) wire.Conn { return fleet.Conn(agent) },
 		detach: func() FleetStats {
 			calm.Stop()

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,6 +54,9 @@ type Live struct {
 	Routers, Fleets int
 	// Record names a file for the agents' evidence.
 	Record string
+	// Events, if set, gives lists that replace the scenario's events as it runs. It needs one fleet and no Routers.
+	// Each is made for the second at which it takes effect.
+	Events <-chan func(nowS float64) []scenario.Event
 	// Started, if set, is called once every part is running.
 	Started func(servers []string)
 	// Changed, if set, gets each line of the history. False ends the run early.
@@ -161,6 +165,7 @@ func (r *liveRun) run(ctx context.Context) error {
 	if r.Kill > 0 {
 		g.Go(func() error { return r.killNodes(watching, warm.Add(r.KillAfter)) })
 	}
+	g.Go(func() error { return r.reviseEvents(measuring, file, start) })
 	// The last reading comes a little early, since the agents then stop.
 	var from, to reading
 	g.Go(func() error {
@@ -172,6 +177,21 @@ func (r *liveRun) run(ctx context.Context) error {
 	}
 	r.watcher.Result.Warm.measure(from, to)
 	return r.finish(ctx, before)
+}
+
+func (r *liveRun) reviseEvents(ctx context.Context, file string, start clock.Time) error {
+	for revised := *r.Scenario; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case events := <-r.Events:
+			revised.Events = events(clock.Now().Sub(start).Seconds())
+			if err := revised.Save(file); err != nil {
+				return err
+			}
+			r.fleets[0].Signal(syscall.SIGHUP)
+		}
+	}
 }
 
 func (r *liveRun) startRouters(ctx context.Context, file string) (peers string, err error) {

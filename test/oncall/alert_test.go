@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"hopscope/internal/lab/proc"
+	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/alert"
@@ -188,7 +189,6 @@ func TestAlertsSurviveFailoverAndResolve(t *testing.T) {
 	prometheus := r.startPrometheus()
 	r.eventually("every node to be scraped", func() bool { return hasSeries(prometheus, `count(hopscope_stale == 1) == 5`) })
 	sc := r.demoNetwork()
-	sc.Events[0].UntilS = faultAtS + 30
 	r.probe(sc)
 	r.eventually("fresh evidence", func() bool { return r.reader.Do(r.Context(), http.MethodGet, api.PathVerdicts, nil, nil) == nil })
 
@@ -204,6 +204,7 @@ func TestAlertsSurviveFailoverAndResolve(t *testing.T) {
 		t.Errorf("the page came %v after the verdict", delay)
 	}
 
+	r.goOn(faultAtS+30, func(atS float64) []scenario.Event { return []scenario.Event{until(atS, sc.Events[0])} })
 	for _, p := range []*pager{routed, webhook} {
 		if cleared, at := r.became(named.ID, verdict.Cleared), r.awaitPage(p, "resolved "+key); at.Before(cleared) {
 			t.Errorf("it resolved at %v, before the fault cleared at %v", at, cleared)

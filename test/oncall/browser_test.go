@@ -17,6 +17,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
+	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/verdict"
 )
 
@@ -30,6 +31,7 @@ type browser struct {
 }
 
 func (r *rig) openBrowser(base string) *browser {
+	var chromium *exec.Cmd
 	options := []chromedp.ExecAllocatorOption{
 		chromedp.ExecPath(must(exec.LookPath("chromium"))), chromedp.UserDataDir(r.path("chromium")), chromedp.WindowSize(1440, 1000),
 	}
@@ -43,13 +45,23 @@ func (r *rig) openBrowser(base string) *browser {
 	// With that cache, after many quick visits, Chromium now and then gives a page no mouse events at all.
 	options = append(options, chromedp.Flag("disable-features", "BackForwardCache"))
 	options = append(options, chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	options = append(options, chromedp.ModifyCmdFunc(func(command *exec.Cmd) {
+		chromium, command.SysProcAttr = command, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	}))
+	// Its children outlive it for a moment, and could write to the profile while that is removed.
+	r.Cleanup(func() {
+		if chromium != nil && chromium.Process != nil {
+			_ = syscall.Kill(-chromium.Process.Pid, syscall.SIGKILL) // Most often none is left.
+		}
+	})
 	process, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	r.Cleanup(stop)
 	tab, _ := chromedp.NewContext(process)
 	r.Cleanup(func() { _ = chromedp.Cancel(tab) }) // stop kills a browser that would not close.
-	b := &browser{r, tab, base}
+	b, began := &browser{r, tab, base}, time.Now()
 	password := "Basic " + base64.StdEncoding.EncodeToString([]byte("anyone:"+r.token))
 	must(chromedp.Call(tab, network.SetExtraHTTPHeaders, network.SetExtraHTTPHeadersParams{Headers: network.Headers{"Authorization": password}}))
+	r.Logf("Chromium started in %.1f s", time.Since(began).Seconds())
 	requests := chromedp.Events(tab, network.RequestWillBeSent)
 	go func() {
 		for sent, err := range requests {
@@ -130,8 +142,14 @@ func TestBrowserWalksToTheCulpritAndSeesRefusals(t *testing.T) {
 			far = link.BAddr.String()
 		}
 	}
+	fault := sc.Events[0]
+	sc.Events = nil
 	stop := r.probe(sc)
 	b.see("#calm", "No open faults")
+	r.goOn(faultAtS, func(atS float64) []scenario.Event {
+		fault.AtS = atS
+		return []scenario.Event{fault}
+	})
 	named := r.await(verdict.Named)
 
 	// The verdict may narrow meanwhile, and name fewer networks.

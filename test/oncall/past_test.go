@@ -15,7 +15,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"hopscope/internal/lab/proc"
-	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/verdict"
 )
@@ -38,8 +37,7 @@ func TestAnOperatorLooksBack(t *testing.T) {
 		"--web.listen-address", prometheus, "--web.enable-remote-write-receiver")
 	r.startCluster(1, "--remote-write", "http://"+prometheus+"/api/v1/write")
 	b := r.openBrowser("https://" + r.addrs[0])
-	reroute := scenario.Event{AtS: 20, Kind: scenario.LinkCost, Link: "a-lon~k-lon", CostAB: 500, CostBA: 500}
-	r.probe(threeTransits(600, reroute, scenario.Event{AtS: 20, Kind: scenario.LinkCost, Link: "c-fra~k-fra", CostAB: 500, CostBA: 500}, until(90, linkLoss(60, "atl0", "a-lon", 0.2))))
+	r.probe(reroutesThenLoss.staged())
 	r.eventually("a route change", func() bool {
 		var page api.RouteChanges
 		return r.reader.Do(r.Context(), http.MethodGet, api.PathRouteChanges+"?site=fra", nil, &page) == nil && len(page.Changes) > 0
@@ -47,6 +45,8 @@ func TestAnOperatorLooksBack(t *testing.T) {
 	id := r.await(verdict.Named).ID
 	r.write("names", fmt.Sprintf("address,router,interface\n%s,%s,%s\n", far, router, hostileName))
 	r.run(program, "targets", "set", "--list", "names", "names", "--server", r.addrs[0], "--secret-file", "secret")
+	r.awaitVerdict("the link's name", namesALink)
+	r.goOn(reroutesThenLoss.turnS, reroutesThenLoss.events)
 	r.await(verdict.Cleared)
 
 	r.expect("the ticket", r.ask("explain", id), far+" ("+router+" "+hostileName+")")

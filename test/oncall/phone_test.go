@@ -50,12 +50,13 @@ func TestThePagesTellTheTruthOnAPhone(t *testing.T) {
 	r := newRig(t)
 	r.startCluster(1)
 	b := r.openBrowser("https://" + r.addrs[0])
-	sc := threeTransits(600, until(80, linkLoss(40, "atl0", "a-lon", 0.2)))
+	sc := lossThenRepair.staged()
 	unanswered := scenario.NewPrefix(netip.MustParsePrefix(mute), "mob-g1", netip.MustParseAddr("10.13.99.1"))
 	unanswered.Responds = false
 	sc.Prefixes = append(sc.Prefixes, unanswered)
 	stop := r.probe(sc)
 	id := r.await(verdict.Named).ID
+	r.awaitVerdict("the link's name", namesALink)
 
 	b.visit("/", phone)
 	b.inView(".call")
@@ -83,6 +84,7 @@ func TestThePagesTellTheTruthOnAPhone(t *testing.T) {
 	b.see(".chips", mute)
 	b.shoot("coverage")
 
+	r.goOn(lossThenRepair.turnS, lossThenRepair.events)
 	r.await(verdict.Cleared)
 	b.visit("/incidents/"+id, desk)
 	b.see("#ended", "after")

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +27,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/serve/report"
 )
 
 // faultAtS gives the agents time to map the network.
@@ -63,6 +65,8 @@ type rig struct {
 	// reader has only a reader's credential, and token is that credential's.
 	reader *client.Client
 	token  string
+	// events reaches the network that is being probed.
+	events chan func(nowS float64) []scenario.Event
 }
 
 type started struct {
@@ -71,7 +75,7 @@ type started struct {
 }
 
 func newRig(t *testing.T) *rig {
-	return &rig{TB: t, dir: t.TempDir(), nodes: map[string]*proc.Process{}, running: map[string]started{}}
+	return &rig{TB: t, dir: t.TempDir(), nodes: map[string]*proc.Process{}, running: map[string]started{}, events: make(chan func(float64) []scenario.Event, 1)}
 }
 
 func (r *rig) path(name string) string { return filepath.Join(r.dir, name) }
@@ -116,6 +120,12 @@ func (r *rig) startCluster(voters int, flags ...string) {
 			"server", "--data", r.path(name), "--listen", addr, "--peers", strings.Join(r.addrs, ","), "--secret-file", r.path("secret"),
 		}, flags...)...)
 	}
+	for _, addr := range r.addrs {
+		r.eventually(addr+" to listen", func() bool {
+			conn, err := net.Dial("tcp", addr)
+			return err == nil && conn.Close() == nil
+		})
+	}
 	credential := must(auth.Load(r.path("reader.credential")))
 	r.reader, r.token = must(client.New(r.addrs, credential)), credential.Token()
 	r.Cleanup(r.reader.Close)
@@ -140,7 +150,13 @@ func (r *rig) probe(sc *scenario.Scenario) (stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
-		live := lab.Live{Scenario: sc, Program: program, Servers: r.addrs, SecretFile: r.path("secret"), Log: slog.New(slog.DiscardHandler)}
+		live := lab.Live{Scenario: sc, Program: program, Servers: r.addrs, SecretFile: r.path("secret"), Events: r.events, Log: slog.New(slog.DiscardHandler)}
+		live.Changed = func(line verdict.Line) bool {
+			for _, v := range line.News {
+				r.Logf("%.1f s: %s", line.AtS, report.Verdict(&v))
+			}
+			return true
+		}
 		if _, err := live.Run(ctx); ctx.Err() == nil {
 			r.Errorf("the agents stopped early: %v", err)
 		}
@@ -151,6 +167,12 @@ func (r *rig) probe(sc *scenario.Scenario) (stop func()) {
 	}
 	r.Cleanup(stop)
 	return stop
+}
+
+// goOn replaces the network's events with those for a second that is due, or for now if that has passed.
+// So a repair or a drain never overtakes what a test must see before it.
+func (r *rig) goOn(dueS float64, events func(atS float64) []scenario.Event) {
+	r.events <- func(nowS float64) []scenario.Event { return events(max(dueS, nowS)) }
 }
 
 // await returns the first verdict that is seen in the state.
@@ -175,10 +197,14 @@ func (r *rig) await(state verdict.State) (found verdict.Verdict) {
 
 func (r *rig) eventually(what string, done func() bool) {
 	r.Helper()
-	for deadline := time.Now().Add(90 * time.Second); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	began := time.Now()
+	for ; !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > 90*time.Second {
 			r.Fatalf("gave up waiting for %s", what)
 		}
+	}
+	if took := time.Since(began); took > 5*time.Second {
+		r.Logf("waited %.0f s for %s", took.Seconds(), what)
 	}
 }
 

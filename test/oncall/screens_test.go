@@ -40,9 +40,8 @@ func TestNoScreenCallsAFaultyOrDrainedLinkHealthy(t *testing.T) {
 	r := newRig(t)
 	r.startCluster(1)
 	b := r.openBrowser("https://" + r.addrs[0])
-	drain := scenario.Event{AtS: 65, Kind: scenario.LinkCost, Link: "atl0", CostAB: 5000, CostBA: 5000}
-	r.probe(threeTransits(600, linkLoss(30, "atl0", "a-lon", 0.2), drain))
-	named := r.awaitVerdict("the link's name", func(v verdict.Verdict) bool { return v.Scope == verdict.ScopeLink })
+	r.probe(lossThenDrain.staged())
+	named := r.awaitVerdict("the link's name", namesALink)
 	link := named.Links[0]
 	orders := []string{fmt.Sprint(link.Near, " ", link.Far), fmt.Sprint(link.Far, " ", link.Near), fmt.Sprint(link.Far, " ", verdict.Mates(link.Far)[0])}
 	for _, typed := range orders {
@@ -61,6 +60,7 @@ func TestNoScreenCallsAFaultyOrDrainedLinkHealthy(t *testing.T) {
 	b.see("table", prefix)
 	b.shoot("affected")
 
+	r.goOn(lossThenDrain.turnS, lossThenDrain.events)
 	r.awaitVerdict("the drain to show", func(v verdict.Verdict) bool { return v.ID == named.ID && v.ReasonCode == verdict.Drained })
 	b.visit("/", wide)
 	b.see("#unconfirmed", "not confirmed")

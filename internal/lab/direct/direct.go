@@ -29,6 +29,8 @@ type Fleet struct {
 	meshed
 	network *emu.Network
 	now     Clock
+	// next, if set, is the network that each lane moves to between two steps.
+	next atomic.Pointer[emu.Network]
 	// conns begins with that of agent first.
 	first int
 	conns []*Conn
@@ -41,6 +43,8 @@ type Fleet struct {
 type lane struct {
 	fleet  *Fleet
 	walker *emu.Walker
+	// moved is the fleet's next network, once the walker is on it.
+	moved *emu.Network
 	// stepped is the clock.Time at which one of them last took its packets.
 	stepped          atomic.Int64
 	packets, invalid uint64
@@ -74,6 +78,9 @@ func attach(network *emu.Network, from, to, perLane int, now Clock) *Fleet {
 
 // Conn returns the connection of an agent, numbered as in the scenario.
 func (f *Fleet) Conn(agent int) *Conn { return f.conns[agent-f.first] }
+
+// Replace moves a fleet that is in no mesh onto the same network with other events. Limits and NATs start afresh.
+func (f *Fleet) Replace(network *emu.Network) { f.next.Store(network) }
 
 // Late counts the late packets so far. It may be called at any time.
 func (f *Fleet) Late() uint64 { return f.late.Load() }

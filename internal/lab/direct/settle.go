@@ -18,6 +18,9 @@ type errand struct {
 // A slow process or network then holds agents up, and cannot make a reply miss its time.
 // After an error the lane is of no more use.
 func (f *Fleet) Settle(ctx context.Context, lane int) error {
+	if l, next := f.lanes[lane], f.next.Load(); next != l.moved {
+		l.moved, l.walker = next, next.Share(nil, l)
+	}
 	for l := f.lanes[lane]; l.errands != nil; {
 		tokens, handovers := l.walker.Outstanding()
 		if len(tokens)+len(handovers) == 0 {
