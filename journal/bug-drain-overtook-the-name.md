@@ -10,7 +10,7 @@ CI kept no verdicts, so that this is what happened there is inferred. The rig no
 | --- | --- | --- |
 | Loss at 30 s: no link by 65 s | 1 of 200, and two more at 60 and 63 s | 0 of 150; the slowest at 41 s |
 | Loss from 40 to 80 s: it ends as a segment | 1 of 150 | not run |
-| Reroutes, then loss from 60 to 90 s: it ends as a segment | 14 of 150 | 0 of the first 115; the slowest link at 73 s |
+| Reroutes, then loss from 60 to 90 s: it ends as a segment | 14 of 150 | 0 of 150; the slowest link at 73 s |
 
 **Fix, to the tests.** A drain, a repair or an onset now waits for what the test must see first, and never comes before its old time. For that, `lab agents` reads its events again on SIGHUP.
 Three tests of screens run without that transit's reply limits. `TestThePlotsOfTheScreensEndAsShownUnderReplyLimits` keeps the limits and the old timetable, on 12 fixed seeds each.

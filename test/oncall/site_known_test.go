@@ -21,5 +21,5 @@ func TestKnownALinkInTransitPagesAgainAsItLosesItsSite(t *testing.T) {
 		}
 		sites[p.Subject] = p.Labelled.Site
 	}
-	knownbug.MayShow(t, `paged again without the site`, wrong)
+	knownbug.MayShow(t, `\S+ paged again without the site fra`, wrong)
 }
