@@ -75,25 +75,22 @@ func (p plot) play(t *testing.T, seed uint64, turnS float64) (named, turned bool
 	return id != "", turned
 }
 
-// Here the routers keep their limits. The link has the promised 90 s, and may miss the plot's own time on two seeds of 12.
+// Here the routers keep their limits. The link must be named before the plot's own turn.
 func TestThePlotsOfTheScreensEndAsShownUnderReplyLimits(t *testing.T) {
 	t.Parallel()
+	// On these it is still a segment then, and has the promised 90 s.
+	late := map[string][]uint64{"reroutes": {6}}
 	for name, p := range map[string]plot{"drain": lossThenDrain, "repair": lossThenRepair, "reroutes": reroutesThenLoss} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var late []uint64
 			for seed := uint64(1); seed <= 12; seed++ {
-				named, turned := p.play(t, seed, p.turnS)
-				if !named {
-					late = append(late, seed)
-					named, turned = p.play(t, seed, p.onsetS+90)
+				turnS := p.turnS
+				if slices.Contains(late[name], seed) {
+					turnS = p.onsetS + 90
 				}
-				if !named || !turned {
+				if named, turned := p.play(t, seed, turnS); !named || !turned {
 					t.Errorf("seed %d: the link was named: %v, and its turn was shown: %v", seed, named, turned)
 				}
-			}
-			if t.Logf("named after %v s on the seeds %v", p.turnS, late); len(late) > 2 {
-				t.Fail()
 			}
 		})
 	}
