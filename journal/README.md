@@ -185,6 +185,7 @@ These are records, and decide nothing.
 - [An outside check of the promises and the upgrade, at a08e91ca](promises-with-weights-and-revocations.md)
 - [Five rules were switched off, and none went](rules-that-stayed.md)
 - [Which tests fail by chance](tests-that-fail-by-chance.md)
+- [What may fail by chance on Linux routers](chance-on-linux-routers.md)
 - [An outside check of the promises and the upgrade, at 240534c6](promises-with-pauses-and-first-batches.md)
 
 ## The first solver
