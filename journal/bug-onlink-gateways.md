@@ -12,4 +12,4 @@
 
 **Cost.** A few more route look-ups for each target in 5 s, on hosts with several uplinks. It needs Linux 6.4.
 
-**Left.** IPv6 gateways with global addresses, which the same test shows. It was not tried for them.
+**IPv6** gateways with global addresses had the same cause, and got 200 and 0 flows. They now take a stand-in too, and the same test covers them. A raw IPv6 socket is told the protocol to route by in the port of its address.

@@ -11,7 +11,6 @@ import (
 	"hopscope/internal/agent/packet"
 	"hopscope/internal/agent/rawsock"
 	agentwire "hopscope/internal/agent/wire"
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab/netns"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -118,14 +117,8 @@ func TestProbesLeaveByBothOnlinkGatewaysOfOneDevice(t *testing.T) {
 			}
 			return conn.Close()
 		}))
-		var wrong error
 		if got := (&rig{t: t}).counters(host); got[0]+got[1] != flows || slices.Min(got) < flows/4 {
-			wrong = fmt.Errorf("the gateways got %v probes for %v", got, c.dst)
-		}
-		if c.dst.Is6() {
-			knownbug.Shows(t, `the gateways got \[(0 200|200 0)]`, wrong)
-		} else if wrong != nil {
-			t.Error(wrong)
+			t.Errorf("the gateways got %v probes for %v", got, c.dst)
 		}
 	}
 }

@@ -94,10 +94,7 @@ func (s *sender) Send(at clock.Time, b []byte) bool {
 	if b[0]>>4 == 4 {
 		err = s.send4(hop, b)
 	} else {
-		if s.to6.Addr, s.to6.ZoneId = [16]byte(b[24:]), hop.device; hop.gateway.Is6() {
-			s.to6.Addr = hop.gateway.As16()
-		}
-		err = unix.Sendmsg(s.out6, b, unix.PktInfo6(&unix.Inet6Pktinfo{Ifindex: hop.device, Addr: [16]byte(b[8:])}), &s.to6, 0)
+		err = s.send6(hop, b)
 	}
 	if err != nil {
 		s.sendError = err
@@ -118,6 +115,21 @@ func (s *sender) send4(hop nextHop, b []byte) error {
 		s.to4.Addr = hop.gateway.As4()
 	}
 	return unix.Sendmsg(s.out4, b, unix.PktInfo4(&unix.Inet4Pktinfo{Ifindex: int32(hop.device), Spec_dst: [4]byte(b[12:])}), &s.to4, 0)
+}
+
+func (s *sender) send6(hop nextHop, b []byte) error {
+	if hop.routeAs.IsValid() {
+		// A raw socket's port is the protocol that it is routed by.
+		s.to6 = unix.SockaddrInet6{Addr: hop.routeAs.As16(), Port: unix.IPPROTO_UDP}
+		err := unix.Sendmsg(s.out6, b, unix.PktInfo6(&unix.Inet6Pktinfo{Addr: [16]byte(b[8:])}), &s.to6, 0)
+		if !errors.Is(err, unix.EINVAL) { // Linux before 6.4 takes no other protocol.
+			return err
+		}
+	}
+	if s.to6 = (unix.SockaddrInet6{Addr: [16]byte(b[24:]), ZoneId: hop.device}); hop.gateway.Is6() {
+		s.to6.Addr = hop.gateway.As16()
+	}
+	return unix.Sendmsg(s.out6, b, unix.PktInfo6(&unix.Inet6Pktinfo{Ifindex: hop.device, Addr: [16]byte(b[8:])}), &s.to6, 0)
 }
 
 // routeAsUDP is the control message that has a raw packet routed as a datagram is.

@@ -82,7 +82,7 @@ func (u *uplinks) choose(now clock.Time, b []byte) nextHop {
 	if !known {
 		if hop, _ = u.lookUp(&p.Flow, 0); hop == u.usualWay(p.Flow.Src, p.Flow.Dst) {
 			hop = nextHop{}
-		} else if p.Flow.Dst.Is4() && hop.gateway.IsValid() {
+		} else if hop.gateway.IsValid() {
 			hop.routeAs = u.standIn(hop, p.Flow.Src, p.Flow.Dst)
 		}
 		u.chosen[p.Flow] = hop
@@ -101,12 +101,12 @@ func (u *uplinks) usualWay(src, dst netip.Addr) nextHop {
 	return hop
 }
 
-// standIn returns hop's routeAs. An IPv4 socket cannot be given an IPv6 gateway, or one that is itself reached by a gateway.
+// standIn returns hop's routeAs. A socket cannot be given a gateway of the other IP version, or one that is itself reached by a gateway.
 func (u *uplinks) standIn(hop nextHop, src, dst netip.Addr) netip.Addr {
 	key := route{hop, src, dst}
 	addr, known := u.standIns[key]
 	if !known {
-		if hop.gateway.Is6() || u.isIndirect(src, hop.gateway) {
+		if hop.gateway.Is6() != dst.Is6() || u.isIndirect(src, hop.gateway) {
 			addr = u.routedBy(hop, src, dst)
 		}
 		u.standIns[key] = addr
@@ -115,6 +115,9 @@ func (u *uplinks) standIn(hop nextHop, src, dst netip.Addr) netip.Addr {
 }
 
 func (u *uplinks) isIndirect(src, dst netip.Addr) bool {
+	if dst.Is6() && dst.IsLinkLocalUnicast() {
+		return false
+	}
 	hop, _ := u.lookUp(&evidence.Flow{Src: src, Dst: dst}, 0)
 	return hop.gateway.IsValid()
 }
@@ -123,9 +126,9 @@ func (u *uplinks) isIndirect(src, dst netip.Addr) bool {
 func (u *uplinks) routedBy(hop nextHop, src, dst netip.Addr) netip.Addr {
 	const tries = 64
 	for i := range byte(tries) {
-		near := dst.As4()
-		near[3] ^= i
-		f := evidence.Flow{Src: src, Dst: netip.AddrFrom4(near), Proto: evidence.UDP}
+		near, f := dst.AsSlice(), evidence.Flow{Src: src, Proto: evidence.UDP}
+		near[len(near)-1] ^= i
+		f.Dst, _ = netip.AddrFromSlice(near)
 		if way, _ := u.lookUp(&f, 0); way == hop {
 			return f.Dst
 		}
