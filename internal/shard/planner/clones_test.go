@@ -1,32 +1,43 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/plan"
 )
 
-func TestKnownTwoAgentsUnderOneNameTakeTurnsAtBeingPlanned(t *testing.T) {
+func TestOfTwoAgentsUnderOneNameTheLaterKeepsThePlanUntilItStops(t *testing.T) {
 	w := newWorld(1, 1, 8)
 	w.run(2*time.Second, nil)
-	m, turns := w.agents[0], 0
-	p := w.plannerOf(m.name)
-	for i := range 10 {
-		before := p.Incarnation(m.name)
+	m := w.agents[0]
+	w.requests = []Request{{Probes: []Probe{{Flow: m.flowID(target(0)), Rate: 10}}}}
+	w.run(2*time.Second, nil)
+	p, first, ordered := w.plannerOf(m.name), m.incarnation, m.plan.Focus
+	if len(ordered.Orders) == 0 {
+		t.Fatal("the first has no orders")
+	}
+	firstReports := func() {
 		p.Observe(&evidence.Batch{
-			ID:     evidence.BatchID{Agent: m.name, Incarnation: m.incarnation + uint64(i%2)},
-			Probes: []evidence.Probes{{Time: w.now.Add(time.Duration(i+1) * time.Millisecond), Sent: 1}},
+			ID: evidence.BatchID{Agent: m.name, Incarnation: first}, Probes: []evidence.Probes{{Time: w.now.Add(time.Millisecond), Sent: 1}},
 		}, 0)
-		if p.Incarnation(m.name) != before {
-			turns++
+	}
+	m.restart()
+	w.requests = nil
+	w.run(20*time.Second, func() {
+		if firstReports(); p.Incarnation(m.name) == first {
+			t.Fatal("the plan went back to the first")
 		}
+	})
+	if m.plan.Coverage == nil {
+		t.Error("the second has no plan")
 	}
-	var wrong error
-	if turns > 2 {
-		wrong = fmt.Errorf("the plan changed hands %d times", turns)
+	if focus := w.Plan(m.name, first, plan.Versions{Focus: ordered.Version}).Focus; focus == nil || len(focus.Orders) > 0 {
+		t.Errorf("the first keeps its orders: %+v", focus)
 	}
-	knownbug.Shows(t, `the plan changed hands`, wrong)
+	m.down = true
+	if w.run(7*time.Second, firstReports); w.Plan(m.name, first, plan.Versions{}).Coverage == nil {
+		t.Error("the first has no plan after the second has stopped")
+	}
 }

@@ -26,10 +26,13 @@ type agent struct {
 	Name  string
 	Hello evidence.Hello
 	Blind bool
-	// Incarnation is the one that sent the Newest measurement.
+	// Incarnation is the start that is planned. It is Measuring once it has sent the Newest measurement.
 	Incarnation uint64
+	Measuring   bool
 	Newest      clock.Time
 	Heard       time.Duration
+	// Ousted lists the starts that had the name before it.
+	Ousted []uint64
 
 	// Turns counts its plans since it started, the last one at Planned. Summed is one past that plan's round.
 	Turns   uint64
@@ -95,12 +98,15 @@ func (p *Planner) sender(b *evidence.Batch, offset time.Duration) *agent {
 		if timed && at <= a.Newest {
 			return nil // The spool of an earlier start.
 		}
-		a.Incarnation, a.Orders, a.Loans, a.Restate = b.ID.Incarnation, nil, nil, 0
+		if !a.yieldsTo(b.ID.Incarnation, at) {
+			return nil
+		}
+		a.passTo(b.ID.Incarnation)
 		p.enrol(a)
 		a.setFlows(nil, nil)
 	}
 	if timed {
-		a.Newest = min(max(a.Newest, at), p.LastCut.Add(time.Second))
+		a.Newest, a.Measuring = min(max(a.Newest, at), p.LastCut.Add(time.Second)), true
 	}
 	if blind := b.Impaired&^(evidence.Stalled|evidence.Overrun) != 0; blind != a.Blind {
 		a.Blind = blind

@@ -12,6 +12,7 @@ const restateEvery = 30 * time.Second
 // publication is an agent's plan. It is never changed once it is published.
 type publication struct {
 	incarnation uint64
+	ousted      []uint64
 	plan.Update
 }
 
@@ -26,7 +27,7 @@ func (p *Planner) Plan(agent string, incarnation uint64, have plan.Versions) pla
 	bans := p.bans()
 	// Targets go only with the leases on them, and refs mean nothing to another incarnation.
 	if pub.incarnation != incarnation {
-		return plan.Update{Assignment: bans.forUnplanned(pub.Assignment, have.Assignment)}
+		return plan.Update{Assignment: bans.forUnplanned(pub.Assignment, have.Assignment), Focus: pub.recall(incarnation, have.Focus)}
 	}
 	if bans.mark(pub.Assignment.Version) != have.Assignment {
 		u.Assignment = bans.on(*pub.Assignment)
@@ -55,7 +56,7 @@ func (p *Planner) current(agent string) *publication {
 }
 
 func (p *Planner) publish(a *agent) {
-	pub := &publication{incarnation: a.Incarnation, Update: plan.Update{Coverage: p.coverage(a), Focus: a.focus()}}
+	pub := &publication{incarnation: a.Incarnation, ousted: a.Ousted, Update: plan.Update{Coverage: p.coverage(a), Focus: a.focus()}}
 	if old := p.current(a.Name); old != nil && !a.Reissue {
 		pub.Assignment = old.Assignment
 	} else {
