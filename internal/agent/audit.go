@@ -33,6 +33,8 @@ type audit struct {
 	standing standing
 	// closes says that the host has answered a datagram, and cut that its path has stopped short since it last proved itself.
 	closes, cut bool
+	// cutAt is the TTL at which it stopped, until a router has answered from there on.
+	cutAt uint8
 	// pingless says that it refuses connections, and has ignored a challenge's pings.
 	pingless bool
 	misses   uint8
@@ -43,7 +45,9 @@ type audit struct {
 func (a *audit) noteBelieved(j *job) {
 	if ping := &j.challenge.rivals[0]; a.host == j.flow.key.Dst || a.standing == believed {
 		a.turnTo(j.flow.key.Dst)
-		a.cut = a.cut || a.closes && j.cutShort()
+		if a.closes && j.cutShort() {
+			a.cut, a.cutAt = true, uint8(j.end)
+		}
 		a.pingless = a.pingless || ping.flow != nil && ping.answerTTL == 0 && !j.accepted
 	}
 }
@@ -131,15 +135,21 @@ func (a *audit) hear(p *probe, r *reply) {
 	}
 }
 
-// refutes reports whether an answer on f is the impostor's.
-func (a *audit) refutes(f *flow, r *reply) bool {
-	if !r.arrived || f.key.Dst != a.host || f.key.Proto != evidence.TCP {
+// refutes reports whether an answer is the impostor's. Another TTL may only mean another way back, so that takes a longer way out too.
+func (a *audit) refutes(p *probe, r *reply) bool {
+	if f := p.flow; f.key.Dst != a.host || f.key.Proto != evidence.TCP {
+		return false
+	}
+	if !r.arrived {
+		if !r.refused && p.ttl >= a.cutAt {
+			a.cutAt = 0
+		}
 		return false
 	}
 	if a.standing != impostor {
 		a.replyTTL = r.ttl
 	}
-	return a.standing == impostor && r.ttl == a.replyTTL
+	return a.standing == impostor && (r.ttl == a.replyTTL || a.cutAt != 0)
 }
 
 // unwatched reports whether f's results are left out. A dead flow is loss whoever answered it before, and a verdict must see that end.

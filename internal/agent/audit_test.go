@@ -146,3 +146,36 @@ func TestALastRouterThatRejectsPingsLeavesItsTargetsUnwatched(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirewallWhoseWayBackGrowsIsNotTakenForTheHost(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name, router string
+		answers      scenario.Answers
+		rejecter
+	}{
+		{"mute, and no trace shows it", "j2", pingless, rejecter{early: true, mute: true}},
+		{"in transit", "j2", 0, rejecter{}},
+		{"the last router", "j3", 0, rejecter{}},
+		{"a mute last router", "j3", pingless, rejecter{mute: true}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(6) {
+				w, longer := firewallWorld(t, seed, c.answers, 0), 1+int(seed%3)
+				a, r := w.start(0), c.rejecter
+				r.from, r.until = 20, 60
+				w.rejectIn(a, c.router, r)
+				r.from, r.until, r.initialTTL = 60, 100, uint8(64-longer)
+				w.rejectIn(a, c.router, r)
+				w.runUntil(60)
+				w.changeWaysBack(0, longer)
+				w.runUntil(120)
+				after, late := a.tally(108, 120)
+				if sent, lost := a.tally(85, 99); sent == 0 || lost < sent || after == 0 || late > 0 {
+					t.Errorf("seed %d: %d of %d rejected probes count as answered, and %d of %d were lost after", seed, sent-lost, sent, late, after)
+				}
+			}
+		})
+	}
+}

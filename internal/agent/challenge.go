@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -32,6 +33,7 @@ type identity struct {
 	// wall is the reply TTL of a firewall that has begun to refuse its flows. Such refusals are losses.
 	wall                 uint8
 	wallProved, wallSeen clock.Time
+	wallPost             post
 	// skirted is the reply TTL of one that closes only some ports.
 	skirted   uint8
 	lookalike lookalike
@@ -41,6 +43,12 @@ type identity struct {
 	padWall   uint8
 	// doubtedAt is when an answer last had a flow traced again.
 	doubtedAt clock.Time
+}
+
+// A post is where an answer comes from, in terms that a change of the way back leaves alone.
+type post struct {
+	// hop is the TTL that it ends a trace at. It comes from past more routers than the reply of the hop before.
+	hop, past int
 }
 
 // distance is how many routers a reply has passed, if it began with a usual TTL.
@@ -80,7 +88,7 @@ func (c *Core) vet(p *probe, r *reply) {
 		c.vetLookalike(p, r)
 	}
 	switch {
-	case id.audit.refutes(f, r):
+	case id.audit.refutes(p, r):
 		r.refuse()
 	case r.ttl == id.vouched || !r.arrived || p.purpose == challenging:
 	case f.key.Proto == evidence.ICMP && !r.byError:
@@ -150,7 +158,7 @@ func (j *job) needsChallenge() bool {
 	switch {
 	case j.end == 0 || j.answerTTL() == 0 || t.role != watched || j.flow.key.Proto == evidence.ICMP && !j.byError:
 		return false
-	case j.challenge.round > 0 || j.isFirst() || j.stopsOnItsWay() || j.meetsLookalike():
+	case j.challenge.round > 0 || j.isFirst() || j.stopsOnItsWay() || j.meetsLookalike() || j.endsAtWall():
 		return true
 	}
 	return j.answerTTL() != t.vouched && (t.vouched == 0 || t.isNearer(j.answerTTL()) || j.shortened())
@@ -257,14 +265,26 @@ func (j *job) passed() bool {
 	})
 }
 
-// fromLastRouter reports whether the answer came from no further away than the router before it.
-func (j *job) fromLastRouter() bool {
+// post returns that of j's answer, or the zero value if the router before it has not been heard.
+func (j *job) post() post {
 	last, ping := &j.hops[j.end-1], &j.challenge.rivals[0]
 	ttl := last.replyTTL
 	if ttl == 0 && j.sameWay(ping) {
 		ttl = ping.beforeTTL
 	}
-	return j.end > 1 && ttl != 0 && distance(ttl) == distance(j.answerTTL())
+	if j.end <= 1 || ttl == 0 {
+		return post{}
+	}
+	return post{j.end, distance(j.answerTTL()) - distance(ttl)}
+}
+
+// fromLastRouter reports whether the answer came from no further away than the router before it.
+func (j *job) fromLastRouter() bool { return j.post() == post{hop: j.end} }
+
+// endsAtWall reports whether j's answer has another TTL than a known firewall's, and ends the trace where that did.
+func (j *job) endsAtWall() bool {
+	t := j.flow.target
+	return t.isWall(j.started, t.wall) && j.end == t.wallPost.hop && !t.isWall(j.started, j.answerTTL())
 }
 
 // walled reports whether j's challenge has shown that its trace ended at a middlebox.
@@ -289,6 +309,8 @@ func (j *job) walled(now clock.Time) bool {
 		return true
 	case ch.upheld:
 		return false
+	case j.endsAtWall() && j.post() == t.wallPost:
+		return true
 	case j.passed() && (j.isFirst() || refusal || fromLast), j.answerTTL() == t.skirted:
 		return true
 	case refusal && ping.refusedTTL != 0 && distance(ping.refusedTTL) == away:
@@ -351,14 +373,22 @@ func (c *Core) concludeChallenge(j *job) bool {
 		}
 		return false
 	}
+	if ttl == t.vouched && j.endsAtWall() {
+		t.vouched = 0 // The ways back have changed.
+	}
 	if ttl == t.vouched {
 		c.noteLookalike(j)
 	} else {
-		t.wall, t.wallProved, t.wallSeen = ttl, c.now, c.now
+		c.noteWall(j)
 	}
 	j.hops[j.end] = hop{state: silent}
 	j.top, j.end = j.end, 0
 	return true
+}
+
+func (c *Core) noteWall(j *job) {
+	t := j.flow.target
+	t.wall, t.wallProved, t.wallSeen, t.wallPost = j.answerTTL(), c.now, c.now, cmp.Or(j.post(), t.wallPost)
 }
 
 func (f *flow) usesMethod(method uint8) bool { return methodOf(f.key) == int(method) }
@@ -391,7 +421,7 @@ func (c *Core) passWall(j *job) {
 	}
 	if len(t.flows) > 0 {
 		// They are dead, and a search that the firewall answered would end them.
-		t.wall, t.wallProved, t.wallSeen = j.answerTTL(), c.now, c.now
+		c.noteWall(j)
 	}
 	t.alive, t.length, t.rtt = false, 0, 0
 	t.walled |= 1 << method

@@ -21,10 +21,16 @@ func firewallWorld(t *testing.T, seed uint64, answers scenario.Answers, shorter 
 	return w
 }
 
-func (w *world) shortenWaysBack(shorter int) {
+func (w *world) shortenWaysBack(shorter int) { w.changeWaysBack(shorter, 0) }
+
+// changeWaysBack shortens the targets' ways back by some hops, and then lengthens the routers' too.
+func (w *world) changeWaysBack(shorter, longer int) {
 	w.tamper = func(at clock.Time, b []byte, deliver emu.Deliver) {
 		if b[12] == 10 {
 			b[8] += uint8(shorter)
+		}
+		if b[12] == 10 || longer != 0 {
+			b[8] -= uint8(longer)
 			b[10], b[11] = 0, 0
 			sum := 0
 			for i := 0; i < 20; i += 2 {
