@@ -58,7 +58,7 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 		return true, true
 	}
 	// Rationed routers would take minutes to bear siblings out. Where replies retrace the claim, its branch back is its own.
-	if shown && v.rationed() > 1 && !v.peeled && even >= v.Margin && everywhere > -v.Bracket/2 && v.comeOneWay(best.sufferers()) && retracesAll(c.ends) {
+	if shown && v.rationed() > 1 && !v.peeled && even >= v.Margin && everywhere > -v.Bracket/2 && v.comeOneWay(best.sufferers()) && retracesAll(c) {
 		return true, true
 	}
 	if even >= v.Margin && unblocked && v.unasked(b) {
@@ -84,10 +84,10 @@ func (v *view) passesForEven(c *claim) bool {
 }
 
 // retracesAll reports whether each router of a claim, and the next, is seen to answer by way of the one before it.
-func retracesAll(ends []bounds) bool {
-	for past := 1; past <= ends[0].to-ends[0].from+1; past++ {
+func retracesAll(c *claim) bool {
+	for past := 1; past <= c.along.to-c.along.from+1; past++ {
 		var y way
-		for _, b := range ends {
+		for _, b := range c.ends {
 			if b.from+past > len(b.Flow.Hops) {
 				continue
 			}
