@@ -65,6 +65,13 @@ func (p *problem) inIPv6() bool {
 	return slices.ContainsFunc(p.suspectedLinks(), func(l verdict.Link) bool { return l.Far.Is6() })
 }
 
+// mayBeCounterpart reports whether a harm is in the other version of IP than a problem, and its trial may yet find it on a way out.
+// It must not join that verdict's list meanwhile: traffic that is moved on the list takes the trial's flows along.
+func (s *Solver) mayBeCounterpart(w *harm, p *problem) bool {
+	other := w.mostly(func(f *seam.Flow) bool { return f.Tuple.Dst.Is6() != p.inIPv6() })
+	return other && !w.WayBack && slices.ContainsFunc(s.Trials, func(t *trial) bool { return t.ID == w.Trial && t.end == notYet })
+}
+
 func beganTogether(a, b *problem) bool { return a.Began.meets(b.Began) || a.Began.atOnce(b.Began) }
 
 // suspectedLinks are those that it names, or else its likeliest candidate's.

@@ -309,14 +309,14 @@ func (s *Solver) partOfEvent(w *harm, causes []*problem) bool {
 		return false
 	}
 	if p := first(s.Problems, func(p *problem) bool { return s.stopsTraces(p, w) }); p != nil {
-		putDown(w, []*problem{p})
+		s.putDown(w, []*problem{p})
 		return true
 	}
 	own := func(p *problem) bool {
 		return p.open() && p.Began.meets(w.Began) && (s.mayCross(w, p) || p.sameDelay(w) && !w.total())
 	}
 	if all := s.causes(w); !s.storm(all) && slices.ContainsFunc(all, own) {
-		putDown(w, all)
+		s.putDown(w, all)
 		return true
 	}
 	if len(causes) == 0 || w.Sure || w.Stranded || s.storm(causes) {
@@ -332,7 +332,7 @@ func (s *Solver) partOfEvent(w *harm, causes []*problem) bool {
 	if s.outweighs(w, causes) || max(w.Reach.Share, s.sumApart(p.Doubtful)) > s.mostEcho(causes, w.scattered()) {
 		return false
 	}
-	putDown(w, causes)
+	s.putDown(w, causes)
 	return true
 }
 
@@ -412,19 +412,19 @@ func (s *Solver) isEcho(w *harm) bool {
 	w.Echo, w.BesideFault = len(causes) > 0 && w.Echo && !w.total() || s.passesForEcho(w, causes), len(causes) > 0 && !w.Outward
 	// In a storm nothing shows whose echo it would be, and its verdict carries the backlog.
 	if w.Echo = w.Echo && !s.inStorm(w.Symptom, w.Began); w.Echo {
-		putDown(w, causes)
+		s.putDown(w, causes)
 	}
 	return w.Echo
 }
 
 // putDown notes an echo with its causes. Each lists the ends that suffer, but counts their traffic only if there is no other.
-func putDown(w *harm, causes []*problem) {
+func (s *Solver) putDown(w *harm, causes []*problem) {
 	const mostPlaces = 64
 	for _, p := range causes {
 		if len(p.Echoed) < mostPlaces {
 			p.Echoed = including(p.Echoed, w.Place)
 		}
-		if w.wide() {
+		if w.wide() && !s.mayBeCounterpart(w, p) {
 			p.echoes = append(p.echoes, &harm{Sufferers: w.Sufferers, Reach: seam.Reach{Share: w.Reach.Share * oneIf(len(causes) == 1)}})
 		}
 	}
