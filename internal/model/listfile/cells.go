@@ -37,8 +37,13 @@ func (l *list) splitAt(text string, separator rune, table layout) (r row, err er
 		if left < len(whole) && table.holdsText(len(r.cells), separator) && !spacedRemark.MatchString(whole[len(whole)-left:]) {
 			return false
 		}
-		if l.omitsNothing && len(r.cells) > 0 && separator != ' ' && ticketEndsCell.MatchString(whole[len(whole)-left:]) {
-			return false
+		if l.omitsNothing && len(r.cells) > 0 {
+			hides, doubtful := hidesCells(whole[:len(whole)-left], whole[len(whole)-left:])
+			if doubtful {
+				err = l.refuse(errCutShort)
+			} else if hides {
+				return false
+			}
 		}
 		return !l.named && (l.byName == nil || separator == ' ') || !inName(whole[:len(whole)-left], whole[len(whole)-left:])
 	}
@@ -68,8 +73,6 @@ func (l *list) splitAt(text string, separator rune, table layout) (r row, err er
 var (
 	endsInWord   = regexp.MustCompile(`(^|[\s,;|])[^\s,;|:]*\pL\.? ?$`)
 	spacedRemark = regexp.MustCompile(`^#+ +[^\d ]`)
-	// ticketEndsCell matches a ticket with more cells after it, which may widen the row's address.
-	ticketEndsCell = regexp.MustCompile(`^# ?[\w-]*\d[\w-]* *[,;|\t]`)
 	// remark matches the comments of block lists. A row whose first cell is empty starts the same way.
 	remark = regexp.MustCompile(`^;+\s*([^\d\s;"][^;]*)?$`)
 )

@@ -11,8 +11,8 @@ import (
 
 var (
 	errNumbered = errors.New(`this line may be an entry or a comment; remove the # from its first cell, or start the line with "# "`)
-	// numbered matches up to a # that has text right after it, or stands in a table after its border or an empty cell.
-	numbered = regexp.MustCompile(`^[\s\x{a0}\x{feff}\x{200b}"']*(#[^\s#]|[|,;][|,;\s"']*#)`)
+	// numbered matches up to a # that has text right after it, or stands in a table after its border or an empty cell, or in a quoted cell.
+	numbered = regexp.MustCompile(`^[\s\x{a0}\x{feff}\x{200b}"']*(#[^\s#]|[|,;][|,;\s"']*#|"#[^"]*" *[|,;\t])`)
 	ticket   = regexp.MustCompile(`^#([\pL_/-]*|(?i:inc|chg|ticket|case|ref) )\d[\w-]*[.:)\]"']*[\s\x{a0},;|]`)
 	// joined matches a ticket with only a mark before the next number. No IPv6 address has a letter after f.
 	joined = regexp.MustCompile(`(#[\pL_-]*[g-zG-Z][\pL_-]*\d+)[-–—:=>]+(\d)`)
@@ -87,4 +87,32 @@ func addressCell(text string) []string {
 		return wordsOf(cells[at : at+1])
 	}
 	return nil
+}
+
+var (
+	errCutShort = errors.New(`the # may start a comment or stand in a cell before more of the entry; remove it, or put a space and a word after it`)
+	// lastBorder matches the last separator of a text, and the space that the table puts after it.
+	lastBorder = regexp.MustCompile(`([,;|\t])( ?)[^,;|\t]*$`)
+)
+
+// hidesCells reports whether the # that starts rest stands in a table's cell, before others that say what the row forbids.
+// That is doubtful if the text may as well be a sentence or a disabled entry, or if only spaces align the table.
+func hidesCells(before, rest string) (hides, doubtful bool) {
+	separator, space := "  ", ""
+	if border := lastBorder.FindStringSubmatch(before); border != nil {
+		separator, space = border[1], border[2]
+	}
+	own, later, _ := strings.Cut(rest, separator)
+	if spacedRemark.MatchString(own) {
+		return false, false
+	}
+	widens := func(word string) bool { return resemblesAddress(word, false) || smallNumber.MatchString(word) }
+	sentence := space == "" && strings.HasPrefix(later, " ") && strings.Contains(own[min(2, len(own)):], " ")
+	if separator != "  " && !sentence && !addressLike.MatchString(own) {
+		return slices.ContainsFunc(wordsOf([]string{later}), widens), false
+	}
+	return false, slices.ContainsFunc(strings.Split(later, separator), func(cell string) bool {
+		words := wordsOf([]string{cell})
+		return len(words) == 1 && widens(words[0])
+	})
 }

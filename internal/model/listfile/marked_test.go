@@ -54,6 +54,8 @@ func TestNoDoNotProbeRowIsDroppedForItsTicket(t *testing.T) {
 		"# ticket,prefix\n#INC4411,192.0.2.0/24\n",
 		",ticket,prefix\n,#INC4411,192.0.2.0/24\n",
 		// The rest have no header that names the address.
+		"\"# 4411\",192.0.2.0/24\n",
+		"\"# 4411 abuse\";\"192.0.2.0/24\"\n",
 		"#INC4411,192.0.2.0/24\n",
 		"#INC4411 192.0.2.0/24 # not 10.0.0.0/8\n",
 		"#abuse desk;Example;192.0.2.0/24\n",
@@ -126,8 +128,13 @@ func TestATicketInALaterCellHidesNoneOfAForbiddenRow(t *testing.T) {
 		"address;ticket;length\n192.0.2.0;#INC4411;24\n",
 		"start,note,end\n192.0.2.0,case #4411,192.0.2.99\n",
 		"prefix,customer,second prefix\n192.0.2.0/24,Example #2,198.51.100.0/24\n",
+		"192.0.2.0,#4411 abuse,24\n",
+		"192.0.2.0, #4411 abuse desk, 255.255.255.0\n",
+		"192.0.2.0,#noc,by mail,/24 # old\n",
+		"192.0.2.0\tINC #4411 abuse\t255.255.255.0\n",
+		"| 192.0.2.0/24 | # 4411 abuse | 198.51.100.0/24 |\n",
 	} {
-		plain := strings.ReplaceAll(text, "#", "")
+		plain := strings.Replace(text, "#", "", 1)
 		if got, want := reader(Forbidden)(text), reader(Forbidden)(plain); got != want {
 			t.Errorf("%q: %s, but with no #: %s", text, got, want)
 		}
@@ -137,5 +144,21 @@ func TestATicketInALaterCellHidesNoneOfAForbiddenRow(t *testing.T) {
 	}
 	if got := reader(StoredForbidden)("192.0.2.0/24,abuse #2 is ours, 10.0.0.0/8\n"); got != "[192.0.2.0/24]" {
 		t.Errorf("a comment made it %s", got)
+	}
+}
+
+func TestACommentThatMayHideACellRefusesANewDoNotProbeList(t *testing.T) {
+	for note, refused := range map[string]bool{
+		",#4411 is ours, 10.0.0.0/8": true, ",#10.0.0.0/8,11.0.0.0/8": true, "  #4411  10.0.0.0/8": true,
+		",INC #4411,by mail": false, " #4411, 10.0.0.0/8": false, ",abuse # not ours,10.0.0.0/8": false, ",#4411,2024-01-31": false,
+		",#was 10.0.0.0/8,gone": false, ",#by mail, 10.0.0.0/8 is ours": false, "  # was  10.0.0.0/8": false,
+	} {
+		text := "192.0.2.0/24" + note + "\n"
+		if got := reader(Forbidden)(text); refused && !strings.Contains(got, errCutShort.Error()) || !refused && got != "[192.0.2.0/24]" {
+			t.Errorf("%q: %s", text, got)
+		}
+		if got := reader(StoredForbidden)(text); got != "[192.0.2.0/24]" {
+			t.Errorf("%q, stored: %s", text, got)
+		}
 	}
 }
