@@ -17,6 +17,8 @@ type Record struct {
 	Began clock.Time
 	// Partial is set if more may have been hurt than the map can show, as on a way back.
 	Partial bool
+	// Pending is set from a survey of the open verdict until the one that follows its end is in.
+	Pending bool
 	Blocks  []Block
 	// Updates counts those that it has taken.
 	Updates uint64

@@ -44,6 +44,9 @@ func AtHosts(v *verdict.Verdict) bool {
 	return len(places) > 0 && !slices.ContainsFunc(places, func(p verdict.Place) bool { return p.Scope != verdict.ScopeDestination })
 }
 
+// Grows reports whether the verdict may hurt more traffic after a survey.
+func Grows(v *verdict.Verdict) bool { return v.Open() && !AtHosts(v) }
+
 // Unplaced reports whether the verdict's fault may lie on a link that it does not list, as on a way back.
 func Unplaced(v *verdict.Verdict) bool {
 	places := Places(v)
@@ -92,6 +95,7 @@ func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) []Upda
 
 func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh bool) (steps []Update) {
 	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: found.Partial || Untraceable(v)}}
+	next.Pending = Grows(v)
 	if next.Afresh = afresh; afresh {
 		// Routes may have left it before anyone looked.
 		old, next.Partial = nil, next.Partial || !AtHosts(v) && (v.OutOfSight() || !v.Open() || found.Left > v.Began())
@@ -106,7 +110,7 @@ func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh
 		next.Named, next.Began = next.Named || old.Named, old.Began
 	}
 	blocks := found.absorb(old)
-	if old != nil && blocks == nil && old.Places == next.Places && old.Partial == next.Partial && old.Named == next.Named {
+	if old != nil && blocks == nil && old.Places == next.Places && old.Partial == next.Partial && old.Named == next.Named && old.Pending == next.Pending {
 		return nil
 	}
 	next.Summary = found.Summary()
@@ -127,6 +131,13 @@ func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh
 func Late(id string, old *Record) Update {
 	u := Update{ID: id, After: old.Revision(), Record: *old}
 	u.Partial, u.Blocks = true, nil
+	return u
+}
+
+// Final returns the update that says that no survey is owed any more.
+func Final(id string, old *Record) Update {
+	u := Late(id, old)
+	u.Partial, u.Pending = old.Partial, false
 	return u
 }
 

@@ -43,12 +43,14 @@ type surveyed struct {
 	guesses affected.Guesses
 	// open is the version to survey once more when the verdict ends, for the traffic that has come since.
 	open *verdict.Verdict
+	// final is set once that survey is logged.
+	final bool
 }
 
 // logged notes that the last try succeeded.
 func (s surveyed) logged(v, hurting *verdict.Verdict, cut clock.Time) surveyed {
-	next := surveyed{at: s.at, since: s.at, cut: cut, guesses: s.guesses.After(hurting, cut)}
-	if v != s.open && v.Open() && !affected.AtHosts(v) {
+	next := surveyed{at: s.at, since: s.at, cut: cut, guesses: s.guesses.After(hurting, cut), final: v == s.open}
+	if !next.final && affected.Grows(v) {
 		next.open = new(*v)
 	}
 	return next
@@ -65,20 +67,10 @@ func (n *Node) surveyIncidents(ctx context.Context) {
 		}
 		for due := true; due && ctx.Err() == nil; {
 			var latest state.Solved
-			var records map[string]*affected.Record
-			n.inspect(func(s *state.State) { latest, records = s.Latest(), s.AffectedRecords() })
-			n.logAffected(ctx, lateRecords(latest.Verdicts, records, last, time.Now()), hostsPerEntry)
-			verdicts := dueForSurvey(latest.Verdicts, records, last, time.Now())
-			if due = len(verdicts) > 0; due {
-				began := time.Now()
-				took, hurting := n.survey(ctx, &latest, verdicts, records, last)
-				for i, v := range verdicts {
-					tried := last[v.ID]
-					if tried.at = began; hurting != nil {
-						tried = tried.logged(v, hurting[i], latest.Time)
-					}
-					last[v.ID] = tried
-				}
+			var changes []verdict.Verdict
+			n.inspect(func(s *state.State) { latest, changes = s.Latest(), s.Record().Changes })
+			var took time.Duration
+			if took, due = n.surveyNext(ctx, &latest, changes, last, time.Now()); due {
 				wait.Sleep(ctx, min(took, maxRest))
 				n.admission.yieldToEvidence(ctx, took)
 			}
@@ -86,9 +78,72 @@ func (n *Node) surveyIncidents(ctx context.Context) {
 	}
 }
 
+// surveyNext marks the records that are final or late, and makes one survey if any is due.
+func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []verdict.Verdict, last map[string]surveyed, now time.Time) (took time.Duration, due bool) {
+	records := n.affectedRecords()
+	marks := finalRecords(latest, changes, records, last, now)
+	if marks = append(marks, lateRecords(latest.Verdicts, records, last, now)...); marks != nil {
+		n.logAffected(ctx, marks, hostsPerEntry)
+		records = n.affectedRecords() // An update applies only to the version that it was made for.
+	}
+	verdicts := dueForSurvey(latest.Verdicts, records, last, now)
+	if len(verdicts) == 0 {
+		return 0, false
+	}
+	took, hurting := n.survey(ctx, latest, verdicts, records, last)
+	for i, v := range verdicts {
+		tried := last[v.ID]
+		if tried.at = now; hurting != nil {
+			tried = tried.logged(v, hurting[i], latest.Time)
+		}
+		last[v.ID] = tried
+	}
+	return took, true
+}
+
+func (n *Node) affectedRecords() (records map[string]*affected.Record) {
+	n.inspect(func(s *state.State) { records = s.AffectedRecords() })
+	return records
+}
+
 // surveyPeriod goes by a record's size. The time that a survey took is mostly that of waiting for the shards.
 func surveyPeriod(r *affected.Record) time.Duration {
 	return min(max(surveyEvery, time.Duration(r.Prefixes)*surveyPerPrefix), surveyWideEvery)
+}
+
+// finalRecords returns an update for each ended verdict that is owed no more surveys. A new leader learns here of those that are.
+func finalRecords(latest *state.Solved, changes []verdict.Verdict, records map[string]*affected.Record, last map[string]surveyed, now time.Time) (final []affected.Update) {
+	for i := range latest.Verdicts {
+		v := &latest.Verdicts[i]
+		tried, record := last[v.ID], records[v.ID]
+		if v.Open() || record == nil || !record.Pending || tried.open != nil {
+			continue
+		}
+		if tried.final {
+			final = append(final, affected.Final(v.ID, record))
+		} else if open, ended := lastOpen(changes, v); open != nil && open.OutOfSight() {
+			final = append(final, affected.Final(v.ID, record))
+		} else if open != nil {
+			tried.open, tried.since = open, now.Add(-latest.Time.Sub(ended))
+			last[v.ID] = tried
+		}
+	}
+	return final
+}
+
+// lastOpen returns an ended verdict's last open version, or nil, and the watermark at which it ended.
+func lastOpen(changes []verdict.Verdict, v *verdict.Verdict) (open *verdict.Verdict, ended clock.Time) {
+	ended = v.Watermark
+	for i := len(changes) - 1; i >= 0; i-- {
+		if version := &changes[i]; version.ID == v.ID && version.Open() {
+			open = new(*version)
+			open.Evidence = v.Evidence
+			return open, ended
+		} else if version.ID == v.ID {
+			ended = version.Watermark
+		}
+	}
+	return nil, ended
 }
 
 // lateRecords returns an update for each whole record whose survey is long overdue.
@@ -126,7 +181,7 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 		case !v.Open() && tried.open != nil:
 			fresh = append(fresh, tried.open)
 		case !v.Open() && records[v.ID] != nil:
-		case covered && (v.OutOfSight() || waited < surveyPeriod(records[v.ID])):
+		case covered && (v.OutOfSight() || waited < surveyPeriod(records[v.ID]) && records[v.ID].Pending == affected.Grows(v)):
 		case affected.AtHosts(v):
 			hosts = append(hosts, v)
 		case covered:
@@ -211,7 +266,11 @@ func (v *View) Reach(found *verdict.Verdict) *api.Reach {
 	if record == nil {
 		return nil
 	}
-	reach := &api.Reach{Summary: record.Summary, Whole: record.Whole() && (!found.Open() || record.Covers(found) && !affected.Untraceable(found))}
+	current := !record.Pending
+	if found.Open() {
+		current = record.Covers(found) && !affected.Untraceable(found)
+	}
+	reach := &api.Reach{Summary: record.Summary, Whole: record.Whole() && current}
 	reach.Sites = append([]string{}, reach.Sites...)
 	return reach
 }
