@@ -674,6 +674,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Retirement was guessed, both ways wrongly](bug-retirement-was-guessed.md)
 - [A voter that returned after an accepted loss erased the only history](bug-returning-voter-erased-history.md)
 - [One rotten bit hid an hour of series, and `audit` passed](bug-rot-hides-history.md)
+- [The network read `healthy` while a host had an open verdict](bug-network-healthy-beside-a-failed-host.md)
 - [Damage in a stray log lost an agent's retirement](bug-damage-lost-an-agents-retirement.md)
 - [A later fault erased what an incident had hurt](bug-later-fault-erased-a-list.md)
 - [A whole list lacked the traffic of its last seconds](bug-list-lacked-the-last-seconds.md)

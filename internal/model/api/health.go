@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
@@ -104,7 +105,7 @@ func IsHost(v *verdict.Verdict) bool {
 }
 
 // Answer is the current verdicts, with the health of what the read asked about.
-// With no filter that is the network, which leaves out the verdicts on single hosts.
+// With no filter that is the network, which a verdict on a single host makes Partial.
 type Answer struct {
 	verdict.Answer
 	Health Health `json:"health"`
@@ -114,6 +115,12 @@ type Answer struct {
 	SitesBlind []BlindSite `json:"sites_blind,omitempty"`
 	// MayCross names the other open verdicts that traffic of the site or prefix may meet where no trace shows.
 	MayCross []string `json:"may_cross,omitempty"`
+}
+
+// OnlyHostsFail reports whether the answer is Partial for no other cause than verdicts on single hosts.
+func (a Answer) OnlyHostsFail() bool {
+	return a.Health == Partial && len(a.SitesBehind)+len(a.SitesQuiet) == 0 &&
+		slices.ContainsFunc(a.Verdicts, func(v verdict.Verdict) bool { return v.Open() })
 }
 
 // AgentState says how much an agent's results are worth.

@@ -35,13 +35,13 @@ func Answer(a api.Answer) string {
 	}
 	switch a.Health {
 	case api.Healthy:
-		if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.Open() }) {
-			w.line("No faults in the network. The destinations above fail beyond its last router.")
-		} else {
-			w.line("No open faults.")
-		}
+		w.line("No open faults.")
 	case api.Partial:
-		w.line("No faults are seen, but a part has no fresh evidence. This is not an all clear.")
+		if a.OnlyHostsFail() {
+			w.line("No faults are seen in the network. The destinations above fail beyond its last router.")
+		} else {
+			w.line("No faults are seen, but a part has no fresh evidence. This is not an all clear.")
+		}
 	case api.AtRisk:
 		w.line("No fault is known to lie on it, but it may meet %s where no trace shows. This is not an all clear.", List(a.MayCross))
 	case api.Unconfirmed:

@@ -17,3 +17,13 @@ func TestADeadHostMakesNoAgentLossy(t *testing.T) {
 		return agents[1].State == api.AgentLossy && agents[2].State == api.AgentReporting
 	})
 }
+
+func TestTheNetworkIsNotHealthyWhileAHostHasAnOpenVerdict(t *testing.T) {
+	m := diamond(t)
+	host := verdict.Verdict{ID: "v-1", State: verdict.Named, Severity: verdict.Info, Place: verdict.Place{Scope: verdict.ScopeDestination, Prefixes: []netip.Prefix{netip.MustParsePrefix("10.0.1.0/24")}}}
+	cleared := host
+	cleared.State = verdict.Cleared
+	eventually(t, "the network to be partial, and healthy once that clears", func() bool {
+		return m.view(cleared).Network().Health == api.Healthy && m.view(host).Network().OnlyHostsFail()
+	})
+}

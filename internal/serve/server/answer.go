@@ -19,6 +19,9 @@ func (v *View) Network() api.Answer {
 	for i := range a.Verdicts {
 		if !api.IsHost(&a.Verdicts[i]) {
 			facts.Verdicts = append(facts.Verdicts, a.Verdicts[i])
+		} else if a.Verdicts[i].Open() {
+			// A failed host is no fault of the network, but it vouches for nothing on the way to it.
+			facts.Unseen++
 		}
 	}
 	if a.Health = facts.Health(); v.Fresh() != nil {
