@@ -252,7 +252,8 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		return err
 	}
 	n.inspect(func(s *state.State) {
-		if unnamed == nil && s.SavedBy(ticket, &ids) {
+		// Only its first record tells which run saved a chunk, and a longer one may start alike.
+		if unnamed == nil && len(out.Known) == len(ids.IDs) && s.SavedBy(ticket, &ids) {
 			out.Known = nil
 		}
 	})
