@@ -58,7 +58,7 @@ var columnNames = [columns][]*regexp.Regexp{
 	asnColumn:    patterns(`(origin|bgp)?(asn?|autonomoussystem)(number|num|no|nr|id)?|autnum`, `origins?`),
 	nameColumn: patterns(`(asn?|autonomoussystem)(name|org.*|desc.*)|name|org.*|owner|provider|holder|isp|carrier`,
 		`.*name|desc.*`),
-	siteColumn: patterns(`site(name|id)?`),
+	siteColumn: patterns(`site`, `sitename`, `siteid`),
 }
 
 // boundNamed matches the names that converters give to one end of a range, such as network_last_ip or startIpNum.

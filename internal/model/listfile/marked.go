@@ -103,7 +103,7 @@ func hidesCells(before, rest string) (hides, doubtful bool) {
 		separator, space = border[1], border[2]
 	}
 	own, later, _ := strings.Cut(rest, separator)
-	if spacedRemark.MatchString(own) {
+	if spacedRemark.MatchString(own) && !inName(before, rest) {
 		return false, false
 	}
 	widens := func(word string) bool { return resemblesAddress(word, false) || smallNumber.MatchString(word) }

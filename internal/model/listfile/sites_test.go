@@ -11,6 +11,8 @@ import (
 func TestAPrefixHasAWeightAtEachSiteThatServesIt(t *testing.T) {
 	for _, text := range []string{
 		"Site,Prefix,Weight\nams,10.1.0.0/24,2\n,10.2.0.0/24,7\nNew York,10.1.0.0/24,3\nams,10.1.0.0/24,2",
+		"site_id,site,prefix,weight\n12,ams,10.1.0.0/24,2\n,,10.2.0.0/24,7\n13,New York,10.1.0.0/24,3",
+		"prefix,site_id,site_name,weight\n10.1.0.0/24,12,ams,2\n10.2.0.0/24,,,7\n10.1.0.0/24,13,New York,3",
 		"\ufeffprefix;traffic;Site name\r\n10.1.0.0/24;2,0;ams\r\n10.1.0.0/24;3;\"New York\"\r\n10.2.0.0/24;7;\r\n",
 	} {
 		got, err := Targets("f", strings.NewReader(text))
