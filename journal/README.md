@@ -675,6 +675,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A voter that returned after an accepted loss erased the only history](bug-returning-voter-erased-history.md)
 - [One rotten bit hid an hour of series, and `audit` passed](bug-rot-hides-history.md)
 - [The network read `healthy` while a host had an open verdict](bug-network-healthy-beside-a-failed-host.md)
+- [A chunk that started like a saved one was confirmed and dropped](bug-chunk-that-starts-alike.md)
+- [A column `site_id` was taken for the site beside one called `site`](bug-site-id-beat-the-site.md)
+- [Disks that were all short could not be swapped](bug-short-disks-could-not-be-swapped.md)
+- [Damaged history stayed damaged beside healthy voters](bug-damage-that-could-not-be-dropped.md)
+- [History that one node had let go passed for whole](bug-short-keep-passed-for-whole.md)
 - [Damage in a stray log lost an agent's retirement](bug-damage-lost-an-agents-retirement.md)
 - [A later fault erased what an incident had hurt](bug-later-fault-erased-a-list.md)
 - [A whole list lacked the traffic of its last seconds](bug-list-lacked-the-last-seconds.md)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,9 +47,13 @@ type Archive struct {
 	// using is read-locked while the store is used, and only Run replaces that.
 	using sync.RWMutex
 	store *store
-	// These are Run's: whether the file has passed checkNewest, and when room was last looked for.
+	// These are Run's: whether the file has passed checkNewest, when room was last looked for,
+	// and the periods that were dropped as damaged since a step last succeeded.
 	checked bool
 	tidied  time.Time
+	dropped []period
+	// longest is the numExpired that no voter could better.
+	longest clock.Time
 
 	mu     sync.Mutex
 	queue  []*tier.Addition
@@ -57,6 +62,8 @@ type Archive struct {
 	given, saved, missed clock.Time
 	// confirmed is set once the log has given the file's stamp, and stuck while the log cannot bring it further.
 	confirmed, stuck bool
+	// shortened is set while another node may have old history that this one is to keep, and lacks.
+	shortened bool
 	// quick is set if the last write took so little that a reader may ask for the next.
 	quick bool
 	// trouble is why the last step failed, and found is damage that a reader has met.
@@ -151,7 +158,15 @@ var errShort = errors.New("its disk is short of room")
 
 // step does the next thing that the file needs.
 func (a *Archive) step(ctx context.Context) (err error) {
-	defer func() { a.notice(err) }()
+	defer func() {
+		if d, damaged := errors.AsType[damage](err); damaged && slices.Contains(a.dropped, d.period) {
+			// The tree itself is out of order, so that the period cannot be dropped.
+			err = fmt.Errorf("%w: %s", errBroken, d.Error())
+		} else if err == nil {
+			a.dropped = nil
+		}
+		a.notice(err)
+	}()
 	if a.Cluster.ShortOfDisk() {
 		return errors.Join(errShort, a.makeRoom())
 	}
@@ -165,8 +180,13 @@ func (a *Archive) step(ctx context.Context) (err error) {
 		if err := a.store.view(tx.checkNewest); err != nil {
 			return err
 		}
+		if err := a.store.update(a.checkTotal); err != nil {
+			return err
+		}
 		a.checked = true
 	}
+	// The log is followed meanwhile.
+	defer func(waiting error) { err = cmp.Or(err, waiting) }(a.lengthen(ctx))
 	var stamp, need clock.Time
 	var batch []*tier.Addition
 	var stuck bool
@@ -233,17 +253,16 @@ func (a *Archive) repair() error {
 	}
 	a.Log.Error("found damage in the history, which is copied again if another node has it", "error", found)
 	if d, damaged := errors.AsType[damage](found); damaged && a.store != nil {
-		return a.store.update(func(t tx) error {
-			if t.summaries.Get(d.period[:]) == nil && t.periods.Bucket(d.period[:]) == nil && t.number(numMixed) != 0 {
-				// Either it is gone already, or rot has put its name out of order, where it cannot be dropped.
-				if safely(func() error { t.manifest(); return nil }) == error(d) { //nolint:errorlint // It is bare.
-					return errBroken
-				}
-			}
+		err := a.store.update(func(t tx) error {
 			return errors.Join(t.drop(d.period), t.setNumber(numMixed, max(t.number(numMixed), t.number(numStamp))))
 		})
+		if err == nil {
+			a.dropped = append(a.dropped, d.period)
+		}
+		return err
 	}
 	a.replace(nil)
+	a.dropped = nil
 	return os.Rename(a.Path, a.Path+".damaged")
 }
 
@@ -299,7 +318,7 @@ func (a *Archive) Behind() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	near := len(a.queue) == 0 || a.trouble == nil && a.given.Sub(a.queue[0].Stamp) <= mostLag
-	if a.follows() && near {
+	if a.follows() && near && !a.shortened {
 		return nil
 	}
 	why := "this node's history is catching up"

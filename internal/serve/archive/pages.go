@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func checkPages(path string) error {
 		return err // bbolt judges a file with no sound meta page.
 	}
 	p := pages{file: file, size: uint64(native.Uint32(meta[8:]))}
-	p.seen = make([]bool, uint64(info.Size())/p.size)
+	p.seen = make([]bool, min(uint64(info.Size())/p.size, native.Uint64(meta[40:])))
 	if err := p.checkFreeList(native.Uint64(meta[32:])); err != nil {
 		return err
 	}
@@ -111,6 +112,12 @@ func (p *pages) checkFreeList(id uint64) error {
 	if count > uint64(len(ids)/8) {
 		return errOffsets
 	}
+	// After a lost write it may list a page of the tree. The next write would go there, and can make a ring.
+	for i := range count {
+		if !p.claim(native.Uint64(ids[8*i:])) {
+			return errOffsets
+		}
+	}
 	return nil
 }
 
@@ -120,16 +127,20 @@ func (p *pages) checkBucket(value []byte, layers int) error {
 		return errOffsets
 	}
 	if root := native.Uint64(value); root != 0 {
-		_, err := p.checkTree(root, layers)
+		_, err := p.checkTree(root, layers, nil)
 		return err
 	}
 	return p.checkLeaf(value[bucketHeader:], 0)
 }
 
-func (p *pages) checkTree(id uint64, layers int) (isLeaf bool, _ error) {
+// checkTree takes the key under which a page's parent lists it, or nil. bbolt finds that entry by the page's first key.
+// If a lost write has left another, it keeps pointing at the page after freeing it, which makes a ring.
+func (p *pages) checkTree(id uint64, layers int, first []byte) (isLeaf bool, _ error) {
 	page, err := p.read(id)
 	if err != nil {
 		return false, err
+	} else if first != nil && !bytes.Equal(first, keyOf(page[pageHeader:], native.Uint16(page[8:]))) {
+		return false, errOffsets
 	}
 	children, isBranch := elementsOf(page, branchPage)
 	if !isBranch {
@@ -139,7 +150,7 @@ func (p *pages) checkTree(id uint64, layers int) (isLeaf bool, _ error) {
 	leaves := false
 	for _, element := range children {
 		if child := native.Uint64(element[8:]); !leaves || layers > 0 {
-			leaves, err = p.checkTree(child, layers)
+			leaves, err = p.checkTree(child, layers, keyOf(element, branchPage))
 		} else if !p.claim(child) {
 			err = errOffsets
 		}
@@ -168,6 +179,19 @@ func (p *pages) checkLeaf(page []byte, layers int) error {
 		}
 	}
 	return nil
+}
+
+// keyOf returns an element's key, which is empty if it lies outside the page.
+func keyOf(element []byte, kind uint16) []byte {
+	fields := element
+	if kind == leafPage {
+		fields = element[4:]
+	}
+	start, size := uint64(native.Uint32(fields)), uint64(native.Uint32(fields[4:]))
+	if start+size > uint64(len(element)) {
+		return []byte{}
+	}
+	return element[start : start+size]
 }
 
 // elementsOf returns the rest of a page from each of its elements, whose offsets count from themselves.

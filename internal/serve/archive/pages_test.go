@@ -3,6 +3,8 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,8 +57,13 @@ func TestRotThatWouldEndTheProcessIsFoundBeforeTheFileOpens(t *testing.T) {
 			_, value, _ := bytes.Cut(b[root*size:], numbersBucket)
 			native.PutUint32(value[bucketHeader+pageHeader+4:], 1<<30)
 		},
-		"a ring of branches": func(b []byte) { native.PutUint64(b[branch*size+pageHeader+elementSize+8:], uint64(branch)) },
-		"a page's length":    func(b []byte) { native.PutUint32(b[branch*size+12:], 1<<31) },
+		"a ring of branches":      func(b []byte) { native.PutUint64(b[branch*size+pageHeader+elementSize+8:], uint64(branch)) },
+		"a page's length":         func(b []byte) { native.PutUint32(b[branch*size+12:], 1<<31) },
+		"a child with other keys": func(b []byte) { keyOf(b[branch*size+pageHeader:], branchPage)[0]++ },
+		"a free page in the tree": func(b []byte) {
+			native.PutUint16(b[free*size+10:], 1)
+			native.PutUint64(b[free*size+pageHeader:], uint64(branch))
+		},
 		"the free list's length": func(b []byte) {
 			native.PutUint16(b[free*size+10:], longCount)
 			native.PutUint64(b[free*size+pageHeader:], 1<<40)
@@ -64,6 +71,31 @@ func TestRotThatWouldEndTheProcessIsFoundBeforeTheFileOpens(t *testing.T) {
 	} {
 		if err := open(spoil); !errors.Is(err, errOffsets) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// A sound file that failed the check would be set aside.
+func TestEveryTreeThatBboltWritesPassesTheCheck(t *testing.T) {
+	path, random := filepath.Join(t.TempDir(), "HISTORY"), rand.New(rand.NewPCG(1, 0))
+	s := must(openStore(path, DefaultKeep))
+	defer s.db.Close()
+	s.db.NoSync = true
+	for round := range 120 {
+		must(0, s.update(func(t tx) (err error) {
+			// Long keys make deep trees, and runs of them empty whole pages.
+			for n, end := random.IntN(2000), random.IntN(2000); n < end && err == nil; n += 1 + round%3 {
+				key := fmt.Appendf(nil, "%0200d", n)
+				if round%20 < 8 {
+					err = t.summaries.Put(key, make([]byte, random.IntN(600)))
+				} else {
+					err = t.summaries.Delete(key)
+				}
+			}
+			return err
+		}))
+		if err := checkPages(path); err != nil {
+			t.Fatalf("round %d: %v", round, err)
 		}
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/tier"
 )
 
 // A parcel ends once it has both of these. The second is above the periods that change between two parcels, or none would be the last.
@@ -18,6 +20,11 @@ type order struct {
 	// Need is the least stamp that is of use.
 	Need clock.Time
 	Have map[period]summary
+	// Keep, if set, asks for no periods unless the sender has expired nothing that is younger.
+	Keep time.Duration
+	// EvenBehind asks a node whose disk is short for whatever it has beyond the orderer's file, which is at Stamp, and may be Mixed.
+	EvenBehind, Mixed bool
+	Stamp             clock.Time
 	// Digest asks for that of the inherited periods, and OnlyInherited for no others.
 	Digest, OnlyInherited bool
 }
@@ -28,15 +35,22 @@ type parcel struct {
 	Stamp   clock.Time
 	Stuck   bool
 	Periods []packed
+	// Additions follow the orderer's file. The sender has had no room for them.
+	Additions []*tier.Addition
 	// Whole is set if the orderer has all as of Stamp, once it has taken the Periods and dropped the Surplus.
 	Whole   bool
 	Surplus []period
 	// Exported is how far the sender knows remote write to have got.
 	Exported clock.Time
-	Standing standing
-	Leaving  bool
-	Digest   uint64
+	// Expired is the sender's numExpired. Shortened is set if it would have sent periods, but for the order's Keep.
+	Expired   clock.Time
+	Shortened bool
+	Standing  standing
+	Leaving   bool
+	Digest    uint64
 }
+
+func (p *parcel) filled() bool { return p.Whole || len(p.Periods) > 0 }
 
 type packed struct {
 	Period       period
@@ -57,7 +71,7 @@ func (t tx) unwanted(o order) map[period]summary {
 
 // pack starts with the periods that have changed least lately.
 func (t tx) pack(have map[period]summary, most int) (*parcel, error) {
-	own, out := t.manifest(), &parcel{Stamp: t.number(numStamp)}
+	own, out := t.manifest(), &parcel{Stamp: t.number(numStamp), Expired: t.number(numExpired)}
 	differing := slices.DeleteFunc(slices.Collect(maps.Keys(own)), func(p period) bool {
 		if p.isInherited() {
 			return !own[p].beats(have[p]) || t.expired(p, own[p], out.Stamp)
@@ -124,10 +138,10 @@ func (t tx) unpack(in *parcel) error {
 	for _, p := range in.Surplus {
 		err = errors.Join(err, t.drop(p))
 	}
-	return errors.Join(err, t.settle(in.Stamp))
+	return errors.Join(err, t.setNumber(numExpired, in.Expired), t.settle(in.Stamp))
 }
 
 // settle takes the periods to be all that there is as of a stamp.
 func (t tx) settle(stamp clock.Time) error {
-	return errors.Join(t.setNumber(numMixed, 0), t.setNumber(numStamp, stamp))
+	return errors.Join(t.setNumber(numMixed, 0), t.setStamp(stamp))
 }

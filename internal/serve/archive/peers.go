@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -52,7 +53,7 @@ func (a *Archive) ask(ctx context.Context, addr string, o order) (*parcel, error
 // catchUp takes one parcel from any node that follows the log. Only once every voter has said that it is stuck too,
 // the one that got furthest gives up what all have missed, or goes back to where the log is.
 func (a *Archive) catchUp(ctx context.Context, stamp, need clock.Time) error {
-	o := order{Need: need}
+	o := order{Need: need, Keep: a.Keep}
 	var mixed clock.Time
 	if err := a.store.view(func(t tx) error {
 		o.Have, mixed = t.manifest(), t.number(numMixed)
@@ -61,17 +62,37 @@ func (a *Archive) catchUp(ctx context.Context, stamp, need clock.Time) error {
 		return err
 	}
 	var waiting error
+	var longest string
+	var shorts []Member
+	expired := never
 	self, others := a.Cluster.Members()
 	for _, m := range others {
 		got, err := a.ask(ctx, m.Addr, o)
 		switch {
-		case err == nil && (got.Whole || len(got.Periods) > 0):
+		case err == nil && got.filled():
 			return a.store.update(func(t tx) error { return t.unpack(got) })
+		case err == nil && got.Shortened:
+			if got.Expired < expired {
+				longest, expired = m.Addr, got.Expired
+			}
+		case err == nil && got.Standing == short:
+			shorts = append(shorts, m)
 		case err == nil && (!got.Stuck || got.Stamp > stamp || got.Stamp == stamp && m.Addr < self):
 			waiting = fmt.Errorf("it waits for the history of %s", m.Addr)
 		case err != nil && m.Voter:
 			waiting = fmt.Errorf("it cannot copy the history: %w", err)
 		}
+	}
+	if longest != "" {
+		return a.copyFrom(ctx, longest, need)
+	}
+	o.EvenBehind, o.Stamp, o.Mixed = true, stamp, mixed != 0
+	for _, m := range shorts {
+		took, err := a.takeFromShort(ctx, m.Addr, o)
+		if took {
+			return err
+		}
+		waiting = cmp.Or(waiting, err)
 	}
 	now, timed := a.Cluster.Now()
 	if !timed {
@@ -104,20 +125,27 @@ func (a *Archive) ServePeer(w http.ResponseWriter, r *http.Request) error {
 		a.await(r.Context(), readWait, false)
 	}
 	a.mu.Lock()
-	out, sound := &parcel{Stamp: a.saved, Stuck: a.stuck}, a.follows()
+	out, sound := &parcel{Stamp: a.saved, Stuck: a.stuck, Expired: never}, a.follows()
 	a.mu.Unlock()
 	out.Standing, out.Leaving = a.standing(), a.Cluster.Leaving()
 	err := a.view(func(t tx) (err error) {
 		if o.Digest {
 			out.Digest = digest(t.inheritance())
 		}
-		if out.Exported = t.number(numExported); sound && t.number(numStamp) >= max(o.Need, out.Stamp) && t.number(numMixed) == 0 {
+		out.Exported, out.Expired = t.number(numExported), t.number(numExpired)
+		sound = sound && t.number(numStamp) >= max(o.Need, out.Stamp) && t.number(numMixed) == 0
+		if out.Shortened = sound && t.shorterThan(o.Keep); o.EvenBehind {
+			out, err = a.offerBehind(t, o)
+		} else if sound && !out.Shortened {
 			out, err = t.pack(t.unwanted(o), parcelBytes)
 		}
 		return err
 	})
-	// A node that started with a short disk has not opened its file, and can still say so.
-	if err != nil && (o.Need != never || !errors.Is(err, errClosed)) {
+	// A node that started with a short disk may not have opened its file, or have none, and can still say so.
+	if errors.Is(err, errClosed) && (o.Need == never || out.Standing == short && a.Bytes() == 0) {
+		err = nil
+	}
+	if err != nil {
 		return err
 	}
 	a.Cluster.Reply(w, r, encode(out))

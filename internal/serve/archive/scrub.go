@@ -90,3 +90,12 @@ func (t tx) checkNewest() (err error) {
 	}
 	return err
 }
+
+// checkTotal has the file completed from another node if writes were lost to both of its lists of periods.
+func (a *Archive) checkTotal(t tx) error {
+	if total := t.number(numTotal); total == 0 || total == t.total() {
+		return nil
+	}
+	a.Log.Error("found damage in the history, which is copied again if another node has it", "error", "its periods do not add up")
+	return errors.Join(t.setNumber(numTotal, 0), t.setNumber(numMixed, max(t.number(numMixed), t.number(numStamp))))
+}

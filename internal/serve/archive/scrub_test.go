@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -105,4 +106,35 @@ func TestAnIdleNodeCopiesABrokenFileAgain(t *testing.T) {
 	c.nodes[0].notice(errBroken)
 	c.settle()
 	c.wantSent("with no further addition", time.Hour, 1, time.Hour)
+}
+
+func TestAPeriodThatIsLostWithItsSummaryIsCopiedAgain(t *testing.T) {
+	c, hour := newCluster(t, 2), hours.at(epoch)
+	c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	c.settle()
+	n := c.nodes[0]
+	must(0, n.store.update(func(t tx) error { return errors.Join(t.summaries.Delete(hour[:]), t.periods.DeleteBucket(hour[:])) }))
+	n.restart(len(c.log))
+	c.settle()
+	c.wantSent("after a restart", time.Hour, 1, time.Hour)
+}
+
+// A write that the disk has lost can leave a page of another bucket in the tree.
+func TestDamageThatCannotBeDroppedHasTheWholeFileCopied(t *testing.T) {
+	hour, next := hours.at(epoch), hours.at(epoch.Add(time.Hour))
+	for name, spoil := range map[string]func(tx) error{
+		"a value in a bucket's place": func(t tx) error {
+			return errors.Join(t.periods.DeleteBucket(hour[:]), t.periods.Put(hour[:], []byte{1}))
+		},
+		"a bucket in a value's place": func(t tx) error { _, err := t.summaries.CreateBucket(next[:]); return err },
+		"a name that is too long":     func(t tx) error { return t.summaries.Put(append(next[:], 0), []byte{1}) },
+	} {
+		c := newCluster(t, 2)
+		c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+		c.settle()
+		must(0, c.nodes[0].store.update(spoil))
+		c.nodes[0].restart(len(c.log))
+		c.settle()
+		c.wantSent("with "+name, time.Hour, 1, time.Hour)
+	}
 }

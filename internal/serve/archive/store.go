@@ -120,6 +120,10 @@ const (
 	numMixed = "mixed"
 	// numExported is the time up to which remote write has sent the series.
 	numExported = "exported"
+	// numTotal adds up the summaries' Sent, or is 0 until that is done again. Only it shows that a period and its summary have both gone back.
+	numTotal = "total"
+	// numExpired is the stamp of the newest period that has gone for being older than some node's keep.
+	numExpired = "expired"
 )
 
 // errBroken means that the file cannot be used at all.
@@ -209,7 +213,12 @@ func (s *store) view(read func(tx) error) error {
 }
 
 func (s *store) update(write func(tx) error) error {
-	return safely(func() error { return s.db.Update(func(raw *bolt.Tx) error { return write(wrap(raw, s.keep)) }) })
+	err := safely(func() error { return s.db.Update(func(raw *bolt.Tx) error { return write(wrap(raw, s.keep)) }) })
+	if errors.Is(err, bolterrors.ErrIncompatibleValue) || errors.Is(err, bolterrors.ErrBucketNotFound) {
+		// A page of some other bucket stands in the tree.
+		return fmt.Errorf("%w: %w", errBroken, err)
+	}
+	return err
 }
 
 func (t tx) number(name string) clock.Time {
@@ -257,7 +266,25 @@ func (t tx) manifest() map[period]summary {
 
 const never = clock.Time(1<<63 - 1)
 
+func (t tx) total() (sum clock.Time) {
+	for _, s := range t.manifest() {
+		sum += clock.Time(s.Sent)
+	}
+	return sum
+}
+
+// setStamp ends a change to the periods.
+func (t tx) setStamp(stamp clock.Time) (err error) {
+	if t.number(numTotal) == 0 {
+		err = t.setNumber(numTotal, t.total())
+	}
+	return errors.Join(err, t.setNumber(numStamp, stamp))
+}
+
 func (t tx) drop(p period) error {
+	if err := t.setNumber(numTotal, 0); err != nil {
+		return err
+	}
 	if t.periods.Bucket(p[:]) == nil {
 		return t.summaries.Delete(p[:])
 	}
@@ -266,6 +293,11 @@ func (t tx) drop(p period) error {
 
 // touch returns a period's bucket, and notes an addition to it.
 func (t tx) touch(p period, more summary) (*bolt.Bucket, error) {
+	if total := t.number(numTotal); total != 0 {
+		if err := t.setNumber(numTotal, total+clock.Time(more.Sent)); err != nil {
+			return nil, err
+		}
+	}
 	more.Sent += t.summary(p).Sent
 	if err := putSealed(t.summaries, p[:], more.bytes()); err != nil {
 		return nil, err
@@ -293,7 +325,7 @@ func (s *store) add(additions []*tier.Addition) (unread, _ error) {
 				return err
 			}
 		}
-		return t.setNumber(numStamp, now)
+		return t.setStamp(now)
 	})
 }
 
@@ -319,12 +351,18 @@ func (t tx) expire(now clock.Time, atOnce time.Duration) error {
 	for l := range levels {
 		life := t.life(l)
 		var old []period
+		expired := t.number(numExpired)
 		for _, layer := range []level{l, l | inherited} {
 			most := len(old) + max(1, int(atOnce/widths[l]))
 			for p, s := range t.stored(layer, 0, now.Add(-life)) {
 				if now.Sub(s.Stamp) > life && len(old) < most {
-					old = append(old, p)
+					old, expired = append(old, p), max(expired, s.Stamp)
 				}
+			}
+		}
+		if briefly[l] == 0 && old != nil {
+			if err := t.setNumber(numExpired, expired); err != nil {
+				return err
 			}
 		}
 		for _, p := range old {
