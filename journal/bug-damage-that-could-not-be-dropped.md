@@ -12,7 +12,7 @@ A sweep of such lost writes on a small file stuck in 3 runs of 300 before. With 
 | A wrong sum was served, 7 probes of 20. Both lists had probably gone back alike, which no check could see. | 1 in 3,000 | The file keeps the total of its summaries, and checks it as it opens. |
 | A read never ended, in a ring of pages that the repair's own write had made. | about 1 in 5,000 | Before the file opens, each page must start with the key that its parent lists, and no free page may be in the tree. |
 
-The free list was the first guess for the ring, and its check alone did not end it. With all three, SWEPT runs ended right.
+The free list was the first guess for the ring, and its check alone did not end it. With all three, 24,000 runs ended right.
 `TestEveryTreeThatBboltWritesPassesTheCheck` guards against setting a sound file aside. It also passed with 20,000 rounds.
 
 **Cost.** More files are copied whole: about 3 in 5 of these. Dropping a period makes the next write add up all summaries.
