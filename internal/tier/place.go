@@ -29,9 +29,12 @@ type Node struct {
 	Shunned bool
 }
 
-// Place returns the next changes of hosts, or nil. Up lists the members that can run a copy, and stuck the shards that give no output.
+// Stalls are the shards that give no output. Those that are Overdue have also had time enough for their newest copy to load.
+type Stalls struct{ Stuck, Overdue Set }
+
+// Place returns the next changes of hosts, or nil. Up lists the members that can run a copy.
 // It first mends and finishes, and with nothing else to do, makes moves for balance if it may.
-func (b *Book) Place(up []Node, stuck Set, now clock.Time, mayBalance bool) *Placement {
+func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) *Placement {
 	p := placer{Book: b, up: up, now: now, load: map[string]float64{}, changed: map[ID][]Host{}}
 	// A whole engine takes too long to rebuild, so it keeps a copy through the loss of any minority of the voters.
 	if p.copies = Copies; len(All()) == 1 {
@@ -43,7 +46,7 @@ func (b *Book) Place(up []Node, stuck Set, now clock.Time, mayBalance bool) *Pla
 	slices.SortStableFunc(ids, func(i, j ID) int { return cmp.Compare(b.Shards[j].Cores, b.Shards[i].Cores) })
 	var hosts [Count][]Host
 	for _, id := range ids {
-		if hosts[id] = p.sift(id); stuck.Has(id) {
+		if hosts[id] = p.sift(id); stalls.Overdue.Has(id) || stalls.Stuck.Has(id) && p.settled(id) {
 			hosts[id] = p.rescue(id, hosts[id])
 		}
 	}
@@ -130,7 +133,7 @@ func (p *placer) sift(id ID) (hosts []Host) {
 // rescue moves a copy of a shard whose hosts all seem well, since whatever stops them may be out of the leader's sight.
 func (p *placer) rescue(id ID, hosts []Host) []Host {
 	free := slices.DeleteFunc(slices.Clone(p.up), func(n Node) bool { return indexOf(hosts, n.Addr) >= 0 || !p.willing(n) })
-	if len(free) == 0 || len(hosts) == 0 || !p.settled(id) || len(hosts) < len(p.Shards[id].Hosts) {
+	if len(free) == 0 || len(hosts) == 0 || len(hosts) < len(p.Shards[id].Hosts) {
 		return hosts
 	}
 	// A voter is the likeliest to be in touch.

@@ -11,7 +11,7 @@ import (
 func settle(t *testing.T, b *Book, up []Node) map[string]float64 {
 	t.Helper()
 	for range 200 {
-		p := b.Place(up, 0, epoch, true)
+		p := b.Place(up, Stalls{}, epoch, true)
 		if p == nil {
 			load := map[string]float64{}
 			for _, s := range b.Describe() {

@@ -249,7 +249,7 @@ func (s *sim) step() {
 			s.host(n)
 		}
 	}
-	if p := s.Book.Place(up, 0, s.now, true); p != nil {
+	if p := s.Book.Place(up, Stalls{}, s.now, true); p != nil {
 		s.flying = append(s.flying, Command{Placement: p}.Entry(0))
 	}
 	s.deliver()

@@ -168,3 +168,19 @@ func TestCopyThatDiffersRaisesAnAlarmAndIsReplaced(t *testing.T) {
 		t.Errorf("the nodes count %d and %d differences", c[0].host.Differed(), c[1].host.Differed())
 	}
 }
+
+// A worker dies while its twin and the only spare one are wedged. Its shards then have a host that seems ready, and one that never gets so.
+func TestAShardIsRescuedFromAHostThatNeverLoadsIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits out a load")
+	}
+	c, f := startCluster(t, 3, Config{}), feed{t: t}
+	workers := c.withWorkers(t, 3)
+	f.send(c)
+	c.awaitHosts(workers)
+	workers[1].stall()
+	workers[2].stall()
+	workers[0].stop()
+	f.send(c)
+	f.check(c[:1])
+}

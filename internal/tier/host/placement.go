@@ -24,6 +24,8 @@ const (
 	// outputs take long gets longer, up to maxPatience more, since a move would only add to its work.
 	stuckAfter  = 1500 * time.Millisecond
 	maxPatience = 15 * time.Second
+	// A shard that is stuck while a copy loads is moved again after loadWithin, or up to twice that on a busy cluster.
+	loadWithin = 15 * time.Second
 	// A node whose copy is not ready within readyWithin gets no shards for shunFor. Only one at a time
 	// does, since under overload each that went would make it worse for the rest.
 	readyWithin = time.Minute
@@ -52,8 +54,8 @@ func (h *Host) keepPlacement(ctx context.Context) {
 		var p *tier.Placement
 		now, leads := h.Latest().Time, status.IsLeader && h.Current()
 		h.Inspect(func(b *tier.Book) {
-			if up := watch.up(b, &status, h.silent(quietAfter)); leads {
-				p = b.Place(up, h.stuck(), now, time.Since(placed) > balanceEvery)
+			if up, stalls := watch.up(b, &status, h.silent(quietAfter)), watch.stalls(b, h.stuck()); leads {
+				p = b.Place(up, stalls, now, time.Since(placed) > balanceEvery)
 			}
 		})
 		if p != nil && (p.Version != lastVersion || time.Since(placed) > repeatAfter) {
@@ -171,6 +173,9 @@ type watch struct {
 	// A node's beat has stood at beats since still, and muted is when it had last stood too long.
 	beats        map[string]int64
 	still, muted map[string]time.Time
+	// Each shard has been stuck since waited, with no more than so many moves.
+	moves  [tier.Count]uint64
+	waited [tier.Count]time.Time
 }
 
 func newWatch() *watch {
@@ -187,6 +192,19 @@ func lasted(since map[string]time.Time, addr string, holds bool) time.Duration {
 		since[addr] = time.Now()
 	}
 	return time.Since(since[addr])
+}
+
+func (w *watch) stalls(b *tier.Book, stuck tier.Set) tier.Stalls {
+	stalls := tier.Stalls{Stuck: stuck}
+	for _, id := range tier.All() {
+		switch moves := b.Shards[id].Moves; {
+		case !stuck.Has(id) || moves != w.moves[id] || w.waited[id].IsZero():
+			w.moves[id], w.waited[id] = moves, time.Now()
+		case time.Since(w.waited[id]) > loadWithin+3*b.Inertia():
+			stalls.Overdue |= 1 << id
+		}
+	}
+	return stalls
 }
 
 func (w *watch) mute(b *tier.Book, m *ledger.Member) bool {
