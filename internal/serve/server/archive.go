@@ -126,8 +126,8 @@ func (n *Node) exportSeries(ctx context.Context) {
 	if n.config.RemoteWrite.URL == "" {
 		return
 	}
-	n.archive.Export(ctx, n.config.RemoteWrite, func(ctx context.Context) (now archive.Present, leads bool) {
-		if !n.IsLeader() {
+	n.archive.Export(ctx, n.config.RemoteWrite, func(ctx context.Context) (now archive.Present, sends bool) {
+		if status := n.ledger.Status(); exporter(status.Leader, status.Members) != status.Self {
 			return now, false
 		}
 		v, err := n.Read(ctx)
@@ -136,6 +136,16 @@ func (n *Node) exportSeries(ctx context.Context) {
 		}
 		return now, err == nil
 	})
+}
+
+// exporter is the leader, unless its disk is short: its history then stands still.
+func exporter(leader string, members []ledger.Member) string {
+	if slices.ContainsFunc(members, func(m ledger.Member) bool { return m.Addr == leader && m.ShortOfDisk }) {
+		if i := slices.IndexFunc(members, func(m ledger.Member) bool { return m.Voter && m.Reachable && !m.ShortOfDisk }); i >= 0 {
+			return members[i].Addr
+		}
+	}
+	return leader
 }
 
 // archivist is the node as its archive sees it.
