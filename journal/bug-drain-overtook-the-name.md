@@ -22,7 +22,7 @@ The rig also waits for nodes to listen, and ends Chromium's children before thei
 
 | what | measured in virtual time |
 | --- | --- |
-| A link in transit pages with `site=fra`, loses that label and pages again. That would fail `TestASilenceOnOneNetworkHidesItsFaultsAndNoOthers`. | A second page on 3 seeds of 150: 66, 121 and 137. The labels were read on the first two. `TestKnownALinkInTransitPagesAgainAsItLosesItsSite`. Start at `tl.Site` in `solve/impact.go`. |
+| A link in transit pages with `site=fra`, loses that label and pages again. That would fail `TestASilenceOnOneNetworkHidesItsFaultsAndNoOthers`. | A second page on 3 seeds of 150: 66, 121 and 137. The labels were read on the first two. [Fixed](bug-transit-link-kept-a-site.md). |
 | After the reroutes, a named link widens to a segment again. | 5 of 150, among them seeds 7, 8, 72 and 138 |
 | `TestLookUpAgreesWithThePathsOfEveryPrefix` needs 24 names, and has little to spare. | 25 to 27 by 120 s, on 4 seeds |
 | The demo needs its link in 90 s. | 2 of 150 lacked it after 30 s. Longer was not run. |

@@ -6,6 +6,6 @@
 
 **Why it stays.** Keeping the label would let a silence on one site hide harm to all. Never giving it would stop silences and windows from holding a site's own unnamed trouble. This was reasoned, and no mend was run.
 
-**Left to try.** Give unnamed harm no site where all its suspects lie in transit, as for a name.
+**Narrowed.** Unnamed harm whose suspects all lie in transit [now pages with no site](bug-transit-link-kept-a-site.md).
 
 **Test.** `TestKnownUnnamedHarmPagesAgainAsOtherSitesSuffer` is expected to fail.

@@ -94,7 +94,7 @@ func (s *State) carryOver(v, old *verdict.Verdict) {
 	if !s.upgrading() {
 		v.Follow(old)
 	}
-	v.Site = s.replayedSite(v)
+	v.Site = s.replayedSite(v, old)
 	v.Maintenance = cmp.Or(old, v).Maintenance // One in a window can page for no outage.
 }
 

@@ -3,6 +3,7 @@ package state
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"hash/crc32"
@@ -36,10 +37,14 @@ func (s *State) earlier() bool { return s.Version < entryVersion }
 // beforeVersion3 is earlier for the rules that came with version 3, whose own entries keep them.
 func (s *State) beforeVersion3() bool { return s.Version < version3 }
 
-// replayedSite is a verdict's site by the rule of the entry's version. Version 3 gave one wherever the place lay.
-func (s *State) replayedSite(v *verdict.Verdict) string {
-	if s.Version != version3 || v.Evidence == nil {
+// replayedSite is a verdict's site by the rule of the entry's version. Version 3 gave one wherever the place lay,
+// and the others before version 5 let a name keep the one that it had as unnamed harm.
+func (s *State) replayedSite(v, old *verdict.Verdict) string {
+	if !s.earlier() || s.upgrading() || v.Evidence == nil {
 		return v.Site
+	}
+	if s.Version != version3 {
+		return v.SoleSite(cmp.Or(old, new(verdict.Verdict)))
 	}
 	if e := v.Evidence; e.Site == "" && !e.BetweenSites && len(e.Sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
 		return e.Sites[0]

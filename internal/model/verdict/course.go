@@ -40,7 +40,7 @@ func (v *Verdict) Follow(old *Verdict) {
 		v.Severity = old.Graded()
 	}
 	if v.Site = old.Site; v.Evidence != nil {
-		v.Site = v.soleSite(old)
+		v.followSite(old)
 	}
 	v.followSpells(old)
 	series := old.Held

@@ -5,25 +5,42 @@ import (
 	"slices"
 )
 
-// soleSite returns the site that alone sees the harm, if there is one. A verdict that loses its site pages again,
+// SoleSite returns the site that alone sees the harm, if there is one. A verdict that loses its site pages again,
 // so a place in transit gets none: one site's probes may cross it, and any site's replies, which show only later.
 // A site that it had before goes only when that stops being true, unless a window kept it from paging.
-func (v *Verdict) soleSite(old *Verdict) string {
+func (v *Verdict) SoleSite(old *Verdict) string {
 	e := v.Evidence
 	site := e.Site
 	if site == "" && !e.BetweenSites && len(e.Sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
 		site = e.Sites[0]
 	}
-	if site != old.Site && v.inTransit(site) || old.Maintenance != "" && v.beyond(site) && v.inTransit(site) {
+	if site != old.Site && v.inTransit(site, v.Place) || old.Maintenance != "" && v.beyond(site) && v.inTransit(site, v.Place) {
 		return ""
 	}
 	return site
 }
 
-// inTransit reports whether the evidence has paths, and the place does not touch the first router on any of the site's.
-func (v *Verdict) inTransit(site string) bool {
-	ends := slices.Clone(v.Routers)
-	for _, l := range v.Links {
+// followSite also takes the site from harm that had it with no name, if that proves to lie in transit.
+// It waits until an alert starts or gets new labels anyway, so that the change pages nobody. Until then a window on the site can hold the harm.
+func (v *Verdict) followSite(old *Verdict) {
+	v.Site = v.SoleSite(old)
+	firstNetwork := old.State == Undetermined && old.LastNamed == nil && len(old.ASNs) == 0 && len(v.ASNs) > 0
+	if v.Severity == Info || old.Maintenance != "" || v.Site == old.Site && !v.Severity.Above(old.Graded()) && !firstNetwork {
+		return
+	}
+	places := v.Candidates
+	if len(places) == 0 {
+		places = []Place{v.Place}
+	}
+	if !slices.ContainsFunc(places, func(p Place) bool { return !v.inTransit(v.Site, p) }) {
+		v.Site = ""
+	}
+}
+
+// inTransit reports whether the evidence has paths, and a place does not touch the first router on any of the site's.
+func (v *Verdict) inTransit(site string, p Place) bool {
+	ends := slices.Clone(p.Routers)
+	for _, l := range p.Links {
 		ends = append(ends, l.Near, l.Far)
 	}
 	return len(ends) > 0 && len(v.Evidence.Flows) > 0 && !slices.ContainsFunc(v.Evidence.Flows, func(f FlowEvidence) bool {
