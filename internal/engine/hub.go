@@ -27,6 +27,8 @@ const (
 	goneAfter   = 24 * time.Hour
 	// silentAfter is the age at which the solver is told that a site has stopped reporting.
 	silentAfter = 10 * time.Second
+	// stalledAfter is less than it takes to find that probes to a site's agents are all lost.
+	stalledAfter = 1500 * time.Millisecond
 	// limitsEvery is how often the solver and readers get the learnt limits.
 	limitsEvery = clock.Time(time.Second)
 )
@@ -127,7 +129,11 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 		}
 	}
 	for site := range h.roll.all() {
-		if age := h.Now.Sub(site.Newest); age > silentAfter && (h.retired == nil || !h.retired(site.Name)) {
+		age := h.Now.Sub(site.Newest)
+		if age > stalledAfter {
+			cut.Stalled = append(cut.Stalled, site.Name)
+		}
+		if age > silentAfter && (h.retired == nil || !h.retired(site.Name)) {
 			cut.Silent = append(cut.Silent, site.Name)
 		}
 	}

@@ -113,6 +113,7 @@ func (s *Solver) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	s.tryOnTop()
 	s.alarms = s.ringing(append(s.alarms[:0], alarms...))
 	s.open(s.alarms)
+	s.noteStalls(cut)
 	verdicts, orders := s.publish(), s.orders()
 	s.showBacklog(verdicts)
 	orders.Pins = s.pinDatagrams(s.Book.Pins(world))

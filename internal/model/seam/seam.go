@@ -33,6 +33,8 @@ type Cut struct {
 	Borrowers Borrowers
 	// Silent lists, in order, the sites that have stopped reporting and are expected back.
 	Silent []string
+	// Stalled lists, in order, all that have sent nothing in the last moments.
+	Stalled []string
 	// Retired reports whether the log says that a site is not. SiteAt returns that of the agent with an address, or "". Either may be nil.
 	Retired func(site string) bool
 	SiteAt  func(netip.Addr) string

@@ -42,3 +42,15 @@ func (w *witness) followRename(world *World) bool {
 	}
 	return true
 }
+
+// SentTo reports whether it has witnesses, and nearly all are sent to agents at some of the sites, which are in order.
+func (in *Incident) SentTo(sites []string) bool {
+	all, there := 0, 0
+	for w := range in.witnesses() {
+		if _, found := slices.BinarySearch(sites, w.FarSite); found && w.FarSite != "" {
+			there++
+		}
+		all++
+	}
+	return 4*there > 3*all
+}

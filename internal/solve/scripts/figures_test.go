@@ -57,9 +57,15 @@ func TestAWayInKeepsItsSizeOnceItsSiteIsSilent(t *testing.T) {
 	})
 }
 
-func TestKnownAWayInReadsDeadJustAfterItsSitesAgentsStop(t *testing.T) {
+func TestAWayInDoesNotReadDeadJustAfterItsSitesAgentsStop(t *testing.T) {
 	t.Parallel()
-	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) { knownbug.Shows(t, heavyLoss, d.firstHeavyLoss()) })
+	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) {
+		for s := 70; s < len(d); s++ {
+			if v := d[s][0]; v.Loss > 0.15 || v.ReasonCode == verdict.Refuted {
+				t.Fatalf("at %d s it is %s, with a loss of %v", s, v.ReasonCode, v.Loss)
+			}
+		}
+	})
 }
 
 func TestKnownBurstsCanBeShownWithTheLossOfOne(t *testing.T) {
