@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// BurstLoss returns the witnesses' mean loss up to their last harm if that comes in short, heavy spells, and else 0.
-// It is not known while their counts hold no spell.
+// BurstLoss returns the witnesses' mean loss if that comes in short, heavy spells, and 0 if it is steady. Their counts may show neither.
 func (in *Incident) BurstLoss() (mean float64, known bool) {
 	const longest = 5 * time.Second
 	if len(in.Groups) == 0 {
@@ -32,12 +31,29 @@ func (in *Incident) BurstLoss() (mean float64, known bool) {
 		during.add(s[spell[0] : spell[1]+1].sum())
 		lasted += s[spell[1]].At.Sub(s[spell[0]].At)
 	}
-	// Each slot counts once, since probes are stepped up while there is harm.
-	for _, o := range s[:last[1]+1] {
-		mean += o.Count.rate() / float64(last[1]+1)
-	}
-	if max(lasted/time.Duration(len(spells)), s[last[1]].At.Sub(s[last[0]].At)) > longest || during.rate() < max(clumpedUnder, 1.5*mean) {
+	if time.Duration(last[1]-last[0])*slotLength > longest {
 		return 0, true
 	}
+	// Without a pause for each burst, the first few would read as one outage.
+	end := s[last[1]].At
+	if len(spells) > 1 {
+		end = end.Add(min(max(longest, in.Pause), mostHold))
+	}
+	mean = s[:len(s)-len(s.from(end+1))].overTime()
+	if lasted/time.Duration(len(spells)) > longest || during.rate() < max(clumpedUnder, 1.5*mean) {
+		return 0, false
+	}
 	return max(0, mean-g.Baseline) / (1 - g.Baseline), true
+}
+
+// overTime is the mean rate of bad probes. Each slot counts once, since probes are stepped up while there is harm.
+// But one with far fewer than the rest may hold nothing but losses, whose neighbours have yet to be counted.
+func (s series) overTime() float64 {
+	var sum count
+	full := s.sum().Sent / float64(len(s)) / 4
+	for _, o := range s {
+		weight := min(1, o.Count.Sent/full)
+		sum.add(count{weight, weight * o.Count.rate()})
+	}
+	return sum.rate()
 }
