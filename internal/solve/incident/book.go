@@ -161,8 +161,8 @@ func (b *Book) prepare(in *Incident, world *World) {
 			if !g.Recorded && !g.reports(w, b.Now) && w.followRename(world) {
 				w.Pinned, in.Stale = b.Now, true
 			}
-			w.noteFarSite(world)
 		}
+		g.noteFarSites(world)
 	}
 }
 

@@ -1,13 +1,27 @@
 package incident
 
-import "slices"
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+)
 
 // A flow between agents shows nothing once either of its sites has stopped.
 
-// noteFarSite keeps the site that a witness is sent to, since the fleet forgets an agent that stops.
-func (w *witness) noteFarSite(world *World) {
-	if w.FarSite == "" && world.SiteAt != nil {
-		w.FarSite = world.SiteAt(w.Tuple.Dst)
+// noteFarSites keeps the site that a witness is sent to, since the fleet forgets an agent that stops.
+// One that is taken on after that learns it from those that it replaces.
+func (g *group) noteFarSites(world *World) {
+	known := map[netip.Addr]string{}
+	for _, w := range g.Members {
+		if w.FarSite == "" && world.SiteAt != nil {
+			w.FarSite = world.SiteAt(w.Tuple.Dst)
+		}
+		if w.FarSite != "" {
+			known[w.Tuple.Dst] = w.FarSite
+		}
+	}
+	for _, w := range g.Members {
+		w.FarSite = cmp.Or(w.FarSite, known[w.Tuple.Dst])
 	}
 }
 

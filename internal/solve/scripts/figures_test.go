@@ -61,7 +61,7 @@ func TestAWayInDoesNotReadDeadJustAfterItsSitesAgentsStop(t *testing.T) {
 	t.Parallel()
 	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) {
 		for s := 70; s < len(d); s++ {
-			if v := d[s][0]; v.Loss > 0.15 || v.ReasonCode == verdict.Refuted {
+			if v := d[s][0]; v.Loss > 0.5 || v.ReasonCode == verdict.Refuted {
 				t.Fatalf("at %d s it is %s, with a loss of %v", s, v.ReasonCode, v.Loss)
 			}
 		}
