@@ -602,6 +602,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Unnamed harm pages again as other sites suffer](bug-unnamed-harm-pages-again.md)
 - [A network's series showed no loss for a fault that followed a heavier one](bug-earlier-harm-is-the-baseline.md)
 - [A delay that eased to under a tenth was cleared](bug-eased-delay-was-cleared.md)
+- [Loss that eased lost its name, since it was weighed with the heavier loss](bug-eased-loss-was-weighed-with-the-heavier.md)
 - [An empty history ruled out too much](bug-empty-history-rules-out-too-much.md)
 - [Expired credentials were obeyed where no clock had judged them](bug-expired-credentials.md)
 - [A restarted node never ended its warning of expiry](bug-expiry-alert-outlives-a-restart.md)
@@ -701,12 +702,14 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Two kinds of row were misread in silence](bug-ticket-rows-and-thousands-commas.md)
 - [A timer closed a lasting delay on a way back](bug-timer-closed-a-lasting-delay.md)
 - [A whole list lacked traffic that had left the fault before anyone looked](bug-traffic-leaves-before-the-survey.md)
+- [A link in transit kept a site from before its name, and paged again](bug-transit-link-kept-a-site.md)
 - [An unmarked backlog could look fresh](bug-unmarked-backlog-looks-fresh.md)
 - [A site and a prefix read healthy together, though nothing measured the pair](bug-unmeasured-pair-reads-healthy.md)
 - [A restart during an outage lost a reroute](bug-unproved-batches-lose-a-reroute.md)
 - [`verdicts --watch` kept showing the old provider](bug-watch-keeps-the-old-provider.md)
 - [Watchers of an AS stalled a node](bug-watchers-of-an-as-stall-a-node.md)
 - [A fault on a site's only way in lost its share of traffic](bug-way-in-loses-its-share.md)
+- [A way in read dead and `refuted` when its site's agents stopped](bug-way-in-read-dead-as-agents-stopped.md)
 - [A weight of `########` and a column of lengths were passed over](bug-weights-and-lengths-passed-over.md)
 - [The seven limits, checked](seven-limits-checked.md)
 - [A checkpoint decided a dispute for the spoilt copy](bug-checkpoint-decides-for-a-spoilt-copy.md)

@@ -15,7 +15,10 @@ All three are in `solve/figures.go`. They change only the verdict that goes out,
 **Cost.** A link that flaps in spells under 5 s shows its mean, and not 100%. A way in that truly dies, and so silences its site, shows its earlier loss.
 
 **Still open.** Where the witnesses give no mean, the trial's figure stands, and 1 seed of 20 still read 97%: `TestKnownBurstsCanBeShownWithTheLossOfOne`. Why they give none there was not looked into.
-Until a site counts as silent, about 30 s, its way in reads `refuted` and 100%: `TestKnownAWayInReadsDeadJustAfterItsSitesAgentsStop`. On 1 seed of 20 it became `unprobed` and kept that figure; on another it kept 17%.
+Until a site counted as silent, about 30 s, its way in read `refuted` and 100%. That [is fixed](bug-way-in-read-dead-as-agents-stopped.md).
+
+**A second look at bursts.** The mean ended at the last burst, so the first two read as one outage: 75% for 10 s. A slot with two probes, both lost, counted as a whole one. And a new group's coarse past reset the mean to none.
+The mean now takes in a pause after the last burst, weighs thin slots less, and is dropped only for steady loss (`TestTwoCloseBurstsDoNotReadAsAnOutage`). Of 20 seeds, 7 showed over 50% at some time before, and 6 after, all at the start. With one burst on the witnesses, nothing tells it from a short outage.
 
 ## Two reports that did not come back
 

@@ -8,7 +8,7 @@
 
 **A fix that was taken back.** `v.Swing = swing{}` in `reopen`. With it, `TestAVerdictShowsTheLossThatIsLeft` fails: a verdict on the way back of a dead link seems to keep its figure a minute after the repair. Resetting only after a fall fails too. That is likely an older fault that other probing brings out, and must be mended first. The figures below are with the fix.
 
-**Test.** `TestKnownHeavyLossThatHalvesLosesItsName`, an expected failure. Two runs with real agents kept both names with the fix. On the tester's network, of 13 seeds that were named at 60%, 10 lost the name for 21 to 64 s before, and none after.
+**Test.** `TestHeavyLossThatHalvesKeepsItsName`, which was an expected failure [until it no longer showed](bug-eased-loss-was-weighed-with-the-heavier.md). Two runs with real agents kept both names with the fix. On the tester's network, of 13 seeds that were named at 60%, 10 lost the name for 21 to 64 s before, and none after.
 
 **Cost.** A policer that is left after a repair gets a whole dose test. The old name stands meanwhile for at most 20 s, as in any second try.
 

@@ -109,6 +109,7 @@ func (t *trial) look(c *court) {
 		window = c.Window // A sick host that recovers must not go on hiding a fault on its paths.
 	}
 	t.forget(c.now.Add(-window))
+	t.forgetHeavier()
 	v := t.view(c)
 	defer v.scratch.release()
 	v.pairUp()
@@ -118,6 +119,9 @@ func (t *trial) look(c *court) {
 	case v.sortKinds():
 	case t.testing():
 		v.try()
+	case v.steppedDown():
+		v.Fell = v.now
+		v.reopen()
 	default:
 		v.hold()
 	}

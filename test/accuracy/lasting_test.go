@@ -3,12 +3,10 @@
 package accuracy
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/model/verdict"
 )
@@ -32,7 +30,7 @@ func TestADelayIsNamedAgainAfterItsFlowsWereShelved(t *testing.T) {
 }
 
 // The loss begins while agents still map the network, so its first test for a limit is a long one. About half of such days name it in time.
-func TestKnownHeavyLossThatHalvesLosesItsName(t *testing.T) {
+func TestHeavyLossThatHalvesKeepsItsName(t *testing.T) {
 	t.Parallel()
 	const halves, tries = 80, 12
 	e := ending{links: plain, events: []object{lossy(25, halves, "m1-n1", 0.6, 0), lossy(halves, 0, "m1-n1", 0.3, 0)}, to: 125}
@@ -57,12 +55,21 @@ func TestKnownHeavyLossThatHalvesLosesItsName(t *testing.T) {
 		if check(t, err); !before {
 			continue
 		}
-		var wrong error
 		if unnamed || math.Abs(loss-0.3) > 0.05 {
-			wrong = fmt.Errorf("want a name throughout, and 30%% loss at the end, where it has %.2f:%s", loss, told)
+			t.Errorf("want a name throughout, and 30%% loss at the end, where it has %.2f:%s", loss, told)
 		}
-		knownbug.MayShow(t, `want a name throughout`, wrong)
 		return
 	}
 	t.Errorf("none of %d days named the loss before it halved", tries)
+}
+
+func TestHeavyLossThatFallsToATenthKeepsItsNameAndShowsWhatIsLeft(t *testing.T) {
+	t.Parallel()
+	const falls = 80
+	for _, loss := range []float64{1, 0.5} {
+		events := []object{lossy(40, falls, "m1-n1", loss, 0), lossy(falls, 0, "m1-n1", loss/10, 0)}
+		check(t, ending{links: plain, events: events, from: falls + 20, to: falls + 35, want: func(vs []verdict.Verdict) bool {
+			return len(vs) == 1 && someNamed(vs) && vs[0].Loss < loss/4
+		}}.run(t))
+	}
 }

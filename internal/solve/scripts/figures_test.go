@@ -71,7 +71,7 @@ func TestAWayInDoesNotReadDeadJustAfterItsSitesAgentsStop(t *testing.T) {
 func TestKnownBurstsCanBeShownWithTheLossOfOne(t *testing.T) {
 	t.Parallel()
 	l := newLife(110, with(between(35, forGood, loss("m1-n1", "m1", 0.1)), "burst_ms", 500))
-	l.upset = func(run *lab.Virtual) { run.Scenario.Seed = 16 }
+	l.upset = func(run *lab.Virtual) { run.Scenario.Seed = 8 }
 	l.run(t, func(t *testing.T, d diary) { knownbug.MayShow(t, heavyLoss, d.firstHeavyLoss()) })
 }
 

@@ -1,0 +1,24 @@
+package incident
+
+import (
+	"testing"
+	"time"
+
+	"hopscope/internal/model/clock"
+)
+
+func TestTwoCloseBurstsDoNotReadAsAnOutage(t *testing.T) {
+	w := &witness{}
+	w.Agent, w.Position = "a", onStretch
+	counts := []count{{44, 11}, {56, 16}, {57, 0}, {62, 48}, {2, 2}}
+	for range 10 {
+		counts = append(counts, count{60, 0})
+	}
+	for i, c := range counts {
+		w.Counts.add(clock.Time(time.Duration(i+1)*slotLength), c)
+	}
+	in := Incident{Groups: []*group{{Placed: true, Baseline: usualLoss, Rate: 0.12, Share: 1, Members: []*witness{w}}}}
+	if mean, known := in.BurstLoss(); !known || mean < 0.05 || mean > 0.15 {
+		t.Errorf("the mean is %.2f, known %v", mean, known)
+	}
+}
