@@ -36,7 +36,7 @@ func (in *Incident) BurstLoss() (mean float64, known bool) {
 	}
 	// Without a pause for each burst, the first few would read as one outage.
 	end := s[last[1]].At
-	if len(spells) > 1 || in.Pause > 0 {
+	if len(spells) > 1 {
 		end = end.Add(min(max(longest, in.Pause), mostHold))
 	}
 	mean = s[:len(s)-len(s.from(end+1))].overTime()
