@@ -55,21 +55,18 @@ func (p *problem) shownLoss() float64 {
 type namedSize struct {
 	Loss  float64
 	Share float64
-	// Stalled is set while its witnesses are sent to agents that do not report, and may have stopped.
-	Stalled bool
 }
 
+// noteStalls marks the problems whose witnesses are sent to agents that do not report, and may have stopped.
 func (s *Solver) noteStalls(cut *seam.Cut) {
 	for _, p := range s.Problems {
-		if p.open() {
-			p.AsNamed.Stalled = len(cut.Stalled) > 0 && p.life.SentTo(cut.Stalled)
-		}
+		p.stalled = len(cut.Stalled) > 0 && p.open() && p.life.SentTo(cut.Stalled)
 	}
 }
 
 func (p *problem) noteNamedSize() {
-	if v := p.verdict(); v.State == verdict.Named && v.Impact != nil && !p.AsNamed.Stalled {
-		p.AsNamed = namedSize{Loss: p.shownLoss(), Share: p.Toll.share(v.Impact.TrafficShare)}
+	if v := p.verdict(); v.State == verdict.Named && v.Impact != nil && !p.stalled {
+		p.AsNamed = namedSize{p.shownLoss(), p.Toll.share(v.Impact.TrafficShare)}
 	}
 }
 
@@ -77,10 +74,10 @@ func (p *problem) noteNamedSize() {
 // since what was lost after that was sent to agents that had stopped. Such loss refutes no name either.
 func (p *problem) sized() verdict.Verdict {
 	v := *p.verdict()
-	if p.AsNamed.Stalled && (v.ReasonCode == refuted || v.ReasonCode == verdict.Retesting) {
+	if p.stalled && (v.ReasonCode == refuted || v.ReasonCode == verdict.Retesting) {
 		v.Explain(verdict.Unwatched)
 	}
-	stopped := p.AsNamed.Stalled || v.ReasonCode == verdict.Unwatched || v.ReasonCode == verdict.Expired
+	stopped := p.stalled || v.ReasonCode == verdict.Unwatched || v.ReasonCode == verdict.Expired
 	if v.Loss = p.shownLoss(); stopped && v.LastNamed != nil && v.Impact != nil && p.AsNamed.Loss > 0 {
 		hurt := *v.Impact
 		hurt.TrafficShare = p.AsNamed.Share

@@ -94,6 +94,8 @@ type problem struct {
 	found  []*trial
 	echoes []*harm
 	draws  []seam.Draw
+	// stalled is as in noteStalls.
+	stalled bool
 }
 
 var symptomNames = [symptoms]verdict.Symptom{loss: verdict.Loss, delay: verdict.Delay}
