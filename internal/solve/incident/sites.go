@@ -1,13 +1,27 @@
 package incident
 
-import "slices"
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+)
 
 // A flow between agents shows nothing once either of its sites has stopped.
 
-// noteFarSite keeps the site that a witness is sent to, since the fleet forgets an agent that stops.
-func (w *witness) noteFarSite(world *World) {
-	if w.FarSite == "" && world.SiteAt != nil {
-		w.FarSite = world.SiteAt(w.Tuple.Dst)
+// noteFarSites keeps the site that a witness is sent to, since the fleet forgets an agent that stops.
+// One that is taken on after that learns it from those that it replaces.
+func (g *group) noteFarSites(world *World) {
+	known := map[netip.Addr]string{}
+	for _, w := range g.Members {
+		if w.FarSite == "" && world.SiteAt != nil {
+			w.FarSite = world.SiteAt(w.Tuple.Dst)
+		}
+		if w.FarSite != "" {
+			known[w.Tuple.Dst] = w.FarSite
+		}
+	}
+	for _, w := range g.Members {
+		w.FarSite = cmp.Or(w.FarSite, known[w.Tuple.Dst])
 	}
 }
 
@@ -41,4 +55,16 @@ func (w *witness) followRename(world *World) bool {
 		w.Home.Agent, w.Home.Site = name, site
 	}
 	return true
+}
+
+// SentTo reports whether it has witnesses, and nearly all are sent to agents at some of the sites, which are in order.
+func (in *Incident) SentTo(sites []string) bool {
+	all, there := 0, 0
+	for w := range in.witnesses() {
+		if _, found := slices.BinarySearch(sites, w.FarSite); found && w.FarSite != "" {
+			there++
+		}
+		all++
+	}
+	return 4*there > 3*all
 }
