@@ -107,6 +107,9 @@ func (v *view) mayNotFork(r, best *rival) bool {
 // Several faults often hurt a share of a link's flows. Only harm that follows no path is picked by a hash at that link.
 func (v *view) mayBeSeveral(c *claim, all []*rival) bool {
 	const mostFaults, faultCost = 3, 2
+	if f := &v.Finding; f.TwoWay && slices.Equal(f.forward(), c.Links) {
+		return false // These links are named already, and only their direction is in question.
+	}
 	outside := slices.DeleteFunc(slices.Clone(all), func(r *rival) bool {
 		inside := func(x crossing) bool {
 			return x.ttl-x.anchor > c.along.from-c.along.anchor && x.ttl-x.anchor <= c.along.to-c.along.anchor

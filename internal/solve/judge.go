@@ -177,7 +177,7 @@ func (v *view) try() {
 	all, open := v.eliminate()
 	v.why = onWayBack
 	if len(open) > 0 && open[0].fit >= v.Margin {
-		if v.track(open); v.move(open) {
+		if v.track(open); v.move(open) || v.goBack(open) {
 			return
 		}
 		if wider := (place{Kind: arrival, Far: v.Suspect.Far}); v.gain >= v.Hurt && slices.ContainsFunc(open, func(r *rival) bool { return r.place == wider && r.beside >= 0 }) {

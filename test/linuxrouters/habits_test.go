@@ -100,6 +100,13 @@ func TestHabitsInVirtualTime(t *testing.T) {
 	}
 }
 
+// These seeds took 23 s to over a minute, each for holes that the routers had no replies to fill.
+func TestRationedRoutersDoNotHoldUpAName(t *testing.T) {
+	for _, seed := range []uint64{230, 432, 473, 484, 578, 601} {
+		habit{file: "asker-limits", withinS: 20}.inVirtualTime(t, seed)
+	}
+}
+
 func (h habit) inVirtualTime(t *testing.T, seed uint64) {
 	t.Run(fmt.Sprint(h.file, "/", seed), func(t *testing.T) {
 		t.Parallel()

@@ -5,6 +5,7 @@ package steering
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -86,6 +87,32 @@ func TestAnEgressAloneKeepsNarrowsAndClearsAName(t *testing.T) {
 	t.Logf("of %d names, with %d segments: %d are lost, %d stay wide, and %d outlast the repair", named, segments, lost, wide, stuck)
 	if segments < 3 || 12*lost > named || 2*wide > segments || stuck > 0 {
 		t.Error("too many, or too few segments to tell")
+	}
+}
+
+// A controller moves what a name lists, and only for a name with a direction.
+func TestEachVersionOfAnUplinkIsNamedOneWayAndListsItsOwnPrefixes(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{3, 34, 246, 823, 949} {
+		sc, named := dualStack(t, seed, lossyUplink), map[bool]bool{}
+		for i := range sc.Links {
+			sc.Links[i].DelayMs = 0.01
+		}
+		var strange []netip.Prefix
+		playUntil(t, lab.Virtual{Scenario: sc, Answered: func(a verdict.Answer) {
+			for _, v := range a.Verdicts {
+				if v.State != verdict.Named || bothWays(v) {
+					continue
+				}
+				six := v.Links[0].Far.Is6()
+				if named[six] = true; len(strange) == 0 {
+					strange = slices.DeleteFunc(slices.Clone(v.Evidence.Prefixes), func(p netip.Prefix) bool { return p.Addr().Is6() == six })
+				}
+			}
+		}}, 70)
+		if len(named) < 2 || len(strange) > 0 {
+			t.Errorf("seed %d: %d versions are named, and one lists the other's %v", seed, len(named), strange)
+		}
 	}
 }
 
