@@ -731,6 +731,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A closed verdict lent its date and place to a later fault](bug-successor-took-a-later-fault.md)
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
 - [Two `onlink` gateways on one device counted as one uplink](bug-onlink-gateways.md)
+- [Holes at rationed routers held up a name for a minute or more](bug-rationed-routers-held-up-a-name.md)
+- [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
+- [A firewall passed for the host once its way back changed](bug-firewall-with-a-new-way-back.md)
+- [Two agents under one name took the plan from each other](bug-two-agents-under-one-name.md)
 - [The agent's open bugs, and why they are open](what-the-agent-cannot-tell.md)
 - [A refused STAMP probe took another probe out of the counts](bug-stamp-checksum-taken-for-an-id.md)
 - [Three firewalls passed every challenge](bug-firewalls-that-passed-a-challenge.md)

@@ -1,6 +1,6 @@
 # What may fail by chance on Linux routers
 
-Nothing here is mended, and no test was changed.
+The controller's failure has since been [reproduced and mended](bug-ipv6-moved-on-an-ipv4-list.md), as has [one of `asker-limits`](bug-rationed-routers-held-up-a-name.md).
 
 ## The controller's test
 
