@@ -749,3 +749,5 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An MTU hole was charged with another network's loss](bug-mtu-hole-charged-with-anothers-loss.md)
 - [A stuck shard waited for a copy that never loaded](bug-stuck-shard-waited-for-a-loading-copy.md)
 - [A leader whose disk was short sent no series](bug-short-leader-sent-no-series.md)
+- [A rule against SYNs with no MSS paged as total loss](bug-syns-had-no-mss.md)
+- [A live host that turned its firewall on was named](bug-host-that-starts-to-refuse.md)

@@ -38,7 +38,14 @@ func appendTCP(dst []byte, f *evidence.Flow, ttl uint8, id uint16, seq, ack uint
 	dst = appendIP(dst, f, ttl, id)
 	dst = be.AppendUint64(dst, uint64(f.SrcPort)<<48|uint64(f.DstPort)<<32|uint64(seq))
 	dst = be.AppendUint32(dst, ack)
+	offset := len(dst)
 	dst = append(dst, tcpLen/4<<4, flags, byte(window>>8), byte(window), 0, 0, 0, 0)
+	if flags == SYN {
+		// Filters against floods drop a SYN with no MSS, and spare real traffic.
+		const kindMSS, ethernet = 2, 1500
+		dst[offset] = (tcpLen + mssLen) / 4 << 4
+		dst = be.AppendUint16(append(dst, kindMSS, mssLen), uint16(ethernet-(len(dst)-start)))
+	}
 	seal(dst[start:], evidence.TCP)
 	return dst
 }

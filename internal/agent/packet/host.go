@@ -2,6 +2,7 @@ package packet
 
 import (
 	"net/netip"
+	"slices"
 
 	"hopscope/internal/model/evidence"
 )
@@ -24,4 +25,21 @@ func AppendProhibited(dst []byte, from netip.Addr, ttl uint8, original []byte) [
 	}
 	seal(dst[start:], evidence.ICMP)
 	return dst
+}
+
+// BareChecksum is Checksum for the same packet with no TCP options. In a padded segment, zeros take their place.
+// The emulator draws a packet's luck from it, so that a seed replays alike whatever options a program sends.
+func (p *Packet) BareChecksum() uint16 {
+	if p.Kind != Segment {
+		return p.Checksum
+	}
+	options := p.Raw[p.headerLen+tcpLen : len(p.Raw)-len(p.Payload)]
+	sum := int(p.Checksum) + len(options)/4<<12
+	if len(p.Payload) == 0 {
+		sum += len(options)
+	}
+	for word := range slices.Chunk(options, 2) {
+		sum += int(be.Uint16(word))
+	}
+	return uint16(sum % 0xffff)
 }

@@ -18,6 +18,7 @@ const (
 	ipv6Len = 40
 	udpLen  = 8
 	tcpLen  = 20
+	mssLen  = 4
 	icmpLen = 8
 
 	protoICMPv6 = 58

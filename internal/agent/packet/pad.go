@@ -3,9 +3,9 @@ package packet
 // SYNLen returns the length of an unpadded TCP probe.
 func SYNLen(v6 bool) int {
 	if v6 {
-		return ipv6Len + tcpLen
+		return ipv6Len + tcpLen + mssLen
 	}
-	return ipv4Len + tcpLen
+	return ipv4Len + tcpLen + mssLen
 }
 
 // PadSegment lengthens the TCP packet b, which has no payload, to size bytes.

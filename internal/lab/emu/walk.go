@@ -186,7 +186,7 @@ func (w *Walker) fromAgent(t *trip, by Sender, at time.Duration) bool {
 		return false
 	}
 	t.at, t.launched = at, at
-	identity := uint64(t.Seq)<<32 ^ uint64(t.IPID)<<24 ^ uint64(t.Checksum)<<8 ^ uint64(t.ttl)
+	identity := uint64(t.Seq)<<32 ^ uint64(t.IPID)<<24 ^ uint64(t.BareChecksum())<<8 ^ uint64(t.ttl)
 	if t.borrowed || by.Egress != 0 {
 		// Equal packets that leave at one moment by two ways must not share their luck.
 		identity = mix(identity, uint64(t.agent)<<8|uint64(by.Egress))

@@ -1,0 +1,50 @@
+package agent
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"hopscope/internal/agent/packet"
+	"hopscope/internal/lab/emu"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
+)
+
+// refuseFrom turns the targets' resets into ICMP errors, which each rations as Linux does.
+func (w *world) refuseFrom(a *testAgent, from float64) {
+	type syn struct {
+		port uint16
+		ack  uint32
+	}
+	sent, fullAt := map[syn][]byte{}, map[netip.Addr]clock.Time{}
+	a.onSend = func(_ clock.Time, b []byte) {
+		if p := new(packet.Packet); p.Parse(b) == nil && p.TCPFlags == packet.SYN {
+			sent[syn{p.Flow.SrcPort, p.Seq + 1 + uint32(len(p.Payload))}] = slices.Clone(b)
+		}
+	}
+	w.tamper = func(at clock.Time, b []byte, deliver emu.Deliver) {
+		var p packet.Packet
+		if p.Parse(b) != nil || at < second(from) || p.Flow.Proto != evidence.TCP {
+			deliver(at, b)
+		} else if host := p.Flow.Src; fullAt[host].Sub(at) <= 5*time.Second {
+			fullAt[host] = max(fullAt[host], at).Add(time.Second)
+			deliver(at, packet.AppendProhibited(nil, host, p.TTL, sent[syn{p.Flow.DstPort, p.Ack}]))
+		}
+	}
+}
+
+func TestAHostThatStartsToRefuseShowsNoLoss(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		sc, _, _, _ := line(seed)
+		w, a := watch(t, sc, 25)
+		w.refuseFrom(a, 30)
+		w.runUntil(90)
+		_, atFirst := a.tally(30, 32)
+		if sent, lost := a.tally(32, 89); sent < 2*57 || lost > 0 || atFirst > 4 {
+			t.Errorf("seed %d: lost %d at first, and then %d of %d", seed, atFirst, lost, sent)
+		}
+	}
+}
