@@ -24,6 +24,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	if !s.beforeVersion3() {
 		verdict.GradeOutages(verdicts)
 	}
+	current := byID(verdicts)
 	for i := range verdicts {
 		v := &verdicts[i]
 		old := gone[v.ID]
@@ -41,7 +42,10 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 		if old != nil {
 			window = old.Maintenance
 		}
-		if v.Maintenance = maintenance.Covering(s.Windows, v, window); !same || v.Maintenance != window {
+		if v.Maintenance = maintenance.Covering(s.Windows, v, window); v.Maintenance == "" && v.Counterpart != "" {
+			v.Maintenance = maintenance.Mirroring(s.Windows, v, current[v.Counterpart])
+		}
+		if !same || v.Maintenance != window {
 			s.Changes = s.remember(s.Changes, s.versionOf(v), maxChanges)
 		} else if v.State == verdict.Named && !s.earlier() && sizeOf(v) > swelling*s.Sizes[v.ID] {
 			s.versions = append(s.versions, s.versionOf(v))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"net/netip"
 	"testing"
 
 	"hopscope/internal/model/maintenance"
@@ -16,5 +17,32 @@ func TestTheStartAndEndOfAWindowAreChangesToItsVerdicts(t *testing.T) {
 	}
 	if c := s.Changes; len(c) != 3 || c[1].Maintenance != "m" || c[1].Watermark != 10 || c[2].Maintenance != "" || c[2].Watermark != 20 {
 		t.Errorf("the changes are %+v", c)
+	}
+}
+
+func TestALinksWindowHoldsItsFaultInTheOtherVersionOfIP(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*verdict.Verdict)
+		held   bool
+	}{
+		"its counterpart":    {func(*verdict.Verdict) {}, true},
+		"another fault":      {func(v *verdict.Verdict) { v.Counterpart = "" }, false},
+		"in another network": {func(v *verdict.Verdict) { v.ASNs = []uint32{2} }, false},
+		"a wider place":      {func(v *verdict.Verdict) { v.Scope = verdict.ScopeSegment }, false},
+	} {
+		s, four, six := New(), linkVerdict(verdict.Named, "100.64.0.2", 0), linkVerdict(verdict.Named, "2001:db8::2", 0)
+		four.ID, four.Counterpart, six.ID, six.Counterpart = "v-2", "v-1", "v-1", "v-2"
+		c.change(&six)
+		s.Version, s.Windows = entryVersion, []maintenance.Window{{ID: "m", From: 10, Until: 20, Link: []netip.Addr{four.Links[0].Near, four.Links[0].Far}}}
+		for six.Watermark = 1; six.Watermark < 30; six.Watermark++ {
+			// The two do not clear in one answer.
+			if four.Watermark = six.Watermark; six.Watermark == 15 {
+				four.State = verdict.Cleared
+			}
+			s.Committed.Verdicts = s.follow([]verdict.Verdict{six, four})
+			if held := s.Committed.Verdicts[0].Maintenance == "m"; held != (c.held && six.Watermark >= 10 && six.Watermark < 20) {
+				t.Errorf("%s, at %d: held is %v", name, six.Watermark, held)
+			}
+		}
 	}
 }

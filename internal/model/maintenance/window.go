@@ -75,11 +75,30 @@ func Covering(windows []Window, v *verdict.Verdict, before string) string {
 	}
 	for i := range windows {
 		w := &windows[i]
-		if w.From <= v.Watermark && v.Watermark < w.Until && (lapsed && w.ID == before || w.holds(&claim)) {
+		if w.inForce(v) && (lapsed && w.ID == before || w.holds(&claim)) {
 			return w.ID
 		}
 	}
 	return ""
+}
+
+// Mirroring returns the id of a link's window that holds a verdict's counterpart, or "". A window has the addresses of one
+// version of IP, but the work hurts both. other may be nil, and its Maintenance is that of its last version.
+func Mirroring(windows []Window, v, other *verdict.Verdict) string {
+	if other == nil || !v.Open() || v.State != verdict.Named || v.Scope != verdict.ScopeLink || !subset(v.ASNs, other.ASNs) {
+		return ""
+	}
+	id := Covering(windows, other, other.Maintenance)
+	if !slices.ContainsFunc(windows, func(w Window) bool {
+		return w.ID == id && w.inForce(v) && len(w.Link) > 0 && len(v.Links) > 0 && w.Link[0].Is4() != v.Links[0].Far.Is4()
+	}) {
+		return ""
+	}
+	return id
+}
+
+func (w *Window) inForce(v *verdict.Verdict) bool {
+	return w.From <= v.Watermark && v.Watermark < w.Until
 }
 
 // holds reports whether the fault is part of the work, wherever in the claim it lies.
