@@ -26,10 +26,11 @@ import (
 const (
 	// remoteDelay is how long after its end a minute is sent. A receiver takes no corrections, so all shards must have given it out.
 	remoteDelay = 90 * time.Second
-	// After an outage they are behind, and have caught up once they have added nothing to its time for settleWait.
-	settleWait, longestStep = 5 * time.Second, 20 * time.Second
-	requestBytes            = 1 << 20
-	requestWait             = 30 * time.Second
+	// After an outage the same time must pass with nothing added to its minutes, since a backlog waits in the shards as long
+	// as any result. An import of old results holds the minutes up for no more than longestWait.
+	longestStep, longestWait = 20 * time.Second, 10 * time.Minute
+	requestBytes             = 1 << 20
+	requestWait              = 30 * time.Second
 )
 
 // RemoteKinds names the kinds of series that can be sent.
@@ -59,12 +60,14 @@ func (a *Archive) Export(ctx context.Context, to Remote, present func(context.Co
 	for wait.Sleep(ctx, time.Second) {
 		now, leads := present(ctx)
 		done, err := a.exported(ctx)
-		// The watermark leaps at a start, a change of leader and the end of an outage.
+		// The watermark leaps at a start, and at the end of an outage.
 		if now.Watermark.Sub(last) > longestStep {
 			resumed = now.Watermark
 		}
-		if last = now.Watermark; leads && !a.settled(ctx, resumed, last) {
+		if last = max(last, now.Watermark); leads && !a.settled(ctx, resumed, last) {
 			continue
+		} else if leads {
+			resumed = 0
 		}
 		for ; leads && err == nil; done = done.Add(time.Minute) {
 			if now.Watermark.Sub(done) < time.Minute+remoteDelay {
@@ -79,9 +82,9 @@ func (a *Archive) Export(ctx context.Context, to Remote, present func(context.Co
 	}
 }
 
-// settled reports whether shards have given out what they held when inference resumed.
+// settled reports whether shards have given out what they and the agents held when inference resumed.
 func (a *Archive) settled(ctx context.Context, resumed, watermark clock.Time) bool {
-	if watermark.Sub(resumed) > remoteDelay {
+	if watermark.Sub(resumed) > longestWait {
 		return true
 	}
 	changed := resumed
@@ -92,7 +95,7 @@ func (a *Archive) settled(ctx context.Context, resumed, watermark clock.Time) bo
 		}
 		return nil
 	})
-	return err == nil && watermark.Sub(changed) > settleWait
+	return err == nil && watermark.Sub(changed) > remoteDelay
 }
 
 // Exported is the time up to which remote write has sent the series, or 0.

@@ -16,6 +16,7 @@ import (
 	"hopscope/internal/base/scavenger"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger"
+	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
@@ -128,6 +129,8 @@ func (n *Node) exportSeries(ctx context.Context) {
 	}
 	n.archive.Export(ctx, n.config.RemoteWrite, func(ctx context.Context) (now archive.Present, sends bool) {
 		if status := n.ledger.Status(); exporter(status.Leader, status.Members) != status.Self {
+			// It must know, should it come to send, whether there has just been an outage.
+			n.inspect(func(s *state.State) { now.Watermark = s.Latest().Time })
 			return now, false
 		}
 		v, err := n.Read(ctx)
