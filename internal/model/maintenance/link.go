@@ -20,12 +20,35 @@ func (w *Window) Joins(a, b netip.Addr) bool {
 	return a != b && slices.Contains(w.Link, a) && slices.Contains(w.Link, b)
 }
 
-// isAll reports whether each link is the window's. A direction that no trace takes is listed as the other's mirror image.
-func (w *Window) isAll(links []verdict.Link, e *verdict.Evidence) bool {
-	return !slices.ContainsFunc(links, func(l verdict.Link) bool {
-		mirror := verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops}
-		return !w.isLink(l, e) && (!slices.Contains(links, mirror) || !w.isLink(mirror, e))
-	})
+// isAll reports whether a claim has the window's link, and no other that is outside all windows.
+// A link between the same routers in the other version of IP is the same link, unless several are listed.
+func (w *Window) isAll(windows []Window, v *verdict.Verdict) bool {
+	own, twins := 0, 0
+	for _, l := range v.Links {
+		switch {
+		case w.isListed(l, v):
+			own++
+		case slices.ContainsFunc(windows, func(o Window) bool { return o.inForce(v) && o.isListed(l, v) }):
+		case w.isTwin(l):
+			twins++
+		default:
+			return false
+		}
+	}
+	return own >= max(1, twins)
+}
+
+// isListed is isLink for one of a claim's. A direction that no trace takes is listed as the other's mirror image.
+func (w *Window) isListed(l verdict.Link, v *verdict.Verdict) bool {
+	mirror := verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops}
+	return w.isLink(l, v.Evidence) || slices.Contains(v.Links, mirror) && w.isLink(mirror, v.Evidence)
+}
+
+// isTwin reports whether a link ends at one of the window's routers and starts at the other, in the other version of IP.
+func (w *Window) isTwin(l verdict.Link) bool {
+	a, b := w.Mapped.Aliases[w.Link[0]], w.Mapped.Aliases[w.Link[1]]
+	return l.HiddenHops == 0 && l.Far.Is4() != w.Link[0].Is4() &&
+		(slices.Contains(a, l.Near) && slices.Contains(b, l.Far) || slices.Contains(b, l.Near) && slices.Contains(a, l.Far))
 }
 
 // isLink reports whether a link ends at one of the window's addresses, and starts at the other's router. The evidence may be nil.

@@ -75,7 +75,7 @@ func Covering(windows []Window, v *verdict.Verdict, before string) string {
 	}
 	for i := range windows {
 		w := &windows[i]
-		if w.inForce(v) && (lapsed && w.ID == before || w.holds(&claim)) {
+		if w.inForce(v) && (lapsed && w.ID == before || w.holds(windows, &claim)) {
 			return w.ID
 		}
 	}
@@ -102,12 +102,12 @@ func (w *Window) inForce(v *verdict.Verdict) bool {
 }
 
 // holds reports whether the fault is part of the work, wherever in the claim it lies.
-func (w *Window) holds(v *verdict.Verdict) bool {
+func (w *Window) holds(windows []Window, v *verdict.Verdict) bool {
 	switch {
 	case w.Site != "":
 		return v.Site == w.Site && !v.BeyondSite()
 	case w.ASN == 0:
-		return len(v.Links) > 0 && len(v.Routers) == 0 && w.isAll(v.Links, v.Evidence)
+		return len(v.Routers) == 0 && w.isAll(windows, v)
 	case !slices.Contains(v.ASNs, w.ASN):
 		return false
 	case len(v.Links) == 0 || len(v.Routers) > 0:

@@ -342,10 +342,10 @@ func (a *Archive) read(ctx context.Context, read func(tx) error) error {
 	})
 }
 
-// Bytes is the size of the file.
+// Bytes is the room that the file takes.
 func (a *Archive) Bytes() int64 {
 	if info, err := os.Stat(a.Path); err == nil {
-		return info.Size()
+		return roomTaken(info)
 	}
 	return 0
 }

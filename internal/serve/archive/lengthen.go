@@ -57,7 +57,7 @@ func (a *Archive) lengthen(ctx context.Context) error {
 
 // copyFrom takes a parcel from one node, however little it keeps.
 func (a *Archive) copyFrom(ctx context.Context, addr string, need clock.Time) error {
-	o := order{Need: need}
+	o := order{Need: need, Keep: a.Keep, EvenShortened: true}
 	if err := a.store.view(func(t tx) error { o.Have = t.manifest(); return nil }); err != nil {
 		return err
 	}

@@ -73,3 +73,15 @@ func TestNodesThatHaveAllKeptLessAnswerWithWhatIsLeft(t *testing.T) {
 	c.settle()
 	c.wantSent("with nothing to copy", 2*day, left, time.Hour)
 }
+
+func TestANodeThatKeepsLessCopiesNoMoreThanThat(t *testing.T) {
+	c := keptLess(t)
+	c.nodes[0].wipe()
+	c.settle()
+	if got := sent(must(c.nodes[0].series(ams, 0, 2*day, time.Hour))); got != 3 {
+		t.Errorf("it has copied %d hours", got)
+	}
+	c.nodes[0].keepAll()
+	c.settle()
+	c.wantSent("once it keeps all", 2*day, 48, time.Hour)
+}

@@ -25,34 +25,39 @@ var (
 	errOffsets = fmt.Errorf("%w: a page points outside itself or its tree", errBroken)
 )
 
-// pages is a walk through a file that is not open yet.
+// pages is a walk through a file that nothing is writing.
 type pages struct {
 	file *os.File
 	size uint64
 	seen []bool
+	free []uint64
 }
 
 // checkPages reads the branches, and the leaves that hold buckets. That is about a hundredth of a large file.
 func checkPages(path string) error {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	_, err := walkPages(path)
+	return err
+}
+
+func walkPages(path string) (p pages, err error) {
+	if p.file, err = os.Open(path); errors.Is(err, fs.ErrNotExist) {
+		return p, nil
 	} else if err != nil {
-		return err
+		return p, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	meta := newestMeta(file)
+	defer p.file.Close()
+	info, err := p.file.Stat()
+	meta := newestMeta(p.file)
 	if err != nil || meta == nil {
-		return err // bbolt judges a file with no sound meta page.
+		return p, err // bbolt judges a file with no sound meta page.
 	}
-	p := pages{file: file, size: uint64(native.Uint32(meta[8:]))}
+	p.size = uint64(native.Uint32(meta[8:]))
 	p.seen = make([]bool, min(uint64(info.Size())/p.size, native.Uint64(meta[40:])))
-	if err := p.checkFreeList(native.Uint64(meta[32:])); err != nil {
-		return err
+	if err = p.checkFreeList(native.Uint64(meta[32:])); err == nil {
+		// The root holds the three buckets, and one of them the periods.
+		err = p.checkBucket(meta[16:], 2)
 	}
-	// The root holds the three buckets, and one of them the periods.
-	return p.checkBucket(meta[16:], 2)
+	return p, err
 }
 
 func newestMeta(file *os.File) (newest []byte) {
@@ -114,7 +119,7 @@ func (p *pages) checkFreeList(id uint64) error {
 	}
 	// After a lost write it may list a page of the tree. The next write would go there, and can make a ring.
 	for i := range count {
-		if !p.claim(native.Uint64(ids[8*i:])) {
+		if p.free = append(p.free, native.Uint64(ids[8*i:])); !p.claim(p.free[i]) {
 			return errOffsets
 		}
 	}

@@ -20,8 +20,9 @@ type order struct {
 	// Need is the least stamp that is of use.
 	Need clock.Time
 	Have map[period]summary
-	// Keep, if set, asks for no periods unless the sender has expired nothing that is younger.
-	Keep time.Duration
+	// Keep is the orderer's. A sender that has expired something younger gives no periods, unless EvenShortened is set.
+	Keep          time.Duration
+	EvenShortened bool
 	// EvenBehind asks a node whose disk is short for whatever it has beyond the orderer's file, which is at Stamp, and may be Mixed.
 	EvenBehind, Mixed bool
 	Stamp             clock.Time
@@ -70,11 +71,16 @@ func (t tx) unwanted(o order) map[period]summary {
 }
 
 // pack starts with the periods that have changed least lately.
-func (t tx) pack(have map[period]summary, most int) (*parcel, error) {
+func (t tx) pack(have map[period]summary, keep time.Duration, most int) (*parcel, error) {
 	own, out := t.manifest(), &parcel{Stamp: t.number(numStamp), Expired: t.number(numExpired)}
 	differing := slices.DeleteFunc(slices.Collect(maps.Keys(own)), func(p period) bool {
 		if p.isInherited() {
 			return !own[p].beats(have[p]) || t.expired(p, own[p], out.Stamp)
+		}
+		// The orderer may keep less for want of room.
+		if _, has := have[p]; !has && keep != 0 && keep < t.keep && out.Stamp.Sub(own[p].Stamp) > keep {
+			out.Expired = max(out.Expired, own[p].Stamp)
+			return true
 		}
 		return own[p] == have[p]
 	})

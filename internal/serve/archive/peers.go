@@ -134,10 +134,10 @@ func (a *Archive) ServePeer(w http.ResponseWriter, r *http.Request) error {
 		}
 		out.Exported, out.Expired = t.number(numExported), t.number(numExpired)
 		sound = sound && t.number(numStamp) >= max(o.Need, out.Stamp) && t.number(numMixed) == 0
-		if out.Shortened = sound && t.shorterThan(o.Keep); o.EvenBehind {
+		if out.Shortened = sound && !o.EvenShortened && t.shorterThan(o.Keep); o.EvenBehind {
 			out, err = a.offerBehind(t, o)
 		} else if sound && !out.Shortened {
-			out, err = t.pack(t.unwanted(o), parcelBytes)
+			out, err = t.pack(t.unwanted(o), o.Keep, parcelBytes)
 		}
 		return err
 	})

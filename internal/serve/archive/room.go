@@ -31,10 +31,36 @@ func (a *Archive) makeRoom() error {
 		return nil
 	})
 	disk, unknown := vfs.Default.GetDiskUsage(filepath.Dir(a.Path))
-	if err = errors.Join(err, unknown); err != nil || 4*used > 3*a.Bytes() || 2*uint64(used) > disk.AvailBytes {
+	switch err = errors.Join(err, unknown); {
+	case err != nil || 16*used > 15*a.Bytes():
 		return err
+	case 4*used > 3*a.Bytes() || 2*uint64(used) > disk.AvailBytes:
+		return a.releaseFreePages()
 	}
 	return a.shrink()
+}
+
+// releaseFreePages gives room back where the disk has none for a copy. It waits for readers, who may still see those pages.
+func (a *Archive) releaseFreePages() error {
+	a.using.Lock()
+	defer a.using.Unlock()
+	// A damaged list of free pages must not cost the tree any.
+	p, err := walkPages(a.Path)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(a.Path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	for free := p.free; len(free) > 0 && err == nil; {
+		n := 1
+		for n < len(free) && free[n] == free[n-1]+1 {
+			n++
+		}
+		err, free = punchHole(file, int64(free[0]*p.size), int64(n)*int64(p.size)), free[n:]
+	}
+	return errors.Join(err, file.Close())
 }
 
 // steadyStamp is the file's stamp, or the last before a gap of over a day, which may be a clock's leap.

@@ -16,7 +16,7 @@ func (a *Archive) offerBehind(t tx, o order) (*parcel, error) {
 	a.mu.Unlock()
 	out := &parcel{Stamp: t.number(numStamp)}
 	if ahead := out.Stamp > o.Stamp || out.Stamp == o.Stamp && o.Mixed; ahead && out.Stamp != 0 && out.Stamp <= given && t.number(numMixed) == 0 {
-		return t.pack(o.Have, parcelBytes)
+		return t.pack(o.Have, o.Keep, parcelBytes)
 	}
 	stamp, size := o.Stamp, 0
 	for _, more := range queue {

@@ -50,7 +50,7 @@ func BenchmarkKestrel(b *testing.B) {
 	}
 	n, span := c.nodes[0], time.Duration(*storedDays*float64(day))
 	var all *parcel
-	must(0, n.view(func(t tx) (err error) { all, err = t.pack(nil, 1<<40); return err }))
+	must(0, n.view(func(t tx) (err error) { all, err = t.pack(nil, 0, 1<<40); return err }))
 	for _, one := range all.Periods {
 		l, before, copies := level(one.Period[0]), n.Bytes(), int64(0)
 		if one.Period.start() != epoch {
