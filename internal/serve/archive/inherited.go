@@ -160,15 +160,39 @@ func (t tx) versionDays(yield func(period, summary) bool) {
 	}
 }
 
-// scan is scanStored for a period that each has given.
+// inheritsWithin reports whether a finer level has inherited some of a period's time.
+func (t tx) inheritsWithin(p period) bool {
+	for l := tenSeconds; l < p.level() && p.level() <= hours; l++ {
+		for range t.stored(l|inherited, p.start(), p.start().Add(widths[p.level()])) {
+			return true
+		}
+	}
+	return false
+}
+
+// scan is scanStored for a period that each has given. Where two histories have different parts of it, its finer steps add up to more than either.
 func (t tx) scan(p period, span series.Span, visit func(series.Row)) (int, error) {
-	if t.summary(p.heir()) == (summary{}) {
-		return t.scanStored(p, span, visit)
-	} else if t.summary(p) == (summary{}) {
+	if t.summary(p) == (summary{}) {
 		return t.scanStored(p.heir(), span, visit)
 	}
+	layers, finer := []period{p}, t.inheritsWithin(p)
+	if t.summary(p.heir()) != (summary{}) {
+		layers = []period{p.heir(), p}
+	} else if !finer {
+		return t.scanStored(p, span, visit)
+	}
 	cells := map[series.Key]series.Cell{}
-	for _, layer := range []period{p.heir(), p} {
+	if finer {
+		for part := range t.each(p.level()-1, p.start(), p.start().Add(widths[p.level()])) {
+			if _, err := t.scan(part, span, func(row series.Row) {
+				row.Add(cells[row.Key])
+				cells[row.Key] = row.Cell
+			}); err != nil {
+				return 0, err
+			}
+		}
+	}
+	for _, layer := range layers {
 		if _, err := t.scanStored(layer, span, func(row series.Row) {
 			other := cells[row.Key]
 			if other.Sent > row.Sent {
