@@ -10,3 +10,12 @@ The nodes stopped for 46 s. New nodes and new agents then started together, on t
 
 **Not fixed.** A lead for one of the two, from reading: `describe` gives `refuted` to a name that is being retested once `Returned` lapses, though no harm speaks against it.
 Charging refuted names in the report was rejected, since it would charge wrong ones too.
+
+## Again, with a control
+
+Four more upgrades, two from each release, kept all 12 verdicts open under their ids until the repair, and passed their audits. Three had a name, and lost it again. One of those read `refuted`.
+Two runs of this build, stopped in the same way, never named that link at all. So some of the old names are ones that today's rules do not give.
+
+In virtual time, 17 of 20 seeds name such a link before the agents restart. It still has its name a minute later on 16 if the solver is kept, and on 9 if a new one inherits the verdict.
+Seven of the other eight read `dead_end`. Why the new solver thinks that the flows may have left their paths was not traced. To trust the old name instead could name a healthy link beside a dead branch, so that was not tried.
+Seed 8, with the solver kept, names the next link for 2 s. Both are expected failures in `test/accuracy/inherited_name_test.go`.

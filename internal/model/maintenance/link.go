@@ -61,15 +61,20 @@ func (w *Window) isLink(l verdict.Link, e *verdict.Evidence) bool {
 	if l.Near == other || slices.Contains(w.Mapped.Aliases[other], l.Near) {
 		return true
 	}
+	// A link that is traced only the other way is the mirror image of one that leaves this address.
+	if isTraced(e, l.Far, l.Near) && !isTraced(e, l.Near, l.Far) {
+		return false
+	}
 	// Traces seldom show the near router's own address on the link, so the subnet must tell.
-	return slices.Contains(verdict.Mates(l.Far), other) && !w.Mapped.Hops && !w.tracedIn(e)
+	// The evidence stands in for Mapped.Hops if the link came onto the map after its window was added.
+	return slices.Contains(verdict.Mates(l.Far), other) && !w.Mapped.Hops && !isTraced(e, l.Far, other) && !isTraced(e, other, l.Far)
 }
 
-// tracedIn is Mapped.Hops for a link that came onto the map after its window was added.
-func (w *Window) tracedIn(e *verdict.Evidence) bool {
+// isTraced reports whether a flow meets one address right after another.
+func isTraced(e *verdict.Evidence, near, far netip.Addr) bool {
 	return e != nil && slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool {
 		for i := 1; i < len(f.Path); i++ {
-			if w.Joins(f.Path[i-1], f.Path[i]) {
+			if f.Path[i-1] == near && f.Path[i] == far {
 				return true
 			}
 		}

@@ -83,3 +83,19 @@ func TestALinksWindowHoldsAClaimOfBothDirections(t *testing.T) {
 		t.Error("the dead link pages, or the next one is muted")
 	}
 }
+
+func TestALinksWindowHoldsNoClaimOfBothDirectionsOfTheNextLink(t *testing.T) {
+	w := Window{Link: []netip.Addr{at(4), at(5)}}
+	for name, c := range map[string]struct {
+		v     verdict.Verdict
+		muted bool
+	}{
+		"the link":      {named(nil, 101, 5, 5, 101), true},
+		"the next link": {named(nil, 5, 9, 9, 5), false},
+		"both links":    {named(nil, 101, 5, 5, 9, 9, 5, 5, 101), false},
+	} {
+		if muted := mutes(w, along(c.v, 101, 5, 9), ""); muted != c.muted {
+			t.Errorf("%s: muted is %v", name, muted)
+		}
+	}
+}
