@@ -756,3 +756,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A leader whose disk was short sent no series](bug-short-leader-sent-no-series.md)
 - [A rule against SYNs with no MSS paged as total loss](bug-syns-had-no-mss.md)
 - [A live host that turned its firewall on was named](bug-host-that-starts-to-refuse.md)
+- [An agent on a router answered for other agents](bug-agent-on-a-router-answered-for-others.md)

@@ -47,7 +47,7 @@ func (c *Core) receiveDatagram(at clock.Time, p *packet.Packet, send Send) {
 		c.reflect(at, p, &s, send)
 	case isStamp:
 		c.receiveStampReply(at, p, &s) // The host's own NAT may have given the flow any port.
-	case c.owns(p.Flow.Dst) && (toReflector && c.mayAnswer(p.Flow.Src) || toSender && c.isPeer(p)):
+	case (toReflector && c.mayAnswer(p.Flow.Src) || toSender && c.isPeer(p)) && c.owns(p.Flow.Dst):
 		// Another agent's trace ends here. It uses short probes, which leave the STAMP counters alone.
 		c.buf = packet.AppendAnswer(c.buf[:0], p, farTTL)
 		send(max(at, c.now), c.buf)
@@ -55,10 +55,10 @@ func (c *Core) receiveDatagram(at clock.Time, p *packet.Packet, send Send) {
 	}
 }
 
-// owns reports whether addr is this agent's. One that picks sources by route
-// takes whatever reaches its host.
+// owns reports whether addr is this agent's. One that picks sources by route takes any that its host holds.
+// It also sees the packets that its host only forwards.
 func (c *Core) owns(addr netip.Addr) bool {
-	return slices.Contains(c.cfg.Addrs, addr) || c.cfg.Source != nil && addr.IsGlobalUnicast()
+	return slices.Contains(c.cfg.Addrs, addr) || c.cfg.Source != nil && addr.IsGlobalUnicast() && (c.cfg.Holds == nil || c.cfg.Holds(addr))
 }
 
 // mayAnswer reports whether addr is an agent's of this cluster, and may be sent to.
