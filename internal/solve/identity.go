@@ -57,6 +57,7 @@ func (s *Solver) identify() {
 		if !p.open() {
 			s.retryEchoes(p)
 		} else if p.life.ReadAt == s.Now {
+			p.doubtAgentsDate()
 			s.reconsider(p)
 		}
 	}
@@ -104,6 +105,7 @@ func (s *Solver) joinFinding(t *trial) {
 	}
 	if own != p || t.Joined != t.Finding.At {
 		p.showOnset(t, t.Began, t.Finding.Rate, s.Now)
+		s.dateByName(p, t)
 	}
 	if t.Problem, t.Joined, p.found = p.ID, t.Finding.At, append(p.found, t); !p.placed() || p.unplaced() && t.Finding.Doubt == "" {
 		p.take(t)
@@ -168,6 +170,8 @@ func (s *Solver) tieOf(t *trial, p *problem) tie {
 		return untied
 	case !p.placed() && f.Kind == inNetwork && alikeInSize(p, t) && s.suspected(p, f.Links):
 		return byWitnesses
+	case !p.placed() && !p.open() && f.Kind == inNetwork && alikeInSize(p, t) && anyPair(f.Links, linksOf(p.verdict().Candidates), s.sameAsShown):
+		return byWitnesses // Its first suspect may be only where traces stopped as the harm ended.
 	case !p.open(), t.hides(p):
 		return untied
 	case p.Anchor != nil && !p.leftAnchor() && alikeInSize(p, t) && anyPair(f.forward(), p.Anchor.Links, s.sameStart) && (!p.proved() || p.Began.meets(t.Began)) && (p.life.First(onPath) || p.life.Mostly(onPath)):

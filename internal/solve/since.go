@@ -1,9 +1,12 @@
 package solve
 
 import (
+	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
 )
 
 // A verdict's since has two sources, which err in different ways. Its flows' past holds few probes, so stray losses
@@ -43,6 +46,35 @@ func (p *problem) showOnset(t *trial, began period, rate float64, now clock.Time
 	if p.Spell == now || known && at <= p.Spell && (p.verdict().SinceUnknown || !p.placed() && p.life.Pause == 0) {
 		p.life.Date(at, !known)
 	}
+}
+
+// Dates of one fault lie within oneOnset of each other.
+const oneOnset = 5 * time.Second
+
+// doubtAgentsDate marks the date of one agent's harm as unknown, once later harm to other agents has joined it.
+func (p *problem) doubtAgentsDate() {
+	v := p.verdict()
+	first := func(o *harm) bool { return o.Place.Kind == agent && o.Began.At.Sub(v.Since).Abs() <= oneOnset }
+	later := func(o *harm) bool { return len(o.Reach.Sites) > 1 && o.Began.At.Sub(v.Since) > oneOnset }
+	if !p.placed() && slices.ContainsFunc(p.Harms, first) && slices.ContainsFunc(p.Harms, later) {
+		p.life.Date(v.Since, true)
+	}
+}
+
+// dateByName doubts the date of harm with no name, if its first finding lies on other flows and has another onset.
+// That harm may have been a sick agent's, or another fault's. An onset that was seen later takes its place.
+func (s *Solver) dateByName(p *problem, t *trial) {
+	f, v := &t.Finding, p.verdict()
+	at, known := t.onsetOf(t.Began, f.Rate)
+	if p.placed() || p.life.Pause > 0 || f.Kind != inNetwork || p.Symptom != loss || at.Sub(v.Since).Abs() <= oneOnset ||
+		v.Scope != verdict.ScopeReturnPath && p.life.First(func(flow *seam.Flow) bool { return s.acrossAny(flow, f.Holds) }) {
+		return
+	}
+	// An old harm's past no longer holds its onset, and a trial that comes late gives its own start.
+	if seen := known || !t.Retry && t.Opened.Sub(t.Onset) <= pastStep; !seen || at < v.Since {
+		at = v.Since
+	}
+	p.life.Date(at, true)
 }
 
 // datedByBurst reports whether an unplaced problem may have its date from one of a named fault's bursts, and not from the harm that it shows now.
