@@ -507,6 +507,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Siblings that crossed the fault made it a way back](bug-siblings-that-cross-the-fault.md)
 - [Sites and agents' names had no limit](bug-names-without-a-limit.md)
 - [Sites that 14f837d retired came back in a salvage](bug-old-retirements-undone-by-salvage.md)
+- [A repaired delay stayed `drained`, for a shift from an earlier drain](bug-old-shift-kept-a-delay-drained.md)
 - [Six outside networks each got a false claim](bug-false-claims-on-outside-workloads.md)
 - [Sound agents were called clones after a long outage](bug-sound-agents-called-clones.md)
 - [Swapping each disk in turn lost raw evidence](bug-swapping-disks-loses-raw-evidence.md)
@@ -738,6 +739,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link that was given by its two ends had no history](bug-no-history-by-two-ends.md)
 - [`credential issue` no longer took its name from a config file](bug-credential-ignored-its-config.md)
 - [A report charged time that nobody watched](bug-report-charged-unseen-time.md)
+- [A provider's report gave twice the true loss](bug-report-took-a-rough-measure-for-the-worst.md)
 - [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)
 - [A route change gave an AS path that never existed](bug-route-change-from-a-stub.md)
 - [An MTU hole was charged with another network's loss](bug-mtu-hole-charged-with-anothers-loss.md)

@@ -83,6 +83,7 @@ func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, er
 			spell, failure := t.untilSucceeded(now, life[:n])
 			err = cmp.Or(err, failure)
 			if in, placed := incidentOf(spell, asn, cleared); placed && in.From < p.To && in.To > p.From {
+				err = cmp.Or(err, t.raiseToWorst(&in.Verdict, spell))
 				if in.End == "ongoing" && !now.has(in.Verdict.ID) {
 					in.End = "unseen" // It was open in a log that was lost.
 				}
@@ -114,11 +115,9 @@ var withdrawals = []verdict.ReasonCode{verdict.Refuted, verdict.NoFault, verdict
 func incidentOf(spell []verdict.Verdict, asn uint32, lastEnd clock.Time) (in api.Incident, placed bool) {
 	last := &spell[len(spell)-1]
 	clearedInPlace := last.State == verdict.Cleared && last.Scope != ""
-	var mostLoss, mostDelay float64
 	for i := range spell {
 		switch v := &spell[i]; {
 		case v.State == verdict.Named:
-			mostLoss, mostDelay = max(mostLoss, v.Loss), max(mostDelay, v.AddedDelayMs)
 			in.Verdict, placed = *v, slices.Contains(v.ASNs, asn) && !slices.Contains(v.Bystanders, asn)
 		case v.ReasonCode == verdict.Refuted && clearedInPlace && v.Watermark > lastHarm(last):
 			// The name stood for as long as the harm did. A repaired place explains no later loss.
@@ -127,7 +126,7 @@ func incidentOf(spell []verdict.Verdict, asn uint32, lastEnd clock.Time) (in api
 		}
 	}
 	named := &in.Verdict
-	named.Loss, named.AddedDelayMs = worst(cmp.Or(last.Loss, named.Loss), mostLoss), worst(cmp.Or(last.AddedDelayMs, named.AddedDelayMs), mostDelay)
+	named.Loss, named.AddedDelayMs = cmp.Or(last.Loss, named.Loss), cmp.Or(last.AddedDelayMs, named.AddedDelayMs)
 	if named.Impact = cmp.Or(last.Impact, named.Impact); evidenceKey(last) == evidenceKey(named) {
 		named.Evidence = cmp.Or(named.Evidence, last.Evidence)
 	}
@@ -149,12 +148,32 @@ func incidentOf(spell []verdict.Verdict, asn uint32, lastEnd clock.Time) (in api
 	return in, placed
 }
 
-// worst prefers the last measure, which rests on the most probes, unless the fault has plainly eased.
-func worst(last, most float64) float64 {
-	if most > headroom*last {
-		return most
+// raiseToWorst keeps an incident's last measure, which rests on the most probes, unless the fault has plainly eased.
+// A first measure rests on few, and may be twice the truth. So the low end of its range must be above the last one too.
+func (t tx) raiseToWorst(in *verdict.Verdict, spell []verdict.Verdict) error {
+	// Evidence can be some seconds older than its version, so it is not asked about a far greater size.
+	const plainly, surely = 1.25, 3
+	size := func(v *verdict.Verdict) *float64 {
+		if in.Symptom == verdict.Delay {
+			return &v.AddedDelayMs
+		}
+		return &v.Loss
 	}
-	return last
+	last, worst := *size(in), in
+	for i := range spell {
+		if v := &spell[i]; v.State == verdict.Named && *size(v) > *size(worst) {
+			worst = v
+		}
+	}
+	if *size(worst) <= headroom*last {
+		return nil
+	}
+	briefs, err := readJSON[brief](t, in.ID+briefPart)
+	rough := func(b brief) bool { return b.Watermark == worst.Watermark && b.Low != nil && *b.Low <= plainly*last }
+	if *size(worst) > surely*last || !slices.ContainsFunc(briefs, rough) {
+		*size(in) = *size(worst)
+	}
+	return err
 }
 
 // outsideWindows cuts a spell of harm where its name entered or left a maintenance window. The first name speaks for the time before it.

@@ -27,14 +27,21 @@ func evidenceKey(v *verdict.Verdict) string {
 	return fmt.Sprint(v.ID+evidencePart, int64(v.Shown), v.Recurrences, slices.Contains(withdrawals, v.ReasonCode))
 }
 
+// A brief is a version with no more of its evidence than the low end of its size, since only a day's last evidence is kept.
+type brief struct {
+	verdict.Verdict
+	Low *float64 `json:"low,omitempty"`
+}
+
 func (t tx) addVersions(a *tier.Addition) error {
 	for i, v := range a.Verdicts {
 		var err error
+		kept := brief{Verdict: v}
 		if v.Evidence != nil {
-			err = t.putJSON(a.Stamp, []byte(evidenceKey(&v)), v.Evidence)
+			kept.Low, err = &v.Evidence.Low, t.putJSON(a.Stamp, []byte(evidenceKey(&v)), v.Evidence)
 		}
-		if v.Evidence = nil; err == nil {
-			err = t.putJSON(a.Stamp, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(v.ID+briefPart), uint64(a.Stamp)), uint32(i)), v)
+		if kept.Evidence = nil; err == nil {
+			err = t.putJSON(a.Stamp, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(v.ID+briefPart), uint64(a.Stamp)), uint32(i)), kept)
 		}
 		if err != nil {
 			return err

@@ -50,8 +50,6 @@ func (w *witness) lateness(c *seam.Count, g *group, world *World) (n count, chan
 		early += g.AddedMs // An estimate does not allow for a round trip that crosses the delay twice.
 	}
 	switch tooEarly := rtt < w.RTTMs-early; {
-	case tooEarly && w.heldDelay(rtt, g):
-		w.RTTMs, w.HopRTTsMs, w.Reverse.UsualMs, w.Reverse.Shifted, changed = rtt, nil, 0, false, true
 	case w.RTTMs == 0 || tooEarly && w.Position == onStretch:
 		w.shelveBaseline()
 		w.Estimated, changed = w.Estimated || tooEarly, true
@@ -66,12 +64,6 @@ func (w *witness) lateness(c *seam.Count, g *group, world *World) (n count, chan
 	w.Suffered = w.Suffered || w.Estimated && !late && w.Runs.Late && w.Runs.Length > turnAfter
 	w.Runs.add(late)
 	return sample(late && (g.Placed || w.Runs.Short < sprayedAfter || w.LateMs >= slightMs)), changed
-}
-
-// heldDelay reports whether a flow that was never late has just lost the delay's very size, on its old ways.
-// Its baseline was then measured under the delay, and the fall is a repair's, not a quicker way's.
-func (w *witness) heldDelay(rttMs float64, g *group) bool {
-	return !w.Estimated && !w.Suffered && w.Position == onStretch && g.SizeMs > 0 && math.Abs(w.RTTMs-rttMs-g.SizeMs) <= leastShiftMs+3*w.JitterMs
 }
 
 func sample(bad bool) count {

@@ -1,0 +1,17 @@
+# A name kept the date of other harm, and a flap with no name came back under a new id
+
+**Found by** reading the wrong dates and second ids of generated days.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `since` was 7 to 50 s early, and not marked. | A link's finding joined an open verdict with no place, mostly a sick agent's, and a later onset never replaced its date. | If the first finding has another onset and lies on other flows, the date is marked unknown. An onset that was seen later takes its place. |
+| The same, for a way back. | Wider harm joined the sick agent's verdict. | The date is marked unknown. |
+| A dead link that flapped got a second id. | Its verdict had cleared with no name, and only its first suspect could tie a finding to it. That was where traces stopped as the spell ended. | Any of a cleared verdict's suspects ties a finding of about its size. |
+
+**Tests.** `TestANameDoesNotKeepTheDateOfOtherHarm`, `TestASickAgentDoesNotDateWiderHarm`, `TestAFlapThatHadNoNameComesBackUnderItsID`.
+
+**Figures.** FIGS
+
+**Cost.** A right date is marked unknown if its name comes late, from other flows. Another fault on a cleared verdict's suspect, within 90 s and of a like size, takes its id.
+
+**Left.** The link still takes the sick agent's id, and on day 5000023 that of a named way back, whose fault then has no verdict of its own.
