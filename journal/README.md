@@ -749,5 +749,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An alert said that a fault was over while it was back](bug-cleared-while-back-in-a-window.md)
 - [A route change gave an AS path that never existed](bug-route-change-from-a-stub.md)
 - [An MTU hole was charged with another network's loss](bug-mtu-hole-charged-with-anothers-loss.md)
+- [A name kept the date of other harm, and a flap with no name came back under a new id](bug-name-kept-another-harms-date.md)
 - [A stuck shard waited for a copy that never loaded](bug-stuck-shard-waited-for-a-loading-copy.md)
 - [A leader whose disk was short sent no series](bug-short-leader-sent-no-series.md)

@@ -7,11 +7,12 @@
 | `since` was 7 to 50 s early, and not marked. | A link's finding joined an open verdict with no place, mostly a sick agent's, and a later onset never replaced its date. | If the first finding has another onset and lies on other flows, the date is marked unknown. An onset that was seen later takes its place. |
 | The same, for a way back. | Wider harm joined the sick agent's verdict. | The date is marked unknown. |
 | A dead link that flapped got a second id. | Its verdict had cleared with no name, and only its first suspect could tie a finding to it. That was where traces stopped as the spell ended. | Any of a cleared verdict's suspects ties a finding of about its size. |
+| A second fault took the id of a named way back, 48 s later, and the first then had no verdict (day 5000023). | The finding had no earliest time, so it "began with" anything. | It gets one if its flows and its gauge both date it over 20 s later. Only refusing the tie failed: the way back was then merged into it. |
 
-**Tests.** `TestANameDoesNotKeepTheDateOfOtherHarm`, `TestASickAgentDoesNotDateWiderHarm`, `TestAFlapThatHadNoNameComesBackUnderItsID`.
+**Tests.** `TestANameDoesNotKeepTheDateOfOtherHarm`, `TestASickAgentDoesNotDateWiderHarm`, `TestAFlapThatHadNoNameComesBackUnderItsID`, `TestALaterFaultWithNoCalmBeforeItTakesNoOtherID`.
 
-**Figures.** FIGS
+**Figures.** On 80 days from seed 7100000, 3 of 48 names had a wrong date before, and none after; 3 more are marked unknown. Days with a second id went from 3 to 2, and as many faults were named. The rules were fitted to some of those days, and the last row came later.
 
 **Cost.** A right date is marked unknown if its name comes late, from other flows. Another fault on a cleared verdict's suspect, within 90 s and of a like size, takes its id.
 
-**Left.** The link still takes the sick agent's id, and on day 5000023 that of a named way back, whose fault then has no verdict of its own.
+**Left.** A link that begins within seconds of a sick agent still takes its id.

@@ -82,6 +82,7 @@ func (s *Solver) engulfed(t *trial) bool {
 }
 
 func (s *Solver) joinFinding(t *trial) {
+	s.boundOnset(t)
 	own := s.problem(t.Problem)
 	p := s.ownerOf(t)
 	// The old witnesses may not feel the new harm, and a trial puts none forward while its problem's are calm.

@@ -77,6 +77,19 @@ func (s *Solver) dateByName(p *problem, t *trial) {
 	p.life.Date(at, true)
 }
 
+// boundOnset gives a new finding an earliest time, if its flows and its gauge both date it long after harm that has no place.
+// That harm may be in some of its flows' past, which then shows no calm. With no such time it would have begun with anything.
+func (s *Solver) boundOnset(t *trial) {
+	const long = 20 * time.Second
+	prompt := t.Live && !t.Retry && t.Opened.Sub(t.Onset) <= pastStep && t.Onset.Sub(t.Began.At).Abs() <= oneOnset
+	earlier := func(p *problem) bool {
+		return p.Symptom == loss && p.open() && !p.placed() && p.life.Pause == 0 && t.Began.At.Sub(p.Began.To) > long
+	}
+	if t.Symptom == loss && t.Problem == "" && t.Began.From == 0 && prompt && slices.ContainsFunc(s.Problems, earlier) {
+		t.Began.From = t.Began.At.Add(-pastStep)
+	}
+}
+
 // datedByBurst reports whether an unplaced problem may have its date from one of a named fault's bursts, and not from the harm that it shows now.
 func (s *Solver) datedByBurst(p *problem) bool {
 	return !p.placed() && p.Symptom == loss && s.burstsBehind(&harm{Symptom: loss, Began: p.Began}) != nil

@@ -73,3 +73,14 @@ func TestAFlapThatHadNoNameComesBackUnderItsID(t *testing.T) {
 		t.Error("it gets another")
 	}
 }
+
+func TestALaterFaultWithNoCalmBeforeItTakesNoOtherID(t *testing.T) {
+	for onset, joins := range map[float64]bool{104: true, 150: false} {
+		s, p := unnamedSince100()
+		found := lossyLinkSince(onset)
+		found.Began.From = 0
+		if s.joinFinding(found); (found.Problem == p.ID) != joins {
+			t.Errorf("from %v s: joins is %v", onset, !joins)
+		}
+	}
+}
