@@ -290,10 +290,7 @@ func (g *group) noteHarm(r *Reading, drained bool) (changed bool) {
 	if changed = g.noteWays() || changed; g.AddedMs > 0 {
 		g.SizeMs = r.Size
 	}
-	// Its flows may have lost their usual round trips since, and would then never show the end of an old shift.
-	if g.AddedMs > 0 && g.ShiftMs != 0 && r.LastHurt > g.Strong {
-		g.ShiftMs, changed = 0, true
-	}
+	changed = g.endShift(r.LastHurt) || changed
 	was := g.Strong
 	g.keepTrips(r.LastHurt)
 	g.Strong = r.LastHurt

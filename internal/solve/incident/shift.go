@@ -75,6 +75,15 @@ func (g *group) noteShift(now clock.Time) (changed bool) {
 	return g.ShiftMs != was
 }
 
+// endShift drops the shift of a delay that has been seen again, and reports whether there was one.
+// Its flows may have lost their usual round trips since, and would then never show that end.
+func (g *group) endShift(hurt clock.Time) (changed bool) {
+	if changed = g.AddedMs > 0 && g.ShiftMs != 0 && hurt > g.Strong; changed {
+		g.ShiftMs = 0
+	}
+	return changed
+}
+
 // median sorts the values, and returns the middle one or 0.
 func median(values []float64) float64 {
 	if slices.Sort(values); len(values) == 0 {
