@@ -682,6 +682,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Disks that were all short could not be swapped](bug-short-disks-could-not-be-swapped.md)
 - [Damaged history stayed damaged beside healthy voters](bug-damage-that-could-not-be-dropped.md)
 - [History that one node had let go passed for whole](bug-short-keep-passed-for-whole.md)
+- [A link's maintenance window held only one version of IP](bug-window-held-one-version-of-ip.md)
+- [Remote write sent an outage's minutes without their backlog](bug-remote-write-omitted-a-backlog.md)
+- [A shorter `--keep-history` made no room on a disk that the history had filled](bug-shorter-keep-made-no-room.md)
+- [An hour that two histories shared had only its larger part](bug-two-histories-in-one-step.md)
+- [A link's window muted a fault on the next link](bug-window-muted-the-next-link.md)
 - [Damage in a stray log lost an agent's retirement](bug-damage-lost-an-agents-retirement.md)
 - [A later fault erased what an incident had hurt](bug-later-fault-erased-a-list.md)
 - [A whole list lacked the traffic of its last seconds](bug-list-lacked-the-last-seconds.md)
@@ -752,3 +757,5 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A name kept the date of other harm, and a flap with no name came back under a new id](bug-name-kept-another-harms-date.md)
 - [A stuck shard waited for a copy that never loaded](bug-stuck-shard-waited-for-a-loading-copy.md)
 - [A leader whose disk was short sent no series](bug-short-leader-sent-no-series.md)
+- [A rule against SYNs with no MSS paged as total loss](bug-syns-had-no-mss.md)
+- [A live host that turned its firewall on was named](bug-host-that-starts-to-refuse.md)
