@@ -290,6 +290,7 @@ func (g *group) noteHarm(r *Reading, drained bool) (changed bool) {
 	if changed = g.noteWays() || changed; g.AddedMs > 0 {
 		g.SizeMs = r.Size
 	}
+	changed = g.endShift(r.LastHurt) || changed
 	was := g.Strong
 	g.keepTrips(r.LastHurt)
 	g.Strong = r.LastHurt
