@@ -15,7 +15,7 @@ func TestTheStartAndEndOfAWindowAreChangesToItsVerdicts(t *testing.T) {
 	for v.Watermark = 1; v.Watermark < 30; v.Watermark++ {
 		s.Committed.Verdicts = s.follow([]verdict.Verdict{v})
 	}
-	if c := s.Changes; len(c) != 3 || c[1].Maintenance != "m" || c[1].Watermark != 10 || c[2].Maintenance != "" || c[2].Watermark != 20 {
+	if c := s.Changes; len(c) != 3 || c[1].Maintenance != "m" || c[1].Watermark != 10 || c[1].PlannedFrom != 10 || c[2].Maintenance != "" || c[2].Watermark != 20 {
 		t.Errorf("the changes are %+v", c)
 	}
 }

@@ -176,7 +176,8 @@ func (t tx) raiseToWorst(in *verdict.Verdict, spell []verdict.Verdict) error {
 	return err
 }
 
-// outsideWindows cuts a spell of harm where its name entered or left a maintenance window. The first name speaks for the time before it.
+// outsideWindows cuts a spell of harm where its name entered or left a maintenance window. The first name speaks for the time before it,
+// and a window that was added late for the time since its start.
 func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []verdict.Spell) {
 	names := slices.DeleteFunc(slices.Clone(versions), func(v verdict.Verdict) bool { return v.State != verdict.Named && !v.KeepsPlace() })
 	for i, v := range names {
@@ -186,6 +187,11 @@ func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []ver
 		}
 		if i+1 < len(names) {
 			part.To = min(part.To, names[i+1].Watermark)
+		}
+		for _, later := range names[i+1:] {
+			if later.PlannedFrom != 0 && slices.Equal(later.Links, v.Links) && slices.Equal(later.Routers, v.Routers) {
+				part.To = min(part.To, later.PlannedFrom)
+			}
 		}
 		if v.Maintenance == "" && part.From < part.To {
 			parts = append(parts, part)

@@ -197,3 +197,10 @@ func TestALikeFaultJustBeforeIsNoBaseline(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowThatIsAddedLateExcusesTheMinutesSinceItsStart(t *testing.T) {
+	late := changed(newCluster(t, 1), func(*verdict.Verdict) {}, func(v *verdict.Verdict) { v.Maintenance, v.PlannedFrom = "m-1", minute(12) })
+	if late.UnplannedMinutes != 2 {
+		t.Errorf("%v minutes are before the window", late.UnplannedMinutes)
+	}
+}
