@@ -316,10 +316,10 @@ func (v *view) findBlocker(b *bearing, units []unit, along bounds, all, open []*
 	}
 }
 
-// onlyUnasked reports whether an outdone rival needs a silent router on a flow whose holes only wait for their routers' rations.
+// onlyUnasked reports whether an outdone rival needs a silent or hidden router on a flow whose holes only wait for their routers' rations.
 // Those are filled at one a second. The links that the map has there remain rivals.
 func (v *view) onlyUnasked(r *rival, w *witness) bool {
-	return r.Kind >= exit && r.Kind <= void && r.outdone >= v.Sure && v.rationed() > 1 &&
+	return r.Kind >= exit && r.Kind <= fan && r.outdone >= v.Sure && v.rationed() > 1 &&
 		!slices.ContainsFunc(w.Flow.Hops, func(h seam.Hop) bool { return h.Unheard })
 }
 

@@ -186,16 +186,10 @@ func (r *rival) locate(harm func(*witness) float64) {
 // addUnsure adds the flows that may cross the rival unseen. A missing hop never shows that a flow does not.
 func (v *view) addUnsure(r *rival) {
 	sure := r.on
-	var fars []netip.Addr
-	if r.Kind == fan && v.rationed() > 1 {
-		for _, c := range sure {
-			fars = including(fars, c.path[c.ttl].Kin)
-		}
-	}
 	for _, w := range v.panel {
 		if len(sure) > 0 && sure[0].witness == w {
 			sure = sure[1:]
-		} else if ttl := cmp.Or(r.mayMeet(w), w.unaskedBefore(fars)); ttl > 0 {
+		} else if ttl := r.mayMeet(w); ttl > 0 {
 			r.join(w, ttl, false)
 		}
 	}
@@ -212,16 +206,6 @@ func (v *view) addUnsure(r *rival) {
 			}
 		}
 	}
-}
-
-// unaskedBefore returns the TTL at which a flow comes to one of some routers from a hole that only waits for a ration, or 0.
-func (w *witness) unaskedBefore(routers []netip.Addr) int {
-	for ttl := 2; len(routers) > 0 && ttl <= len(w.Flow.Hops); ttl++ {
-		if n := &w.path[ttl]; w.path[ttl-1].hole() && !w.Flow.Hops[ttl-2].Unheard && !n.hole() && slices.Contains(routers, n.Kin) {
-			return ttl
-		}
-	}
-	return 0
 }
 
 // addOtherEgresses adds the flows that an agent's host sends to the same gateway under its other names. A sick host would hurt those too.
