@@ -686,6 +686,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A provider's silent router between two sites was put down to their own network](bug-silent-provider-between-two-sites.md)
 - [One test of whether the evidence justifies a place, which is not in the product](one-test-for-a-place.md)
 - [Wrong and missing names that had no test](bug-names-with-no-test.md)
+- [A router's verdict listed other links, and its name came and went](bug-routers-name-came-and-went.md)
 - [A router's own delay got a healthy link named](bug-slow-router-misplaced-a-delay.md)
 - [Three pages said what was not so](bug-small-untruths-on-pages.md)
 - [A report gave a spell the evidence of a later one](bug-spell-gets-anothers-evidence.md)

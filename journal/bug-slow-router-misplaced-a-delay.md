@@ -12,4 +12,6 @@
 
 **Tests.** `slowrouter.txt`.
 
-**Cost.** A segment in place of a link. **Left.** A router whose own delay has changed by within a tenth of the link's, or of half or twice that, still misleads.
+**Cost.** A segment in place of a link. **Left.** A router whose own delay has changed by within a tenth of the link's still misleads.
+
+**Half and twice** passed for crossings too. They now do only if a second router is late by the same share. A router 60 ms late before a 30 ms link got the healthy link named on 17 seeds of 20.

@@ -320,6 +320,13 @@ func (v *view) addRouter(c *claim, r *rival) {
 	}
 }
 
+// linksAt returns those of some links that lead into a router or out of it.
+func (at *atlas) linksAt(router []netip.Addr, links []verdict.Link) []verdict.Link {
+	return slices.DeleteFunc(slices.Clone(links), func(l verdict.Link) bool {
+		return !anyPair(router, []netip.Addr{l.Near, l.Far}, func(a, b netip.Addr) bool { return at.router(a).Kin == at.router(b).Kin })
+	})
+}
+
 func (b bounds) link() verdict.Link {
 	return verdict.Link{Near: b.path[b.from].addr, Far: b.path[b.to].addr, HiddenHops: b.to - b.from - 1}
 }

@@ -121,6 +121,9 @@ func (s *Solver) describeFound(p *problem) *incident.Finding {
 	t := p.found[0]
 	found := &t.Finding
 	f := &incident.Finding{Place: p.claim(), Only: t.shownKind()}
+	if at := &f.Place; at.Scope == verdict.ScopeRouter {
+		at.Links = s.atlas.linksAt(at.Routers, at.Links) // Segments through it have links further off.
+	}
 	if f.Reason = found.Doubt; len(found.Links)+len(found.Prefixes)+len(found.Sites) > 0 {
 		f.Candidates = []verdict.Place{found.Place}
 	}

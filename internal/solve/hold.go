@@ -3,6 +3,7 @@ package solve
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (v *view) review() {
 	}
 	all, open := v.eliminate()
 	// Another fault may hurt some of the same flows, and hide the repair of one that hurt them all.
-	if len(open) == 0 || !v.stands(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) || v.siblingsSufferAlike(all, open) {
+	if len(open) == 0 || !v.stands(open) && !v.routerStands(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) || v.siblingsSufferAlike(all, open) {
 		v.Fell = 0
 		v.reopen()
 		return
@@ -104,6 +105,14 @@ func (v *view) review() {
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
 	}
+}
+
+// routerStands reports whether a named router is still among the likeliest rivals. Its worst flows may now show another of its addresses.
+func (v *view) routerStands(open []*rival) bool {
+	return slices.ContainsFunc(open, func(r *rival) bool {
+		same := func(addr netip.Addr) bool { return v.router(addr).Kin == r.Near }
+		return r.Kind == router && r.against < v.Witness && slices.ContainsFunc(v.Finding.Routers, same)
+	})
 }
 
 // lingered reports whether the panel has been watched for so long since a time. A recording may have minutes between its probes.

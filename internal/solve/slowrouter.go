@@ -23,25 +23,34 @@ func (v *view) muteSlowRouters() {
 		}
 	}
 	v.muted = map[netip.Addr]bool{}
-	for router, all := range crossings {
+	for _, all := range crossings {
 		slices.Sort(all)
-		v.muted[router] = lateByItself(all, v.Excess)
+	}
+	// A flow or a reply may cross a slow link twice. But then so do the replies of the routers near it.
+	wholes := []float64{0, 1}
+	for _, whole := range []float64{0.5, 2} {
+		routers := 0
+		for _, all := range crossings {
+			routers += int(oneIf(len(all) >= fewestTimed && lateBy(whole, all, v.Excess)))
+		}
+		if routers > 1 {
+			wholes = append(wholes, whole)
+		}
+	}
+	for router, all := range crossings {
+		v.muted[router] = len(all) >= fewestTimed && !slices.ContainsFunc(wholes, func(whole float64) bool { return lateBy(whole, all, v.Excess) })
 	}
 	for _, w := range v.byID {
 		w.hops = slices.DeleteFunc(w.hops, func(h hopCount) bool { return v.muted[h.router] })
 	}
 }
 
-// lateByItself reports whether the middle half of a router's sorted delays, as shares of their flows', lies apart from all that crossings could give.
-// A flow or a reply may cross a slow link twice.
-func lateByItself(shares []float64, excess time.Duration) bool {
-	const fewest, jitter = 3, 2 * time.Millisecond
-	if len(shares) < fewest {
-		return false
-	}
-	low, high := shares[len(shares)/4], shares[len(shares)-1-len(shares)/4]
-	return !slices.ContainsFunc([]float64{0, 0.5, 1, 2}, func(whole float64) bool {
-		slack := max(0.1, 0.1*whole, float64(jitter)/float64(excess))
-		return low <= whole+slack && high >= whole-slack
-	})
+// fewestTimed is on how many flows a router's replies must be timed to be judged.
+const fewestTimed = 3
+
+// lateBy reports whether the middle half of a router's sorted delays, as shares of their flows', comes close to a share.
+func lateBy(share float64, shares []float64, excess time.Duration) bool {
+	const jitter = 2 * time.Millisecond
+	slack := max(0.1, 0.1*share, float64(jitter)/float64(excess))
+	return shares[len(shares)/4] <= share+slack && shares[len(shares)-1-len(shares)/4] >= share-slack
 }
