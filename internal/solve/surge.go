@@ -1,6 +1,9 @@
 package solve
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A limit that fills for a moment can sit among flows that lose a little all the time, as on their way back.
 // The moment then shows a place, and the steady loss passes the dose test. A name must rest on one harm.
@@ -30,6 +33,24 @@ func (v *view) shedSurge(doses []dose) bool {
 		v.Surged = true
 	}
 	return end != 0
+}
+
+// burstsOnlyAtNewLoads reports whether every burst began at a load that the place has not borne for a step of the swing.
+// A policer's bucket empties in a push and fills in a lull, so its loss comes and goes too.
+func (r *response) burstsOnlyAtNewLoads() bool {
+	const step, loadError = int(swingStep / slotLength), 1.1
+	mean := pooled(r.doses).rate()
+	lossy := func(d dose) bool { return d.rate() > mean/2 }
+	borne, least := r.borne, math.Inf(1)
+	for i, d := range r.doses {
+		if last := r.doses[max(0, i+1-step) : i+1]; len(last) == step && !slices.ContainsFunc(last, lossy) {
+			borne = max(borne, pooled(last).load)
+		}
+		if lossy(d) && (i == 0 || !lossy(r.doses[i-1])) {
+			least = min(least, d.load)
+		}
+	}
+	return least > loadError*borne && !slices.ContainsFunc(r.doses, dose.dead)
 }
 
 // dead reports whether enough probes were all lost to show an outage.
