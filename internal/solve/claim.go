@@ -337,15 +337,15 @@ func (c *claim) list(at *atlas, l verdict.Link) {
 	}
 }
 
-// gainsOver sums the evidence of the flows that take a link. Those that meet its routers in another order, or by a longer way, say nothing of it.
-func (v *view) gainsOver(l verdict.Link) (sum gains) {
-	near := v.router(l.Near).Kin
-	for _, w := range slices.Concat(v.panel, v.others) {
-		if from := w.meet(near); from >= 0 && from+l.HiddenHops+1 < len(w.path) && w.path[from+l.HiddenHops+1].addr == l.Far {
-			sum.add(&w.gain)
-		}
-	}
-	return sum
+// takes reports whether a flow seems to take a link. One that meets its routers in another order, or by a longer way, does not.
+func (v *view) takes(w *witness, l verdict.Link) bool {
+	from := w.meet(v.router(l.Near).Kin)
+	return from >= 0 && from+l.HiddenHops+1 < len(w.path) && w.path[from+l.HiddenHops+1].addr == l.Far
+}
+
+// gainsOver sums the evidence of the flows that take a link.
+func (v *view) gainsOver(l verdict.Link) gains {
+	return total(keep(slices.Concat(v.panel, v.others), func(w *witness) bool { return v.takes(w, l) }))
 }
 
 // isClear reports whether a link's own flows come back.

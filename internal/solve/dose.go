@@ -140,7 +140,8 @@ func (v *view) testDose() {
 	// The doses reach back further than the panel's harm. If they show a far lighter loss, the trial may have filled a limit on top of that.
 	other := v.p > heavy && !v.bursts && v.p > 3*all.rate()
 	steady, saturable := odds >= needed && !other && !v.shedSurge(r.doses), r.obscured && all.rate() > heavy
-	v.Dosed = steady && (!saturable && !(v.bursts && r.burstsOnlyAtNewLoads()) || !v.beganUnderTrials())
+	mayBeOwn := saturable || v.bursts && r.burstsOnlyAtNewLoads()
+	v.Dosed = steady && (!mayBeOwn || !v.beganUnderTrials()) && !v.awaitsLull()
 	// A busy host's own cap leaves a swing little room, so only its silence is shown without a proof.
 	v.Unloaded = r.wasWell && odds > v.Witness*oneIf(r.unsettled || r.obscured) && (!saturable || steady) && (v.Suspect.Kind != target || all.K == all.N)
 	atRest := v.losesAsAtRest() && r.rise() < v.Witness

@@ -28,6 +28,8 @@ func (v *view) objection(c *claim, all []*rival, best *rival) verdict.ReasonCode
 		return tooWide
 	case v.barred(ruleLull, v.lull >= v.Witness || v.bursts && !v.recurs):
 		return tooWeak
+	case v.barred(ruleLookalikes, v.awaitsLookalikes(c)):
+		return tooWeak
 	case v.barred(ruleDelayRetraced, v.Symptom == delay && (evenness(c.ends) < 0 || !v.heardAlong(c.along))):
 		return pathsUnsure // Some of the flows no longer go as they were traced.
 	case v.barred(ruleHopsAgree, v.far <= -v.Bracket || v.latelyWell(c.ends) || c.along.from <= 2 && v.atGateway(c) >= v.Bracket):

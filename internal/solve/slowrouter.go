@@ -45,7 +45,7 @@ func (v *view) muteSlowRouters() {
 	}
 }
 
-// fewestTimed is on how many flows a router's replies must be timed to be judged.
+// fewestTimed is on how many flows a router's replies must be timed to speak for another router.
 const fewestTimed = 3
 
 // lateBy reports whether the middle half of a router's sorted delays, as shares of their flows', comes close to a share.

@@ -22,6 +22,7 @@ const (
 	ruleRivalsLeft    Rule = "rivals-left"
 	ruleMostRouters   Rule = "most-routers"
 	ruleLull          Rule = "lull"
+	ruleLookalikes    Rule = "lookalikes"
 	ruleDelayRetraced Rule = "delay-retraced"
 	ruleHopsAgree     Rule = "hops-agree"
 	ruleUnevenWeak    Rule = "uneven-weak"
@@ -84,7 +85,7 @@ var Rules = []Rule{
 	ruleLightFlows, ruleNewsFirst, ruleExcess, ruleHub, ruleJustMoved,
 	ruleHarmBeside, ruleOwnFlows, ruleOtherWay, ruleLostReplies, ruleSeveral, ruleWholeSlots,
 	ruleOnward, ruleAllMembers,
-	ruleDeadEnd, ruleStrayed, ruleRivalEnd, ruleWayBack, ruleUnsurePaths, ruleRivalsLeft, ruleMostRouters, ruleLull, ruleDelayRetraced, ruleHopsAgree,
+	ruleDeadEnd, ruleStrayed, ruleRivalEnd, ruleWayBack, ruleUnsurePaths, ruleRivalsLeft, ruleMostRouters, ruleLull, ruleLookalikes, ruleDelayRetraced, ruleHopsAgree,
 	ruleUnevenWeak, ruleUnevenSlight, ruleUnevenEcho, ruleSickEnds, ruleOneAgent, ruleMapped, ruleDirection, ruleDetour, ruleDose, ruleRunsOn, ruleTurnBack, ruleCloseIn,
 }
 

@@ -35,6 +35,14 @@ func (v *view) shedSurge(doses []dose) bool {
 	return end != 0
 }
 
+// awaitsLull reports whether the panel began to lose only under the trial's own probes, and has had no lull since.
+// A policer's bucket lasts for the first of them, and its loss then looks like a fault's onset.
+func (v *view) awaitsLull() bool {
+	// The first turn is a push, and a lull is over at the next.
+	lull := len(v.Swing.Turns) - 2 - int(oneIf(v.Swing.Lull > 0))
+	return v.testing() && v.p < 0.9 && !v.Suspect.isEnd() && v.start() > 0 && (lull < 1 || slotOf(v.Swing.Turns[lull]) < v.began)
+}
+
 // burstsOnlyAtNewLoads reports whether every burst began at a load that the place has not borne for a step of the swing.
 // A policer's bucket empties in a push and fills in a lull, so its loss comes and goes too.
 func (r *response) burstsOnlyAtNewLoads() bool {
