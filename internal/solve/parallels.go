@@ -28,6 +28,7 @@ func (v *view) addParallels(c *claim) {
 		for _, p := range parallels {
 			v.addParallel(c, l, p)
 		}
+		v.addScattered(c, l, parallels)
 		// Its replies may never leave by the link at fault, which then has no address to be named by.
 		// A traced twin that its own flows clear is a sign that it answers from the link in, unless the panel is just those that suffer.
 		byLinkOut := answers == seam.ByLinkOut || answers == seam.Unknown && !even && (len(parallels) == 0 || isEven(v.cell))
@@ -39,6 +40,25 @@ func (v *view) addParallels(c *claim) {
 	}
 	more := len(c.akin) + v.addUnaddressed(c, own)
 	c.unfilled = c.unfilled || len(c.awaited) > 0 || more > 0 && v.routers(c.along)+more > v.MaxRouters
+}
+
+// addScattered lists the rest of the unjoined addresses that lead on as l's does, if two of them each have some of the flows that suffer.
+// One link's flows are then scattered over a router's addresses, and the faulty link's own may have the fewest.
+func (v *view) addScattered(c *claim, l verdict.Link, parallels []verdict.Link) {
+	alike := slices.DeleteFunc(slices.Clone(parallels), func(p verdict.Link) bool { return !v.leadAlike(p.Far, l.Far) })
+	inPart := func(p verdict.Link) bool {
+		sum := v.gainsOver(p)
+		return v.harmAcross(p) >= v.Witness && sum.evenness() <= -v.Bracket
+	}
+	if isEven(v.cell) || v.router(l.Far).Answers == seam.ByLinkIn || !inPart(l) || !slices.ContainsFunc(alike, inPart) {
+		return
+	}
+	for _, p := range alike {
+		had := len(c.Links)
+		if c.list(v.atlas, p); len(c.Links) > had && v.router(p.Far).Kin != v.router(l.Far).Kin {
+			c.akin = including(c.akin, place{Kind: span, Near: v.router(p.Near).ID, Far: p.Far})
+		}
+	}
 }
 
 // addMembers keeps one of several parallel links from being named alone, unless all the flows at its address are shown to suffer.

@@ -43,6 +43,18 @@ func TestAParallelLinkIsClearedOnlyIfNoneOfItsFlowsSufferAndAllOfTheOthers(t *te
 	}
 }
 
+func TestHarmScatteredOverUnjoinedAddressesClearsNoneOfThem(t *testing.T) {
+	v := lossView(nil)
+	for i := range 40 {
+		v.addFlow("samyz", count{400, 12 * oneIf(i < 20)}, true)
+		v.addFlow("sanyz", count{400, 12 * oneIf(i < 20)}, false)
+		v.addFlow("saoyz", count{400, 0}, false)
+	}
+	if c := v.claimInto(); len(c.Links) != 3 {
+		t.Errorf("the claim lists %v", c.Links)
+	}
+}
+
 func TestAParallelLinkIsNotNamedBeforeAllOfItsFlowsAreSeenToSuffer(t *testing.T) {
 	v := twinView()
 	for i := range 40 {
