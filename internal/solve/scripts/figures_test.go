@@ -57,15 +57,21 @@ func TestAWayInKeepsItsSizeOnceItsSiteIsSilent(t *testing.T) {
 	})
 }
 
-func TestKnownAWayInReadsDeadJustAfterItsSitesAgentsStop(t *testing.T) {
+func TestAWayInDoesNotReadDeadJustAfterItsSitesAgentsStop(t *testing.T) {
 	t.Parallel()
-	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) { knownbug.Shows(t, heavyLoss, d.firstHeavyLoss()) })
+	stoppedBehindAWayIn().run(t, func(t *testing.T, d diary) {
+		for s := 70; s < len(d); s++ {
+			if v := d[s][0]; v.Loss > 0.5 || v.ReasonCode == verdict.Refuted {
+				t.Fatalf("at %d s it is %s, with a loss of %v", s, v.ReasonCode, v.Loss)
+			}
+		}
+	})
 }
 
 func TestKnownBurstsCanBeShownWithTheLossOfOne(t *testing.T) {
 	t.Parallel()
 	l := newLife(110, with(between(35, forGood, loss("m1-n1", "m1", 0.1)), "burst_ms", 500))
-	l.upset = func(run *lab.Virtual) { run.Scenario.Seed = 16 }
+	l.upset = func(run *lab.Virtual) { run.Scenario.Seed = 8 }
 	l.run(t, func(t *testing.T, d diary) { knownbug.MayShow(t, heavyLoss, d.firstHeavyLoss()) })
 }
 
