@@ -696,6 +696,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [One test of whether the evidence justifies a place, which is not in the product](one-test-for-a-place.md)
 - [Wrong and missing names that had no test](bug-names-with-no-test.md)
 - [A router's verdict listed other links, and its name came and went](bug-routers-name-came-and-went.md)
+- [A policer that trials had filled was named](bug-policer-filled-by-trials-was-named.md)
+- [Lucky flows cleared every place but the one that they also crossed](bug-lucky-flows-cleared-all-but-one-place.md)
+- [Harm that was scattered over a router's addresses cleared the faulty link](bug-scattered-harm-cleared-the-faulty-link.md)
+- [A name on few flows outlasted its repair](bug-name-on-few-flows-outlasted-its-repair.md)
 - [A router's own delay got a healthy link named](bug-slow-router-misplaced-a-delay.md)
 - [Three pages said what was not so](bug-small-untruths-on-pages.md)
 - [A report gave a spell the evidence of a later one](bug-spell-gets-anothers-evidence.md)

@@ -15,3 +15,5 @@
 **Cost.** A segment in place of a link. **Left.** A router whose own delay has changed by within a tenth of the link's still misleads.
 
 **Half and twice** passed for crossings too. They now do only if a second router is late by the same share. A router 60 ms late before a 30 ms link got the healthy link named on 17 seeds of 20.
+
+**A router that was timed on under three flows** was always heard. One that had been slow has few usable round trips for that very reason, so the second script was false on 3 seeds of 20. One flow is now enough to stop hearing it.

@@ -41,7 +41,6 @@ func TestKnownGeneratedDays(t *testing.T) {
 		"a flap with no name returns under a new id":       {700115, secondID},
 		"an uplink shows its parallel link's address":      {92164, blamed},
 		"a last link shows its parallel link's address":    {92310, blamed},
-		"a segment is named after a router's repair":       {5000035, blamed},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,19 @@
+# A policer that trials had filled was named
+
+**Found by** `lab days` (model-run): seed 5000035, which was a known issue with no cause, and fresh seed 9400012. Each names a healthy place long after the day's repair.
+
+**How it showed.** The place polices probes. A needless trial raised its load to three times the steady one, and the bucket ran dry.
+
+| day | lost/sent@load in each half second | why the dose test passed |
+| --- | --- | --- |
+| 5000035 | 4/77@157, 52/76@214, 0/24@122, 0/43@146, 1/81@224, 42/68@282 | The model of a limit has no bucket. The clean slot at 224 refuted it, and bursts fitted. |
+| 9400012 | Clean for the trial's first 1.5 s, then 9% | That is a fault's step. It was named 1.5 s later, before the first lull. |
+
+**Fix** (`surge.go`). Bursts that began under trials show no fault until one begins at a load that the place has borne for 2 s, or is an outage.
+Loss that begins after a trial's first probes were well needs one whole lull.
+
+**Tests.** `surge_test.go`, `TestAPolicerThatTrialsFillIsNotNamed`.
+
+**Cost.** A fault that begins while a trial is already on its link is named up to 6 s later.
+
+**Not tried.** A bucket in the model of a limit would cover both, but it would change the odds of every trial.
