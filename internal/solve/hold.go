@@ -88,7 +88,7 @@ func (v *view) review() {
 	}
 	all, open := v.eliminate()
 	// Another fault may hurt some of the same flows, and hide the repair of one that hurt them all.
-	if len(open) == 0 || !v.stands(open) && !v.routerStands(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) || v.siblingsSufferAlike(all, open) {
+	if v.displaced(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) || v.siblingsSufferAlike(all, open) {
 		v.Fell = 0
 		v.reopen()
 		return
@@ -106,6 +106,9 @@ func (v *view) review() {
 		v.prove(nil, open)
 	}
 }
+
+// displaced reports whether no part of the finding is among the likeliest rivals.
+func (v *view) displaced(open []*rival) bool { return !v.stands(open) && !v.routerStands(open) }
 
 // routerStands reports whether a named router is still among the likeliest rivals. Its worst flows may now show another of its addresses.
 func (v *view) routerStands(open []*rival) bool {
