@@ -17,3 +17,5 @@ Loss that begins after a trial's first probes were well needs one whole lull.
 **Cost.** A fault that begins while a trial is already on its link is named up to 6 s later.
 
 **Not tried.** A bucket in the model of a limit would cover both, but it would change the odds of every trial.
+
+**A first try** made bursts wait for a lull too. A trial often opens between two, so that held back most, and a pinned day of bursts lost its name.

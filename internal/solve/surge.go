@@ -40,7 +40,7 @@ func (v *view) shedSurge(doses []dose) bool {
 func (v *view) awaitsLull() bool {
 	// The first turn is a push, and a lull is over at the next.
 	lull := len(v.Swing.Turns) - 2 - int(oneIf(v.Swing.Lull > 0))
-	return v.testing() && v.p < 0.9 && !v.Suspect.isEnd() && v.start() > 0 && (lull < 1 || slotOf(v.Swing.Turns[lull]) < v.began)
+	return v.testing() && v.p < 0.9 && !v.bursts && !v.Suspect.isEnd() && v.start() > 0 && (lull < 1 || slotOf(v.Swing.Turns[lull]) < v.began)
 }
 
 // burstsOnlyAtNewLoads reports whether every burst began at a load that the place has not borne for a step of the swing.
