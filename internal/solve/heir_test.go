@@ -18,6 +18,7 @@ func TestAVerdictIsMergedOnlyIntoOneThatCoversIt(t *testing.T) {
 		return period{when.Add(-4 * time.Second), when, when.Add(4 * time.Second)}
 	}
 	named, other := verdict.Link{Near: addr(1), Far: addr(2)}, verdict.Link{Near: addr(3), Far: addr(4)}
+	held := verdict.Link{Near: addr(1), Far: addr(5)}
 	for name, c := range map[string]struct {
 		crosses, suspects verdict.Link
 		began             float64
@@ -27,12 +28,13 @@ func TestAVerdictIsMergedOnlyIntoOneThatCoversIt(t *testing.T) {
 		"harm that was told apart":         {other, other, 100, true, false},
 		"harm on the same wire":            {other, named, 100, true, true},
 		"harm across the fault":            {named, other, 100, true, true},
+		"harm on a link that is not named": {held, held, 100, true, false},
 		"harm across it, from long before": {named, other, 40, true, false},
 	} {
 		s := New(Defaults())
 		s.atlas, s.Now = newAtlas(&seam.Globals{}), clock.FromSeconds(160)
 		s.Trials = []*trial{{ID: 1, Live: true, Sight: suffering, Began: at(100), Finding: finding{
-			Kind: inNetwork, Place: verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{named}}, Holds: []place{s.placeOf(named)}, Rate: 0.03, At: at(105).At,
+			Kind: inNetwork, Place: verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{named}}, Holds: []place{s.placeOf(named), s.placeOf(held)}, Rate: 0.03, At: at(105).At,
 		}}}
 		s.indexFindings()
 		s.identify()

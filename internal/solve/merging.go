@@ -75,6 +75,9 @@ func (s *Solver) explanation(p *problem, flows []*seam.Flow) (by *problem, expla
 			if o == nil || !slices.Contains(o.found, t) || !o.open() || t.hides(p) || o.cameAfter(p) || o.ID == p.Over || !o.couldCause(p.Rate, p.Excess) {
 				return false
 			}
+			if o != p && p.Distinct != 0 && !p.placed() && !s.takesAllOf(f, &t.Finding) {
+				return false
+			}
 			by = cmp.Or(by, o)
 			return true
 		}):
@@ -88,6 +91,16 @@ func (s *Solver) explanation(p *problem, flows []*seam.Flow) (by *problem, expla
 		return by, true
 	}
 	return nil, 4*benign > 3*len(flows)
+}
+
+// takesAllOf reports whether a flow meets a finding's fault wherever in its claim that lies.
+// A finding also holds flows that cross only a part of it, or a link beside it, and those may have a fault of their own.
+func (s *Solver) takesAllOf(flow *seam.Flow, f *finding) bool {
+	if f.Kind != inNetwork || len(f.Routers) > 0 || !slices.ContainsFunc(f.Links, plain) {
+		return true // Traces cannot show which flows meet a fault in silence.
+	}
+	at := s.atlas.stretchOver(flow, f.Links)
+	return at.to > 0 && at.to-at.from >= f.To-f.From
 }
 
 // cameAfter reports whether a steady fault plainly began after another problem's flows were seen to get worse, so that it cannot be why.
