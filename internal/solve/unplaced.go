@@ -86,6 +86,8 @@ func (s *Solver) dropRejudged(t *trial, h *harm) *problem {
 				return false
 			}
 			switch {
+			case h != nil && h.Symptom == delay && !p.open() && h.Began.At > p.life.LastHurt:
+				// It is a new spell. With the date of the last, it could pass for a longer way that has long been usual.
 			case h != nil && (h.Began.meets(old.Began) || h.Symptom == delay):
 				h.follow(old)
 				own = cmp.Or(own, p)

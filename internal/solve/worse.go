@@ -31,7 +31,7 @@ func (v *view) farWorse(on []crossing) []*witness {
 		for ttl := c.within.to; ttl <= len(c.Flow.Hops); ttl++ {
 			passes = passes || better(c.hopAt(ttl))
 		}
-		if !passes && v.plainlyOver(c.count) && (slices.ContainsFunc(v.panel, spared) || slices.ContainsFunc(v.others, spared)) {
+		if !passes && v.plainlyOver(c.witness) && (slices.ContainsFunc(v.panel, spared) || slices.ContainsFunc(v.others, spared)) {
 			worse = append(worse, c.witness)
 		}
 	}
@@ -39,6 +39,20 @@ func (v *view) farWorse(on []crossing) []*witness {
 }
 
 // plainlyOver reports whether a flow's loss is no run of bad luck under the fault.
-func (v *view) plainlyOver(c count) bool {
-	return !v.bursts && c.versus(min(c.rate(), 0.99), v.over(v.p)) >= v.Hurt
+// Where that comes and goes, each of its probes is set against what the whole panel lost just then.
+func (v *view) plainlyOver(w *witness) bool {
+	rate := min(w.rate(), 0.99)
+	if !v.bursts {
+		return w.versus(rate, v.over(v.p)) >= v.Hurt
+	}
+	evidence := 0.0
+	for _, a := range w.Arms {
+		for _, s := range a.Slots {
+			if a.TTL == 0 && s.At >= v.since() {
+				anyway := min(rate, max(v.over(v.p), v.moment(s.At).all.rate()))
+				evidence += count{s.Both.N + s.OneWay.N, s.Both.K + s.OneWay.K}.versus(rate, anyway)
+			}
+		}
+	}
+	return evidence >= v.Hurt
 }

@@ -41,6 +41,12 @@ func TestADeadMemberKeepsItsVerdictBesideLossWithNoName(t *testing.T) {
 	}
 }
 
+func TestADeadMemberKeepsItsVerdictAfterAMomentOfOtherLoss(t *testing.T) {
+	t.Parallel()
+	l := newLife(100, between(40, 44, loss("m1-n1", "m1", 0.1)), between(40, 125, with(loss("m1-n1", "m1", 1), "flow_share", 1.0/16)))
+	l.run(t, func(t *testing.T, d diary) { d.noneCleared(t, len(d)) })
+}
+
 func (d diary) noneCleared(t *testing.T, before int) {
 	t.Helper()
 	for s, verdicts := range d[:before] {
