@@ -77,20 +77,35 @@ func TestLossElsewhereHoldsNoRepairedLinkOpen(t *testing.T) {
 	}
 }
 
-// As when a second member of a bundle fails before the first is repaired. It still passes for a repair on about 1 seed in 15.
+// passingLoss is as when a second member of a bundle fails before the first is repaired.
+func passingLoss(seed uint64) *bench {
+	b := newBench(seed, 0.05, 0, func(second float64, flow int) float64 {
+		if flow < 24 && second < 40 || flow >= 24 && flow%7 == 0 && second >= 40 && second < 90 {
+			return 0.05
+		}
+		return 0
+	})
+	b.hops, b.first().Share = true, 0.12
+	for _, w := range b.first().Members[24:] {
+		w.Suffered = false
+	}
+	return b
+}
+
+// On these seeds the other flows are lucky for a while, so that their loss seems a little less likely than a repair.
+func TestLossThatMayHavePassedToOtherFlowsIsNoRepair(t *testing.T) {
+	for _, seed := range []uint64{7, 30, 75, 80, 138, 148} {
+		if b := passingLoss(seed); !b.until(90).Open() {
+			t.Errorf("seed %d: cleared at %v", seed, b.Now.Sub(start))
+		}
+	}
+}
+
+// It still passes for a repair on about 1 seed in 40.
 func TestLightLossThatPassesToOtherFlowsIsSeldomTakenForARepair(t *testing.T) {
 	var wrong []error
 	for seed := range uint64(10) {
-		b := newBench(seed, 0.05, 0, func(second float64, flow int) float64 {
-			if flow < 24 && second < 40 || flow >= 24 && flow%7 == 0 && second >= 40 && second < 90 {
-				return 0.05
-			}
-			return 0
-		})
-		b.hops, b.first().Share = true, 0.12
-		for _, w := range b.first().Members[24:] {
-			w.Suffered = false
-		}
+		b := passingLoss(seed)
 		if v := b.until(90); !v.Open() {
 			wrong = append(wrong, fmt.Errorf("seed %d: cleared at %v", seed, b.Now.Sub(start)))
 		}

@@ -140,7 +140,7 @@ func (g *group) read(in *Incident, off Rules, t terms) Reading {
 	}
 	// A calm is given time to be shown wrong if it rests on a backlog that has just begun to come, or on counts that were read as harm.
 	revised := g.Felt.Sub(r.Calm) > 2*lately && t.now.Sub(g.Felt) < blindAfter
-	if r.sight == readWell && (t.now < g.Settled || revised || g.passedOn(telling, max(r.Calm, t.now.Add(-proofTakes))) || g.worseUnproved(telling, r.Calm, t.now)) {
+	if r.sight == readWell && (t.now < g.Settled || revised || g.passedOn(telling, r.Calm, t.now) || g.worseUnproved(telling, r.Calm, t.now)) {
 		r.sight = readCalm
 	}
 	if r.sight != readWell && len(crossing) == len(uncovered) && g.needsNoProof(in, &r, telling, t) {
@@ -163,13 +163,22 @@ func (g *group) read(in *Incident, off Rules, t terms) Reading {
 	return r
 }
 
-// passedOn reports whether loss that took only some flows is likelier than not to be on others since a time. Their sum would hide it.
-func (g *group) passedOn(ws []*witness, since clock.Time) bool {
-	odds := 0.0
-	for _, w := range ws {
-		odds += math.Log(1 - g.Share + g.Share*math.Exp(w.telling().from(since).sum().versus(g.over(g.Rate), max(g.Baseline, usualLoss))))
+// passedOn reports whether loss that took only some flows may have been on others since a calm began. Their sum would hide it.
+// A young calm must all but rule that out, as far as its probes can. Later it need only be less likely than not.
+func (g *group) passedOn(ws []*witness, calm, now clock.Time) bool {
+	weigh := func(c count) float64 {
+		return math.Log(1 - g.Share + g.Share*math.Exp(c.versus(g.over(g.Rate), max(g.Baseline, usualLoss))))
 	}
-	return g.Placed && g.Share < 1 && g.AddedMs == 0 && odds > 0
+	var odds, flawless float64
+	for _, w := range ws {
+		c := w.telling().from(max(calm, now.Add(-proofTakes))).sum()
+		odds, flawless = odds+weigh(c), flawless+weigh(count{Sent: c.Sent})
+	}
+	needed := 0.0
+	if now.Sub(calm) < mostHold {
+		needed = min(sure, -flawless/2)
+	}
+	return g.Placed && g.Share < 1 && g.AddedMs == 0 && odds > -needed
 }
 
 // needsNoProof reports whether a group has only too few probes to prove a calm that another side of the same harm has proved.
