@@ -95,7 +95,8 @@ func passingLoss(seed uint64) *bench {
 // On these seeds the other flows are lucky for a while, so that their loss seems a little less likely than a repair.
 func TestLossThatMayHavePassedToOtherFlowsIsNoRepair(t *testing.T) {
 	for _, seed := range []uint64{7, 30, 75, 80, 138, 148} {
-		if b := passingLoss(seed); !b.until(90).Open() {
+		b := passingLoss(seed)
+		if v := b.until(90); !v.Open() {
 			t.Errorf("seed %d: cleared at %v", seed, b.Now.Sub(start))
 		}
 	}
