@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
@@ -18,10 +19,36 @@ type sample struct {
 	calls []seam.Siblings
 }
 
+// watchDead makes witnesses of the flows across a name that stay dead while its own witnesses are calm.
+// The lesser loss may have been named, and have ended, before they stood out.
+func (s *Solver) watchDead(p *problem) {
+	const inARow = 12
+	if p.life.Phase != incident.HoldDown || p.Symptom != loss || p.Rate > 0.5 {
+		return
+	}
+	t, calm := s.finder(p), p.life.LastHurt.Add(settled)
+	if t == nil || !t.Live || !t.Finding.Even {
+		return
+	}
+	panel := &incident.Panel{ID: t.Group}
+	for _, m := range t.Members {
+		f, lately := m.Flow, m.since(calm)
+		if lately.N < inARow || lately.K < lately.N || !f.Live || f.Usual == 0 || f.Peer || s.owed(loss, f, nil) > t.adds {
+			continue
+		}
+		answered := func(o *member) bool { c := o.since(calm); return o.Flow.Tuple.Dst == f.Tuple.Dst && c.K < c.N }
+		if at := s.atlas.stretchOver(f, t.Finding.Links); at.to > 0 && slices.ContainsFunc(t.Members, answered) {
+			panel.Worse = append(panel.Worse, incident.Candidate{Flow: f, From: at.from, To: at.to})
+		}
+	}
+	p.life.WatchWorse(panel, s.Now)
+}
+
 // sample gives each incident the new flows that it has asked for, and calls for more while it lacks them.
 func (s *Solver) sample(panels map[seam.TrialID][]*seam.Panel, world *incident.World) {
 	const bases, each = 8, 6
 	for _, p := range s.Problems {
+		s.watchDead(p)
 		m := &p.Sample
 		var flows []*seam.Flow
 		for _, panel := range panels[m.ID] {

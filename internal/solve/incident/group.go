@@ -117,7 +117,7 @@ func (in *Incident) group(id uint32) *group {
 
 // Watch makes a group of the panel, or fills up the one that it already has.
 func (in *Incident) Watch(p *Panel, now clock.Time) {
-	defer in.watchWorse(p, now)
+	defer in.WatchWorse(p, now)
 	g := in.group(p.ID)
 	if g == nil && len(in.Groups) >= mostGroups {
 		in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool { return g.Sight == readWell })

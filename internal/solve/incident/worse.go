@@ -9,9 +9,9 @@ import (
 // LeastWorse is the least loss for which a flow is watched as far worse than its group.
 const LeastWorse = 0.1
 
-// watchWorse adds to a panel's group the flows that lose far more than the others, however full it is.
+// WatchWorse adds to a panel's group the flows that lose far more than the others, however full it is.
 // If they outlast the others' harm, the hop past the stretch tells whether theirs lies there too.
-func (in *Incident) watchWorse(p *Panel, now clock.Time) {
+func (in *Incident) WatchWorse(p *Panel, now clock.Time) {
 	g := in.group(p.ID)
 	if g == nil {
 		return

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"hopscope/internal/lab"
 	"hopscope/internal/model/verdict"
 )
 
@@ -43,8 +44,14 @@ func TestADeadMemberKeepsItsVerdictBesideLossWithNoName(t *testing.T) {
 
 func TestADeadMemberKeepsItsVerdictAfterAMomentOfOtherLoss(t *testing.T) {
 	t.Parallel()
-	l := newLife(100, between(40, 44, loss("m1-n1", "m1", 0.1)), between(40, 125, with(loss("m1-n1", "m1", 1), "flow_share", 1.0/16)))
-	l.run(t, func(t *testing.T, d diary) { d.noneCleared(t, len(d)) })
+	for name, laterSeed := range map[string]uint64{"its verdict opens in the pause": 0, "it is named before the dead flows stand out": 7} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLife(100, between(40, 44, loss("m1-n1", "m1", 0.1)), between(40, 125, with(loss("m1-n1", "m1", 1), "flow_share", 1.0/16)))
+			l.upset = func(run *lab.Virtual) { run.Scenario.Seed += laterSeed }
+			l.run(t, func(t *testing.T, d diary) { d.noneCleared(t, len(d)) })
+		})
+	}
 }
 
 func (d diary) noneCleared(t *testing.T, before int) {
