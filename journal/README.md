@@ -645,6 +645,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A harmless longer way back stayed critical](bug-longer-way-back-stayed-critical.md)
 - [Losses that came before a flow's answers vanished](bug-losses-before-the-first-answer.md)
 - [A second fault's verdict was merged into one that did not cover it](bug-merged-into-another-fault.md)
+- [A verdict on several faults was merged into a name that listed none of them](bug-merged-into-a-claim-beside-it.md)
+- [A dead member was cleared if lighter loss had ended before its verdict opened](bug-dead-member-beside-paused-loss.md)
+- [A delay that came back took the date of its last spell, and got no verdict](bug-returning-delay-took-its-old-date.md)
+- [Light loss that passed to other flows was cleared on even odds](bug-passing-loss-cleared-on-even-odds.md)
+- [Heavy loss was tested again and again, and never shown](bug-heavy-loss-never-shown.md)
 - [An MTU hole hid a dead link behind it](bug-mtu-hole-hid-a-dead-link.md)
 - [A list of names put a router's name on its neighbour](bug-names-on-the-wrong-address.md)
 - [Flows that had survived cleared a fault that kills some flows](bug-new-flows-cleared-a-dead-member.md)

@@ -12,4 +12,4 @@
 
 **Cost.** A harmless longer way back that no router shows gets a new verdict after each `close`. The muting remains where routers do show a longer way.
 
-**Left.** On 3 seeds of 20 the second delay still has no verdict after a minute; on the one that was run on, it came after 70 s. Those fail with no `close` too, for a cause not yet found: `TestKnownADelayThatReturnsAfterARerouteIsSeenLate`.
+**Left.** On 3 seeds of 20 the second delay had no verdict after a minute, with no `close` too. That had [another cause](bug-returning-delay-took-its-old-date.md).

@@ -8,6 +8,9 @@
 
 **Fix** (`plainlyOver` in `solve/worse.go`). Under bursts each probe of the flow is set against what the whole panel lost in the same half second. A burst then says nothing, and a loss in a pause says much.
 
-**Test.** `TestADeadMemberKeepsItsVerdictAfterAMomentOfOtherLoss`. DEADCOUNT
+On the seed that was left, the link was named in the 4 s, before any dead flow stood out, and a trial puts no flows forward while its witnesses are calm.
+So a flow across a name that loses 12 probes in a row during the hold-down, while its target answers others, now becomes a witness too (`watchDead` in `solve/sample.go`).
+
+**Test.** `TestADeadMemberKeepsItsVerdictAfterAMomentOfOtherLoss`. It was cleared on 9 seeds of 20 before, on 1 with the first part, and on none with both.
 
 **Cost.** A flow that dies of something else can now hold a verdict on bursts open too, until the hop past the place excuses it.

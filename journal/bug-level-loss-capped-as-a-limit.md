@@ -2,6 +2,7 @@
 
 **Both bugs here are open: their fixes, in 81345471, were taken back.** With them, `TestAReleaseThatComputesOtherwiseGoesOnFromTheLast` got no verdict for its second fault, and other tests had two false all-clears and a false name.
 Which of the two fixes did that, and whether only by moving the dice, was not traced. `TestKnownHeavyLossThatIsCappedAsALimitHasNoVerdict` is expected to fail. The rest tells the attempt.
+The rule for level loss later came back [in a smaller form](bug-heavy-loss-never-shown.md).
 
 **Found by** `lab days`: on seed 5000054, a link that carried 12% of the probes lost 60% for minutes, and all read `healthy`.
 

@@ -74,7 +74,7 @@ Leaving out witnesses whose baseline is an estimate did not mend day 5000033.
 ## Replays
 
 Day 5000033 still stays `drained`. Scatter 91129, chain 3340004 and chain 76208 with egresses, which are runs of `lab bench`, made no false blame in one replay each.
-But 76208 merged v-2 into v-1, which is about another fault, at 148.5 s, while four faults went on until 182 s. The cause has not been traced.
+But 76208 merged v-2 into v-1, which is about another fault, at 148.5 s, while four faults went on until 182 s. [That is fixed](bug-merged-into-a-claim-beside-it.md).
 
 A host that loses 10% from the end of an equal fault on its way had no verdict a minute later on 20 seeds of 20. Without the earlier fault that was 0 of 3.
 Bursts of 500 ms had no open verdict after a minute on seeds 2, 5 and 18 of 20, so their test needs `-seeds 2` to show it. No fix was tried for either.
