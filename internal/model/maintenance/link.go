@@ -20,12 +20,35 @@ func (w *Window) Joins(a, b netip.Addr) bool {
 	return a != b && slices.Contains(w.Link, a) && slices.Contains(w.Link, b)
 }
 
-// isAll reports whether each link is the window's. A direction that no trace takes is listed as the other's mirror image.
-func (w *Window) isAll(links []verdict.Link, e *verdict.Evidence) bool {
-	return !slices.ContainsFunc(links, func(l verdict.Link) bool {
-		mirror := verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops}
-		return !w.isLink(l, e) && (!slices.Contains(links, mirror) || !w.isLink(mirror, e))
-	})
+// isAll reports whether a claim has the window's link, and no other that is outside all windows.
+// A link between the same routers in the other version of IP is the same link, unless several are listed.
+func (w *Window) isAll(windows []Window, v *verdict.Verdict) bool {
+	own, twins := 0, 0
+	for _, l := range v.Links {
+		switch {
+		case w.isListed(l, v):
+			own++
+		case slices.ContainsFunc(windows, func(o Window) bool { return o.inForce(v) && o.isListed(l, v) }):
+		case w.isTwin(l):
+			twins++
+		default:
+			return false
+		}
+	}
+	return own >= max(1, twins)
+}
+
+// isListed is isLink for one of a claim's. A direction that no trace takes is listed as the other's mirror image.
+func (w *Window) isListed(l verdict.Link, v *verdict.Verdict) bool {
+	mirror := verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops}
+	return w.isLink(l, v.Evidence) || slices.Contains(v.Links, mirror) && w.isLink(mirror, v.Evidence)
+}
+
+// isTwin reports whether a link ends at one of the window's routers and starts at the other, in the other version of IP.
+func (w *Window) isTwin(l verdict.Link) bool {
+	a, b := w.Mapped.Aliases[w.Link[0]], w.Mapped.Aliases[w.Link[1]]
+	return l.HiddenHops == 0 && l.Far.Is4() != w.Link[0].Is4() &&
+		(slices.Contains(a, l.Near) && slices.Contains(b, l.Far) || slices.Contains(b, l.Near) && slices.Contains(a, l.Far))
 }
 
 // isLink reports whether a link ends at one of the window's addresses, and starts at the other's router. The evidence may be nil.
@@ -38,15 +61,20 @@ func (w *Window) isLink(l verdict.Link, e *verdict.Evidence) bool {
 	if l.Near == other || slices.Contains(w.Mapped.Aliases[other], l.Near) {
 		return true
 	}
+	// A link that is traced only the other way is the mirror image of one that leaves this address.
+	if isTraced(e, l.Far, l.Near) && !isTraced(e, l.Near, l.Far) {
+		return false
+	}
 	// Traces seldom show the near router's own address on the link, so the subnet must tell.
-	return slices.Contains(verdict.Mates(l.Far), other) && !w.Mapped.Hops && !w.tracedIn(e)
+	// The evidence stands in for Mapped.Hops if the link came onto the map after its window was added.
+	return slices.Contains(verdict.Mates(l.Far), other) && !w.Mapped.Hops && !isTraced(e, l.Far, other) && !isTraced(e, other, l.Far)
 }
 
-// tracedIn is Mapped.Hops for a link that came onto the map after its window was added.
-func (w *Window) tracedIn(e *verdict.Evidence) bool {
+// isTraced reports whether a flow meets one address right after another.
+func isTraced(e *verdict.Evidence, near, far netip.Addr) bool {
 	return e != nil && slices.ContainsFunc(e.Flows, func(f verdict.FlowEvidence) bool {
 		for i := 1; i < len(f.Path); i++ {
-			if w.Joins(f.Path[i-1], f.Path[i]) {
+			if f.Path[i-1] == near && f.Path[i] == far {
 				return true
 			}
 		}
