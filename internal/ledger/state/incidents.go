@@ -24,6 +24,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	if !s.beforeVersion3() {
 		verdict.GradeOutages(verdicts)
 	}
+	current := byID(verdicts)
 	for i := range verdicts {
 		v := &verdicts[i]
 		old := gone[v.ID]
@@ -41,8 +42,15 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 		if old != nil {
 			window = old.Maintenance
 		}
-		if v.Maintenance = maintenance.Covering(s.Windows, v, window); !same || v.Maintenance != window {
-			s.Changes = s.remember(s.Changes, s.versionOf(v), maxChanges)
+		if v.Maintenance = maintenance.Covering(s.Windows, v, window); v.Maintenance == "" && v.Counterpart != "" {
+			v.Maintenance = maintenance.Mirroring(s.Windows, v, current[v.Counterpart])
+		}
+		if !same || v.Maintenance != window {
+			change := s.versionOf(v)
+			if i := slices.IndexFunc(s.Windows, func(w maintenance.Window) bool { return w.ID == v.Maintenance }); i >= 0 && window == "" && v.Maintenance != "" {
+				change.PlannedFrom = s.Windows[i].From
+			}
+			s.Changes = s.remember(s.Changes, change, maxChanges)
 		} else if v.State == verdict.Named && !s.earlier() && sizeOf(v) > swelling*s.Sizes[v.ID] {
 			s.versions = append(s.versions, s.versionOf(v))
 		}
