@@ -646,6 +646,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A harmless longer way back stayed critical](bug-longer-way-back-stayed-critical.md)
 - [Losses that came before a flow's answers vanished](bug-losses-before-the-first-answer.md)
 - [A second fault's verdict was merged into one that did not cover it](bug-merged-into-another-fault.md)
+- [A verdict on several faults was merged into a name that listed none of them](bug-merged-into-a-claim-beside-it.md)
+- [A dead member was cleared if lighter loss had ended before its verdict opened](bug-dead-member-beside-paused-loss.md)
+- [A delay that came back took the date of its last spell, and got no verdict](bug-returning-delay-took-its-old-date.md)
+- [Light loss that passed to other flows was cleared on even odds](bug-passing-loss-cleared-on-even-odds.md)
+- [Heavy loss was tested again and again, and never shown](bug-heavy-loss-never-shown.md)
 - [An MTU hole hid a dead link behind it](bug-mtu-hole-hid-a-dead-link.md)
 - [A list of names put a router's name on its neighbour](bug-names-on-the-wrong-address.md)
 - [Flows that had survived cleared a fault that kills some flows](bug-new-flows-cleared-a-dead-member.md)
@@ -707,6 +712,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A provider's silent router between two sites was put down to their own network](bug-silent-provider-between-two-sites.md)
 - [One test of whether the evidence justifies a place, which is not in the product](one-test-for-a-place.md)
 - [Wrong and missing names that had no test](bug-names-with-no-test.md)
+- [A router's verdict listed other links, and its name came and went](bug-routers-name-came-and-went.md)
+- [A policer that trials had filled was named](bug-policer-filled-by-trials-was-named.md)
+- [Lucky flows cleared every place but the one that they also crossed](bug-lucky-flows-cleared-all-but-one-place.md)
+- [Harm that was scattered over a router's addresses cleared the faulty link](bug-scattered-harm-cleared-the-faulty-link.md)
+- [A name on few flows outlasted its repair](bug-name-on-few-flows-outlasted-its-repair.md)
 - [A router's own delay got a healthy link named](bug-slow-router-misplaced-a-delay.md)
 - [Three pages said what was not so](bug-small-untruths-on-pages.md)
 - [A report gave a spell the evidence of a later one](bug-spell-gets-anothers-evidence.md)
