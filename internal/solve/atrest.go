@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -254,17 +255,21 @@ func (s *Solver) isShown(r *restingLoss) bool {
 }
 
 // showAtRest gives a loss that has lasted at rest its verdict, before the trial probes more than its panel and so fills the limit.
+// A trial of level loss has had its test, and ends at the limit that it guessed.
 func (v *view) showAtRest() {
+	if v.Rested == 0 {
+		v.end = atLimit
+	}
 	if v.gain < v.Witness || !v.waited(settleFor) || len(v.hurt(v.panel)) == 0 {
-		if v.waited(v.Window) {
+		if v.end == notYet && v.waited(v.Window) {
 			v.end = wasUnplaced
 		}
 		return
 	}
 	_, open := v.eliminate()
-	v.why, v.p = mayBeLimit, min(v.p, v.Rested/shares[v.cell/len(rates)])
+	v.why, v.p = mayBeLimit, min(v.p, cmp.Or(v.Rested, 1)/shares[v.cell/len(rates)])
 	w := v.harmOf()
-	w.AtRest = true
+	w.AtRest = v.Rested > 0
 	w.News, w.Candidates, w.Evidence = true, v.candidates(open), v.proof(v.hurt(v.panel), nil, v.p, nil)
 	if w.Began.From == 0 {
 		w.Began = period{v.Onset.Add(-v.Window), v.Onset, v.Onset} // Their past also holds the limit's loss.

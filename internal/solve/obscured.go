@@ -11,6 +11,9 @@ import (
 // crept is the evidence that a loss did not begin in one step.
 const crept = 5
 
+// longCalm is the probes that must have been well before heavy loss.
+const longCalm = 300
+
 // obscured reports whether the places that may still be at fault include a link that no trace shows.
 func (v *view) obscured() bool {
 	holed := keep(v.tested, func(w *witness) bool {
@@ -25,7 +28,6 @@ func (v *view) obscured() bool {
 
 // beganLikeAFault reports whether the loss has a calm before it. If it is heavy, that must be long, and must end in one step.
 func (v *view) beganLikeAFault(r *response) bool {
-	const longCalm = 300
 	if r.full || pooled(r.doses).rate() <= heavy {
 		return !r.full
 	}
