@@ -156,6 +156,7 @@ func (v *view) testDose() {
 		v.end, v.Swing = atLimit, swing{}
 	case v.isLimit(r, odds):
 		v.end, v.Swing.Through, v.Swing.Shown = atLimit, max(v.passed(r.doses), carried), odds <= -v.Margin
+		v.putOffGuess(r)
 	}
 }
 
