@@ -30,3 +30,6 @@ A test of a frequent bug plays days until one shows it, and fails only if none d
 | `TestAWaitingChangeEndsWhenItsAuthorIsRevoked` | Nothing: it still fails with the leader's check off. | The drain stays, since a stall can make that node the leader. The members are checked too. |
 | Orders to recover, and `slowPut` | They were repeated for 40 s, or without end. | Three tries. One would fail in a [stall](bug-tests-that-fail-in-a-stall.md). |
 | The server's `post` | No first batch lacked `Hopscope-Not-Before`. | It still sends that, for the same reason. Two tests send a first batch without it, with a stall and with none. |
+
+Two more got tests later, and no fix. A loud agent that hides a fault kept it from a name on the sixteenth seed tried. An earlier sweep had nearly as many such runs with true counts, so the cause is the hiding.
+An uplink that drops only packets to targets showed on the first seed in virtual time. The flows between agents cross it unharmed and clear it. A fix would have to treat the destination as a kind of packet.
