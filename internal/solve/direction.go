@@ -299,7 +299,9 @@ func (v *view) findBlocker(b *bearing, units []unit, along bounds, all, open []*
 		}
 		left := b.outward()
 		for _, u := range units {
-			if may, _ := v.crosses(r, u.treated); may && (u.control == nil || !v.surelyOn(r, u.control)) && !v.onlyUnasked(r, u.treated) {
+			may, sure := v.crosses(r, u.treated)
+			unseen := r.Kind >= exit && r.Kind <= fan || !sure && r.liesIn(along)
+			if may && (u.control == nil || !v.surelyOn(r, u.control)) && (!unseen || !v.onlyUnasked(r, u.treated)) {
 				left -= u.evidence
 			}
 		}
@@ -316,11 +318,15 @@ func (v *view) findBlocker(b *bearing, units []unit, along bounds, all, open []*
 	}
 }
 
-// onlyUnasked reports whether an outdone rival needs a silent or hidden router on a flow whose holes only wait for their routers' rations.
-// Those are filled at one a second. The links that the map has there remain rivals.
+// onlyUnasked reports whether an outdone rival could lie only in holes that wait for their routers' rations, which are filled at one a second.
+// It is asked of silent and hidden routers, and of links within the claim. The map's other links remain rivals.
 func (v *view) onlyUnasked(r *rival, w *witness) bool {
-	return r.Kind >= exit && r.Kind <= fan && r.outdone >= v.Sure && v.rationed() > 1 &&
-		!slices.ContainsFunc(w.Flow.Hops, func(h seam.Hop) bool { return h.Unheard })
+	return r.outdone >= v.Sure && v.rationed() > 1 && !slices.ContainsFunc(w.Flow.Hops, func(h seam.Hop) bool { return h.Unheard })
+}
+
+// liesIn reports whether a rival is a link that runs beside a part of a claim, from one of its routers.
+func (r *rival) liesIn(b bounds) bool {
+	return r.Kind == span && slices.ContainsFunc(b.path[b.from:b.to], func(n node) bool { return n.ID == r.Near })
 }
 
 // holdsAll reports whether a flow shows every address of the claim, and so is no control for it.

@@ -64,6 +64,9 @@ func (v *view) addScattered(c *claim, l verdict.Link, parallels []verdict.Link) 
 // addMembers keeps one of several parallel links from being named alone, unless all the flows at its address are shown to suffer.
 // One hash can give an address the flows of several links, and the faulty link's address none of that link's own.
 func (v *view) addMembers(c *claim, l verdict.Link) {
+	if l != c.Links[0] && v.rationed() > 1 && v.evennessPast(l.Near) >= v.Margin {
+		return // The harm goes with the near address, and the spared flows come by others that may only seem to be that router's.
+	}
 	evenness := v.evennessAt(l)
 	for _, p := range v.mayShareAddress(l) {
 		far, own := v.router(p.Far), v.router(l.Far)
@@ -124,6 +127,14 @@ func (v *view) evennessAt(l verdict.Link) float64 {
 	if sum.evenness() > -v.Bracket {
 		return max(sum.evenness(), v.sum.evenness()) // Few of the panel's flows take any one link of a fork.
 	}
+	return sum.evenness()
+}
+
+// evennessPast is the evidence that all the flows which show an address suffer, against some of them.
+func (v *view) evennessPast(addr netip.Addr) float64 {
+	sum := total(keep(slices.Concat(v.panel, v.others), func(w *witness) bool {
+		return slices.ContainsFunc(w.path, func(n node) bool { return n.addr == addr })
+	}))
 	return sum.evenness()
 }
 

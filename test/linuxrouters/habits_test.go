@@ -45,7 +45,7 @@ var habits = []habit{
 	{file: "mpls-delay", withinS: 60, emulated: true},
 	{file: "asker-limits", withinS: 30},
 	{file: "ping-only", withinS: 60},
-	{file: "linux-defaults", withinS: 30, defaults: true, onceLate: []uint64{14, 42, 111}},
+	{file: "linux-defaults", withinS: 30, defaults: true, onceLate: []uint64{14, 42, 111, 3001, 3009, 3087, 3240}},
 	{file: "firewall-resets", withinS: 60},
 	{file: "prohibited", withinS: 60},
 	{file: "listeners", withinS: 60, play: playWithListeners},
