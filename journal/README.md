@@ -748,6 +748,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
 - [Two `onlink` gateways on one device counted as one uplink](bug-onlink-gateways.md)
 - [Holes at rationed routers held up a name for a minute or more](bug-rationed-routers-held-up-a-name.md)
+- [A branch had no name where its siblings passed for one router](bug-siblings-joined-as-one-router.md)
 - [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
 - [A firewall passed for the host once its way back changed](bug-firewall-with-a-new-way-back.md)
 - [Two agents under one name took the plan from each other](bug-two-agents-under-one-name.md)
