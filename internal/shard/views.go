@@ -78,7 +78,7 @@ func (s *Shard) describe(ids []topo.FlowID) []api.MapFlow {
 		v.FlowEvidence = verdict.FlowEvidence{
 			Agent: s.topo.Agents[flow.Agent].Name, Site: s.topo.Sites[flow.Site].Name, Proto: t.Proto.String(),
 			Src: netip.AddrPortFrom(t.Src, t.SrcPort), Dst: netip.AddrPortFrom(t.Dst, t.DstPort),
-			Path: s.topo.Hops(&flow.Path), PathSince: flow.Since,
+			Label: t.Label, Path: s.topo.Hops(&flow.Path), PathSince: flow.Since,
 		}
 		for bin := range line.Len() {
 			c := line.Cell(counts, bin)

@@ -99,7 +99,7 @@ func show(e *verdict.Evidence, ws []*witness, crosses bool) verdict.Counts {
 		e.Flows = append(e.Flows, verdict.FlowEvidence{
 			Agent: f.Agent, Site: f.Site, Proto: f.Tuple.Proto.String(), Crosses: crosses, Path: path, PathSince: f.Since,
 			Src: netip.AddrPortFrom(f.Tuple.Src, f.Tuple.SrcPort), Dst: netip.AddrPortFrom(f.Tuple.Dst, f.Tuple.DstPort),
-			Sent: uint64(w.N), Bad: uint64(w.K),
+			Label: f.Tuple.Label, Sent: uint64(w.N), Bad: uint64(w.K),
 		})
 	}
 	sum := counted(ws)

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
@@ -16,5 +17,13 @@ func TestAFlowWithNoPathIsNotSaidToAvoidAPlace(t *testing.T) {
 	e := v.proof(nil, []*witness{probed(), probed(seam.Hop{Addr: netip.MustParseAddr("192.0.2.1")})}, 0.03, &verdict.Evidence{})
 	if e.Avoiding.Flows != 1 || len(e.Flows) != 1 || len(e.Flows[0].Path) != 1 {
 		t.Errorf("%d flows avoid the place, and these are listed: %+v", e.Avoiding.Flows, e.Flows)
+	}
+}
+
+func TestAListedFlowHasItsLabel(t *testing.T) {
+	var e verdict.Evidence
+	show(&e, []*witness{{member: &member{Flow: &seam.Flow{Tuple: evidence.Flow{Label: 7}}}, count: count{N: 10}}}, true)
+	if len(e.Flows) != 1 || e.Flows[0].Label != 7 {
+		t.Errorf("%+v", e.Flows)
 	}
 }

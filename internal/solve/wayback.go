@@ -55,7 +55,7 @@ func (v *view) showLegs(d *verdict.Direction, wanted func(*witness) bool) {
 			continue
 		}
 		own := e.Flows[0]
-		other := verdict.FlowEvidence{Agent: l.Agent, Site: l.Site, Proto: own.Proto, Src: own.Src, Dst: own.Dst, Sent: uint64(l.N), Bad: uint64(l.K), PathSince: l.Retrace}
+		other := verdict.FlowEvidence{Agent: l.Agent, Site: l.Site, Proto: own.Proto, Src: own.Src, Dst: own.Dst, Label: own.Label, Sent: uint64(l.N), Bad: uint64(l.K), PathSince: l.Retrace}
 		for i := 0; l.Path != nil && i < len(l.Path.Hops); i++ {
 			other.Path = append(other.Path, l.Path.Hops[i].Addr)
 		}

@@ -53,12 +53,14 @@ type Counts struct {
 
 // FlowEvidence is one flow's path and counts.
 type FlowEvidence struct {
-	Agent   string         `json:"agent"`
-	Site    string         `json:"site"`
-	Proto   string         `json:"proto"`
-	Src     netip.AddrPort `json:"src"`
-	Dst     netip.AddrPort `json:"dst"`
-	Crosses bool           `json:"crosses"`
+	Agent string         `json:"agent"`
+	Site  string         `json:"site"`
+	Proto string         `json:"proto"`
+	Src   netip.AddrPort `json:"src"`
+	Dst   netip.AddrPort `json:"dst"`
+	// Label is the IPv6 flow label, by which routers may pick its branch.
+	Label   uint32 `json:"flow_label,omitempty"`
+	Crosses bool   `json:"crosses"`
 	// Path has a zero address for each silent hop.
 	Path      Hops       `json:"path"`
 	PathSince clock.Time `json:"path_since"`

@@ -62,7 +62,7 @@ func explain(v *verdict.Verdict, reach *api.Reach, table names.Table) string {
 		s.line("\nThe cluster holds no detailed evidence for this verdict.")
 	} else {
 		s.measurements(v)
-		s.flows(v, true, "The worst sampled flows that cross it. Trace with the same addresses and ports to take the same branch.")
+		s.flows(v, true, "The worst sampled flows that cross it. Trace with the same addresses, ports and any flow label to take the same branch.")
 		s.flows(v, false, "Flows that go round it")
 		s.series(v)
 		s.rivals(Rivals(v))

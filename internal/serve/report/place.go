@@ -86,7 +86,13 @@ func Where(v *verdict.Verdict) string {
 }
 
 // Flow gives the fields that pick a flow's branch.
-func Flow(f verdict.FlowEvidence) string { return fmt.Sprintf("%s %s -> %s", f.Proto, f.Src, f.Dst) }
+func Flow(f verdict.FlowEvidence) string {
+	text := fmt.Sprintf("%s %s -> %s", f.Proto, f.Src, f.Dst)
+	if f.Label != 0 {
+		text += fmt.Sprintf(" flow label %#x", f.Label)
+	}
+	return text
+}
 
 // Hop gives an address as traceroute does.
 func Hop(addr netip.Addr) string {

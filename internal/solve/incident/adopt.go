@@ -22,6 +22,16 @@ func (b *Book) Adopt(verdicts []verdict.Verdict, now clock.Time) {
 }
 
 func adopt(v verdict.Verdict, now clock.Time) *Incident {
+	onset := v.Since
+	if v.Measured == 0 && v.Record == nil && v.Open() {
+		// It is the first release's, whose map is rebuilt. No flow's usual round trip is from before the fault, however old its path.
+		if v.Symptom == verdict.Delay {
+			onset = 0
+		}
+		if v.Measured = v.Since; v.Evidence != nil {
+			v.Measured = max(v.Since, v.Evidence.To)
+		}
+	}
 	in := &Incident{Phase: Hurt, Entered: now, ReadAt: now, LastHurt: max(v.Measured, v.Since), NameUntil: now.Add(adoptedNameFor)}
 	// The cluster adds these to each answer.
 	v.Severity, v.Shown, v.Site, v.Recurrences, v.Spells, v.Held = "", 0, "", 0, nil, nil
@@ -46,7 +56,7 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 	in.Pause, in.Former = time.Duration(v.Record.PauseS*float64(time.Second)), v.Record.Cleared
 	in.Unlisted = v.Record.Unlisted
 	for _, r := range v.Record.Groups {
-		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Unmoved: r.Unmoved, ShiftMs: r.ShiftMs, Onset: v.Since}
+		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Unmoved: r.Unmoved, ShiftMs: r.ShiftMs, Onset: onset}
 		for _, w := range r.Witnesses {
 			g.Members = append(g.Members, adoptWitness(w))
 		}
