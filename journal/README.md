@@ -689,6 +689,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A link's window muted a fault on the next link](bug-window-muted-the-next-link.md)
 - [An IPv6 ticket lacked the flow label](bug-ticket-lacked-the-flow-label.md)
 - [An upgrade from c4e8eda cleared a lasting delay, and misdated incidents](bug-first-releases-delay-cleared.md)
+- [Why a series can be far above the totals of its links](series-against-totals.md)
 - [Damage in a stray log lost an agent's retirement](bug-damage-lost-an-agents-retirement.md)
 - [A later fault erased what an incident had hurt](bug-later-fault-erased-a-list.md)
 - [A whole list lacked the traffic of its last seconds](bug-list-lacked-the-last-seconds.md)
