@@ -26,7 +26,7 @@ func TestKnownALinkThatDropsSomeFlowsLosesItsNameInAnUpgrade(t *testing.T) {
 		d := restartWithDeadFlows(t, lab.Virtual{Solver: func() engine.Solver { return s }}, later)
 		return d.wrongIf(d.find(79, naming("100.64.10.1")) != "" && d.find(139, naming("100.64.10.1")) == "", "it has lost its name")
 	})
-	knownbug.MayShow(t, `it has lost its name`, wrong)
+	knownbug.MayShow(t, `on day \d+ it has lost its name`, wrong)
 }
 
 func TestKnownTheLinkAfterOneThatDropsSomeFlowsIsNamedAfterARestart(t *testing.T) {
