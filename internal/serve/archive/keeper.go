@@ -52,6 +52,8 @@ type Archive struct {
 	checked bool
 	tidied  time.Time
 	dropped []period
+	// released is how many bytes were in use when the free pages were last given back.
+	released int64
 	// longest is the numExpired that no voter could better.
 	longest clock.Time
 

@@ -25,19 +25,25 @@ func (a *Archive) makeRoom() error {
 	if err := a.store.update(func(t tx) error { return t.expire(t.steadyStamp(), 100*DefaultKeep) }); err != nil {
 		return err
 	}
-	var used int64
+	var size, used int64
 	err := a.store.db.View(func(raw *bolt.Tx) error {
-		used = raw.Size() - int64(a.store.db.Stats().FreeAlloc)
+		size = raw.Size()
+		used = size - int64(a.store.db.Stats().FreeAlloc)
 		return nil
 	})
 	disk, unknown := vfs.Default.GetDiskUsage(filepath.Dir(a.Path))
 	switch err = errors.Join(err, unknown); {
-	case err != nil || 16*used > 15*a.Bytes():
+	case err != nil:
 		return err
-	case 4*used > 3*a.Bytes() || 2*uint64(used) > disk.AvailBytes:
-		return a.releaseFreePages()
+	case 4*used <= 3*size && 2*uint64(used) <= disk.AvailBytes:
+		return a.shrink()
+	case 16*used > 15*size || used == a.released:
+		return nil
 	}
-	return a.shrink()
+	if err = a.releaseFreePages(); err == nil {
+		a.released = used
+	}
+	return err
 }
 
 // releaseFreePages gives room back where the disk has none for a copy. It waits for readers, who may still see those pages.
