@@ -129,11 +129,13 @@ func (t *trial) dismisses(p *problem) bool {
 func (t *trial) foundSickAgent() bool { return t.Finding.Quiet && t.Suspect.Kind == agent }
 
 // echoAfterRepair reports whether loss on the flows of a cleared name is far lighter than that fault, and about as heavy as an open one.
+// Loss that spares some flows, with nothing for a way out, need only be like an open one that was there before the repair.
 func (s *Solver) echoAfterRepair(h *harm, p *problem) bool {
-	if p.open() || !p.placed() || h.Symptom != loss || 3*h.Rate > p.Rate {
+	if p.open() || !p.placed() || h.Symptom != loss {
 		return false
 	}
 	return slices.ContainsFunc(s.Problems, func(o *problem) bool {
-		return o.open() && o.Wide && o.Symptom == loss && o.couldCause(h.Rate, 0)
+		leftOver := !h.Even && !h.Outward && o.life.Phase == incident.Hurt && o.Began.At < p.life.LastHurt && o.hurtsAsOften(h.Rate)
+		return o.open() && o.Wide && o.Symptom == loss && (3*h.Rate <= p.Rate && o.couldCause(h.Rate, 0) || leftOver)
 	})
 }

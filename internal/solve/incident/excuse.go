@@ -77,8 +77,11 @@ func (g *group) sift(ws []*witness, repaired bool, off Rules, now clock.Time) (t
 	if remnants = g.remnants(rest, from); g.AddedMs > 0 && len(remnants) < 2 {
 		remnants = nil // One baseline may be wrong.
 	}
+	var twice []*witness
 	if !off.HopRepair {
 		g.askHop(rest, from, now)
+		twice = g.hurtTwice(rest, from)
+		remnants = without(remnants, twice)
 	}
 	for _, w := range remnants {
 		w.Excuse = noExcuse
@@ -91,7 +94,7 @@ func (g *group) sift(ws []*witness, repaired bool, off Rules, now clock.Time) (t
 	}
 	echoed := keep(without(without(ws, sick), remnants), func(w *witness) bool {
 		asked := w.Excuse != pastHop && w.Doubted != 0 && now.Sub(w.Doubted) >= hopsTake && len(remnants) < 2 && now.Sub(g.Strong) > settling
-		return asked && (g.standsOut(w, from) || w.Excuse == otherFault) && g.mayEcho(w.counts().from(from).sum())
+		return asked && (slices.Contains(twice, w) || (g.standsOut(w, from) || w.Excuse == otherFault) && g.mayEcho(w.counts().from(from).sum()))
 	})
 	if telling = without(without(ws, sick), echoed); !g.canTell(telling, ws, repaired) {
 		telling, sick, echoed = ws, nil, nil
