@@ -83,6 +83,10 @@ func (p *problem) sized() verdict.Verdict {
 		hurt.TrafficShare = p.AsNamed.Share
 		v.Loss, v.Impact = p.AsNamed.Loss, &hurt
 	}
+	// An outage that is over must not go on reading as one, only because a lighter fault keeps it from being cleared.
+	if most, known := p.life.CoveredLoss(); known && most > 0 && 2*most < v.Loss {
+		v.Loss = math.Round(most*1e4) / 1e4
+	}
 	if v.Loss != p.verdict().Loss && v.Evidence != nil {
 		e := *v.Evidence
 		e.Low, e.High = min(e.Low, v.Loss), max(e.High, v.Loss)

@@ -13,10 +13,10 @@ import (
 	"hopscope/internal/lab/gen"
 )
 
-// A second fault begins on the flows of a first, which has no name.
+// A second fault begins on the flows of a first.
 func TestKnownANameCanHaveAWrongSince(t *testing.T) {
 	t.Parallel()
-	d, err := day.New(7200110, "tiny", gen.Realistic)
+	d, err := day.New(7200043, "tiny", gen.Realistic)
 	check(t, err)
 	check(t, d.AddTwist())
 	result, err := d.Run(t.Context(), nil)
