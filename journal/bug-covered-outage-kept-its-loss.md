@@ -6,6 +6,6 @@
 
 **Fix.** A covered verdict goes out with its witnesses' loss, if that is under half of its own figure. No probe moves.
 
-**Test.** That one.
+**Test.** That one. It passes on 11 of 12 days.
 
 **Cost.** The figure is then the other fault's, and only an upper bound. The verdict still stays open.
