@@ -779,5 +779,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A live host that turned its firewall on was named](bug-host-that-starts-to-refuse.md)
 - [An agent on a router answered for other agents](bug-agent-on-a-router-answered-for-others.md)
 - [A repaired outage read 100% while a lighter fault kept it from being cleared](bug-covered-outage-kept-its-loss.md)
+- [Heavy loss on a few flows was cleared as it eased](bug-heavy-loss-on-few-flows-cleared-as-it-eased.md)
 - [A repaired link stayed open, since its hop's replies met a lossy way back too](bug-hops-replies-kept-a-repaired-link-open.md)
 - [A report charged planned work if its window was added late](bug-late-window-was-not-planned.md)

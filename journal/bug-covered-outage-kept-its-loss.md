@@ -6,6 +6,6 @@
 
 **Fix.** A covered verdict goes out with its witnesses' loss, if that is under half of its own figure. No probe moves.
 
-**Test.** That one. It passes on 11 of 12 days.
+**Test.** That one. It passes on 11 of 12 days. On the other, a third verdict with no name is still open, with the figure of the outage.
 
 **Cost.** The figure is then the other fault's, and only an upper bound. The verdict still stays open.

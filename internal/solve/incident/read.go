@@ -247,7 +247,7 @@ func (g *group) judge(ws, remnants []*witness, counts func(*witness) series, t t
 	calm = calm.from(g.Drained).unbroken(2 * g.blindAfter())
 	watched := calm.watched(g.blindAfter() / 3)
 	// Light loss that got no name has often come in clumps. On some flows, it may be on others by now, which takes as long to show.
-	if (!g.Placed || g.Share < 1) && g.AddedMs == 0 && g.Rate < light {
+	if g.slowToShow() {
 		r.struck = min(cmp.Or(r.struck, 1), 1.0/3)
 	}
 	hold := holdDown(cmp.Or(r.LastHurt, t.lastHurt).Sub(t.since), max(t.pause, r.Pause), cmp.Or(r.struck, 1))
@@ -285,6 +285,13 @@ func (g *group) judge(ws, remnants []*witness, counts func(*witness) series, t t
 	}
 	r.waited = r.sight != readWell && watched >= max(hold, proofTakes)+lately
 	return r
+}
+
+// slowToShow reports whether loss that goes on may pass for a calm for some seconds.
+// Heavy loss on a few flows of no known place counts, since few witnesses may cross there to show a lighter loss after it.
+func (g *group) slowToShow() bool {
+	const few = 0.2
+	return g.AddedMs == 0 && ((!g.Placed || g.Share < 1) && g.Rate < light || !g.Placed && g.Share < few && g.Rate < deadRate)
 }
 
 // mayHaveEased reports whether the flows that suffered have yet to rule out a lesser loss by themselves. Those that were spared would dilute it.
