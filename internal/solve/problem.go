@@ -37,6 +37,8 @@ type problem struct {
 	Links                     []verdict.Link
 	Routers                   []netip.Addr
 	InNetwork, TwoWay, Bursts bool
+	// Outward holds the links of an inherited name whose way out was proved, until its spell ends.
+	Outward []verdict.Link
 	// Sides is set once it has been named through silence between two separate pairs of routers, as a silent router is.
 	Sides bool
 	// Anchor is set once a name has stood for so long that another place must be another fault. Moved is when its name last took in a new link.
@@ -171,7 +173,7 @@ func (s *Solver) newProblem(sym symptom, began period) *problem {
 func (s *Solver) relapse(p *problem, began period) {
 	if !p.open() {
 		p.life.Relapse(began.At, s.Now)
-		p.Ended, p.Spell = p.life.Former, s.Now
+		p.Ended, p.Spell, p.Outward = p.life.Former, s.Now, nil
 		p.Began, p.Forward, p.Worsened, p.BesideReroute = began, s.Now, began.At, false
 	}
 }
@@ -210,7 +212,7 @@ func (s *Solver) succeed(p *problem, life *incident.Incident) {
 func (s *Solver) adopt(verdicts []verdict.Verdict) {
 	s.Book.Adopt(verdicts, s.Now)
 	s.Trials, s.Problems = nil, nil
-	for _, life := range s.Book.Incidents {
+	for n, life := range s.Book.Incidents {
 		v := &life.Verdict
 		p := &problem{ID: v.ID, Symptom: symptom(max(0, slices.Index(symptomNames[:], v.Symptom))), Forward: s.Now, life: life}
 		p.Began = period{v.Since.Add(-pastStep), v.Since, v.Since.Add(pastStep)}
@@ -231,7 +233,7 @@ func (s *Solver) adopt(verdicts []verdict.Verdict) {
 			p.Anchor = &anchor{Place: named, Holds: p.Holds, Rate: p.Rate, Excess: p.Excess, Proved: v.Measured}
 			p.Proved.Rate = p.Rate
 		}
-		p.InNetwork = len(p.Links) > 0 && v.ReasonCode != refuted
+		p.InNetwork, p.Outward = len(p.Links) > 0 && v.ReasonCode != refuted, provedOutward(&verdicts[n])
 		s.Problems = append(s.Problems, p)
 	}
 }
