@@ -427,6 +427,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
 - [An upgrade dropped rows of a stored list](bug-stored-list-lost-its-rows.md)
 - [An upgrade forgot which flows were dead](bug-upgrade-forgot-the-dead-flows.md)
+- [An upgrade in which agents restart lost a name for good](bug-upgrade-lost-the-direction.md)
 - [An upgrade took a true name back after 10 s](bug-inherited-name-taken-back-early.md)
 - [An uplink paged twice if its site hosted watched prefixes](bug-uplink-paged-twice-for-its-own-prefixes.md)
 - [An uplink was first shown with no traffic](bug-uplink-first-shown-with-no-traffic.md)

@@ -61,6 +61,7 @@ func (v *view) extendEnds(c *claim, all []*rival, best *rival) {
 		c.along.to = c.along.legs[c.along.to+1].within.to
 		v.spell(c, all, best)
 	}
+	v.cutToInherited(c, all, best)
 	// Replies that suffer before the claim outweigh all but a thorough clearing of the link before it.
 	for v.near, v.far = v.bracket(c.ends); v.mayLieBefore(c.along, v.near) ||
 		v.near >= v.Bracket && c.along.from > 1 && !v.clearedAt(all, c.along.witness, c.along.from); {

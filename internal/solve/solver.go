@@ -134,7 +134,7 @@ func inBlocks(n int, do func(i int)) {
 func (s *Solver) obeyed() clock.Time { return s.Now.Add(-s.late) }
 
 func (s *Solver) court() *court {
-	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, late: s.late, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, inStorm: s.inStorm, wasDeadEnd: s.wasDeadEnd, feedsDeadLink: s.feedsDeadLink, hadDeadBranch: s.hadDeadBranch, vouches: s.vouches, bequeathed: s.bequeathed, provedAt: s.provedAt, logger: s.Log}
+	return &court{Params: &s.params, atlas: s.atlas, now: s.Now, late: s.late, shards: s.shards, gauges: &s.Gauges, limits: s.Limits, stirred: s.stirredBefore, explained: s.explained, echoes: s.echoes, inStorm: s.inStorm, wasDeadEnd: s.wasDeadEnd, feedsDeadLink: s.feedsDeadLink, hadDeadBranch: s.hadDeadBranch, vouches: s.vouches, inheritedOn: s.inheritedOn, provedAt: s.provedAt, logger: s.Log}
 }
 
 func (s *Solver) indexFindings() {

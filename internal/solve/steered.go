@@ -45,9 +45,6 @@ func (v *view) keepsDirection(c *claim, b bearing) bool {
 	if v.Finding.placed() {
 		proved = v.Finding.oriented()
 	}
-	if v.inheritsDirection(c, b) {
-		return true
-	}
 	unproved := func(l verdict.Link) bool { return !slices.Contains(proved, l) }
 	return !slices.ContainsFunc(c.Links, unproved) && onlyEgresses(witnessesOf(c.ends)) && b.siblings >= v.Witness && b.controls <= -v.Witness && b.second() > -v.Bracket
 }

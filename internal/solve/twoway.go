@@ -44,7 +44,7 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	// Harm that is older than its alarm has had other trials, and each was another chance for luck.
 	old := v.Live && v.Symptom == loss && v.calmOf(v.panel).versus(v.over(v.p/2), v.base) >= v.Hurt
 	shown, needed := unblocked && out >= v.Outward, proved+v.Bracket*oneIf(old && v.uses(ruleOldHarm))
-	if shown && b.second() >= needed || unblocked && v.keepsDirection(c, b) {
+	if shown && b.second() >= needed || unblocked && (v.keepsDirection(c, b) || v.inheritsDirection(c, b)) {
 		return false, true
 	}
 	// A recording may never hold that second witness, without which the fault may be on the same link's way back.

@@ -42,7 +42,7 @@ type court struct {
 	wasDeadEnd, feedsDeadLink func(router netip.Addr) bool
 	hadDeadBranch             func(router netip.Addr, beside []verdict.Link) bool
 	vouches                   func(at place, rate float64) bool
-	bequeathed                func(*trial, []verdict.Link) bool
+	inheritedOn               func(*trial, []verdict.Link) []verdict.Link
 	provedAt                  func(place) doseProof
 	logger                    func(string)
 	explained                 func(symptom, *seam.Flow, *trial) bool
