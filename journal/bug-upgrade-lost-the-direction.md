@@ -20,6 +20,8 @@ It then needs only siblings or bracketing hop replies, and nothing that speaks f
 
 A fault that turned round, or moved to the next link, during the outage never got the old name: 10 seeds of each, dead and slow.
 
+On real processes the name came back in 4 of 4 upgrades from b632c0dd, and 2 of 3 from a0bae613.
+
 **Wrong turns.** With the direction alone, a dead link came back as a segment of three, whose last link was another network's and joined `asns`.
 The rule that extends a claim was blamed first, but it was a remote rival that only hop probes remove. So the first claim is cut to the old name while no later hop is heard from.
 
@@ -30,6 +32,7 @@ A direction that an earlier release got wrong with a second witness stands for a
 
 **Left.**
 
+- One of two real delays from a0bae613 stayed `retesting`. That run had no log of its trials, and the cause is not known.
 - A name in both directions, or of c4e8eda, is still lost. It has no proved direction to pass on.
 - [A link that drops some flows](upgrades-with-agents-restarting.md) still reads `dead_end`. The likely cause, from reading: only its dead flows are revived, so all the old flows across it are dead, which `mayHaveGainedABranch` takes for a new dead branch.
   The old name was not trusted there, since it may be the healthy link beside such a branch.
