@@ -26,7 +26,7 @@ func (c *Core) Caveats() []string {
 		say(fmt.Sprintf("a firewall answers %s port %d in the target's name, so that port is not used.", m.proto, m.port),
 			func(t *target) bool { return t.walled>>i&1 != 0 })
 	}
-	say("a filter has begun to drop the first kind of probe and passes another, so that one is used.", func(t *target) bool { return t.filtered != 0 })
+	say("a filter has begun to drop the first kind of probe and passes another, so that one is used.", func(t *target) bool { return t.filtered&^t.walled != 0 })
 	scattered := func(t *target) bool { return t.alive && c.scattersTCP(t) }
 	say("a NAT gives each TCP probe another port, and so another path, so TCP is not used.",
 		func(t *target) bool { return scattered(t) && !t.relabels && !t.lastResort })

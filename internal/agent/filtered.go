@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -21,7 +22,9 @@ const (
 
 // filterTest sends pairs of fresh flows, one of the dead method and one as a control.
 type filterTest struct {
-	old               uint8
+	old uint8
+	// wall is the reply TTL of a firewall that answers the old method, or 0.
+	wall              uint8
 	pairs, controlled int
 	// refuted says that the dead method was answered.
 	refuted         bool
@@ -41,12 +44,16 @@ func (c *Core) reviewFilter(t *target) {
 	if t.role != watched || c.now < test.at {
 		return
 	}
-	known := c.now < c.targets.filterKnownUntil
+	wall := c.closedPortBefore(t)
+	known := c.now < c.targets.filterKnownUntil || wall != 0
 	silent := !slices.ContainsFunc(t.flows, func(f *flow) bool { return !f.dead() || c.now.Sub(f.heard) < moveOnAfter })
 	hurried := (known || t == c.targets.filterScout) && c.fellSilent(t)
 	old := slices.IndexFunc(t.flows, func(f *flow) bool {
-		if !f.dead() || f.isExtra() || f.key.Dst != t.host.Addr {
+		if !f.dead() && wall == 0 || f.isExtra() || f.key.Dst != t.host.Addr {
 			return false
+		}
+		if wall != 0 {
+			return f.usesMethod(resetMethod)
 		}
 		earlier := t.alive && !f.usesMethod(t.method)
 		return f.usesMethod(echoMethod) && earlier || f.usesMethod(resetMethod) && (earlier || hurried || silent && c.now.Sub(f.diedAt) > moveOnAfter/2)
@@ -58,11 +65,11 @@ func (c *Core) reviewFilter(t *target) {
 	case test.refuted || test.pairs-test.controlled > filterSlack:
 		*test = filterTest{at: c.now.Add(filterRest)}
 	case test.pairs == filterPairs, test.controlled >= pairsAtOnce && known:
-		c.dropFiltered(t, test.old)
+		c.dropFiltered(t, test)
 		*test = filterTest{}
 	default:
 		if test.pairs == 0 {
-			*test = filterTest{old: uint8(methodOf(t.flows[old].key)), began: c.now}
+			*test = filterTest{old: uint8(methodOf(t.flows[old].key)), wall: wall, began: c.now}
 		}
 		if !known {
 			c.sendFilterPairs(t)
@@ -112,8 +119,12 @@ func (c *Core) sendFilterPairs(t *target) {
 	test, control, ttl, count := &t.filterTest, t.method, uint8(0), pairsAtOnce
 	if test.old == resetMethod && control != listenMethod {
 		if well := slices.IndexFunc(t.flows, func(f *flow) bool { return !f.dead() && f.usesMethod(t.method) && f.path.Reached() }); well >= 0 {
-			path := t.flows[well].path
-			ttl = path.Before(len(path) - 1).TTL
+			// Routers ration their replies, so one is asked only once the search has passed over port 443.
+			if path := t.flows[well].path; control != resetMethod {
+				ttl = path.Before(len(path) - 1).TTL
+			} else if test.controlled == 0 {
+				count = 1
+			}
 		} else if t.alive && control != resetMethod {
 			return
 		}
@@ -134,7 +145,7 @@ func (c *Core) sendFilterPairs(t *target) {
 
 func (test *filterTest) hear(p *probe, r *reply) {
 	switch {
-	case r.refused || test.pairs == 0 || p.sent < test.began:
+	case r.refused || test.wall != 0 && r.arrived && r.ttl == test.wall || test.pairs == 0 || p.sent < test.began:
 	case p.flow.usesMethod(test.old):
 		test.refuted = true
 	default:
@@ -142,19 +153,35 @@ func (test *filterTest) hear(p *probe, r *reply) {
 	}
 }
 
-// dropFiltered ends t's flows of a method, pinned or not.
-func (c *Core) dropFiltered(t *target, method uint8) {
-	if !t.alive || t.method == method {
+// dropFiltered moves t on from a method that has failed its test.
+func (c *Core) dropFiltered(t *target, test *filterTest) {
+	if !t.alive || t.method == test.old {
 		t.searchAgain()
 		t.method = listenMethod
 	}
-	t.filtered |= 1 << method
-	for _, f := range slices.Backward(c.flows.list) {
-		if f.target.role == watched && f.key.Dst == t.host.Addr && f.usesMethod(method) {
-			c.retire(f)
-		}
+	if t.filtered |= 1 << test.old; test.wall != 0 {
+		t.walled |= 1 << test.old
 	}
 	c.targets.filterKnownUntil = c.now.Add(filterRest)
+}
+
+// endFiltered ends the flows of every filtered method, whether dead, pinned or only just traced.
+func (c *Core) endFiltered() {
+	filtered := map[netip.Addr]uint8{}
+	for _, t := range c.targets.list {
+		if unused := t.filtered &^ (1 << t.method); unused != 0 {
+			filtered[t.host.Addr] |= unused
+		}
+	}
+	if len(filtered) == 0 {
+		return
+	}
+	for _, f := range slices.Backward(c.flows.list) {
+		if by := methodOf(f.key); f.target.role == watched && by >= 0 && filtered[f.key.Dst]>>by&1 != 0 {
+			c.retire(f)
+			c.queueTarget(f.target)
+		}
+	}
 }
 
 // isFiltered reports whether a flow's method is known to be.

@@ -199,6 +199,7 @@ func (c *Core) settle(p *probe, r *reply) {
 	c.vetPadStop(p, r)
 	if c.vet(p, r); r.arrived {
 		c.vetPadded(p, r)
+		c.vetClosedPort(p, r)
 	}
 	c.hearPadded(p.flow, p, r)
 	if r.arrived && p.purpose == endToEnd && p.flow.oneWay != nil {

@@ -58,6 +58,8 @@ type target struct {
 	twinned    *job
 	absence    absence
 	filterTest filterTest
+	// nearerTTL is that of the last answer on the probe port that came from nearer than it is known to be.
+	nearerTTL uint8
 	// rushing counts the siblings being traced.
 	rushing int
 	// tracing counts the jobs that will each add a flow, and failures those in a row that did not.
@@ -92,6 +94,7 @@ type targetSet struct {
 	// Until filterKnownUntil, a filter on one method has lately been found.
 	filterKnownUntil clock.Time
 	filterScout      *target
+	closedPort       closedPort
 	behindFilter     pace.Queue[*target]
 	audits           pace.Queue[*flow]
 	// unrouted says that some target had no route when they were last chosen.
@@ -277,8 +280,10 @@ func (c *Core) reviewTargets() {
 	c.pickFilterScout()
 	for _, t := range c.targets.list {
 		c.reviewSilence(t)
+		c.reviewClosedPort(t)
 		c.reviewFilter(t)
 		c.reviewAbsence(t)
 		c.queueTarget(t)
 	}
+	c.endFiltered()
 }
