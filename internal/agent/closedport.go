@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"hopscope/internal/model/clock"
 )
@@ -15,13 +16,17 @@ type closedPort struct {
 	until clock.Time
 }
 
-// vetClosedPort leaves out an answer that looks like that firewall's.
+// vetClosedPort leaves out an answer that looks like that firewall's. A dead flow's may be those of one that is yet to be found.
 func (c *Core) vetClosedPort(p *probe, r *reply) {
+	const challengeTakes = 15 * time.Second
 	t := p.flow.target
 	if r.ttl == t.vouched || !t.isNearer(r.ttl) || t.role != watched || !p.flow.usesMethod(resetMethod) {
 		return
 	}
-	if t.nearerTTL = r.ttl; p.purpose == endToEnd && c.closedPortBefore(t) != 0 {
+	if t.nearerTTL != r.ttl {
+		t.nearerTTL, t.nearerSince = r.ttl, c.now
+	}
+	if p.purpose == endToEnd && (c.closedPortBefore(t) != 0 || p.flow.dead() && c.now.Sub(t.nearerSince) < challengeTakes) {
 		p.disregard()
 	}
 }
@@ -38,13 +43,17 @@ func (c *Core) closedPortBefore(t *target) uint8 {
 // One that answers port 443 too stops real traffic, so the flows that it has killed stay.
 func (c *Core) reviewClosedPort(t *target) {
 	const probePort, realPort = 1 << resetMethod, 1 << listenMethod
-	if c.surveying || t.walled&^t.filtered&probePort == 0 || t.method == resetMethod {
+	if c.surveying || t.walled&probePort == 0 {
 		return
 	}
 	if t.nearerTTL != 0 {
 		c.targets.closedPort, t.nearerTTL = closedPort{t.nearerTTL, c.now.Add(filterRest)}, 0
 	}
-	if t.walled&realPort == 0 && slices.ContainsFunc(t.flows, func(f *flow) bool { return f.usesMethod(t.method) && f.heard != 0 }) {
-		t.filtered |= probePort
+	works := slices.IndexFunc(t.flows, func(f *flow) bool { return !f.usesMethod(resetMethod) && f.heard != 0 && !f.dead() })
+	if works < 0 || t.walled&realPort != 0 {
+		return
+	}
+	if t.filtered |= probePort; t.alive && t.method == resetMethod {
+		t.method = uint8(methodOf(t.flows[works].key)) // Traces that a fault has stopped have taken the search round to its start.
 	}
 }

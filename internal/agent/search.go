@@ -189,5 +189,6 @@ func (c *Core) reviewSilence(t *target) {
 }
 
 func (t *target) searchAgain() {
-	t.search, t.length, t.retryAt = search{candidate: t.candidate, again: t.again, lasting: t.lasting}, 0, 0
+	closed := t.walled & (1 << resetMethod) // The search may take that firewall's answers for silence.
+	t.search, t.length, t.retryAt = search{candidate: t.candidate, again: t.again, walled: closed, lasting: t.lasting}, 0, 0
 }

@@ -58,8 +58,9 @@ type target struct {
 	twinned    *job
 	absence    absence
 	filterTest filterTest
-	// nearerTTL is that of the last answer on the probe port that came from nearer than it is known to be.
-	nearerTTL uint8
+	// nearerTTL is that of the last answer on the probe port that came from nearer than it is known to be, and nearerSince when those began.
+	nearerTTL   uint8
+	nearerSince clock.Time
 	// rushing counts the siblings being traced.
 	rushing int
 	// tracing counts the jobs that will each add a flow, and failures those in a row that did not.
