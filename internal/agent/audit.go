@@ -39,6 +39,7 @@ type audit struct {
 	pingless bool
 	misses   uint8
 	askedAt  clock.Time
+	proxy    synProxy
 }
 
 // noteBelieved takes a challenge that found no firewall.
@@ -116,6 +117,7 @@ func (c *Core) reviewIdentities() {
 	if c.targets.audits.Len() == 0 {
 		for _, t := range c.targets.list {
 			c.reviewIdentity(t)
+			c.reviewProxy(t)
 		}
 	}
 }
@@ -155,5 +157,5 @@ func (a *audit) refutes(p *probe, r *reply) bool {
 // unwatched reports whether f's results are left out. A dead flow is loss whoever answered it before, and a verdict must see that end.
 func (c *Core) unwatched(f *flow) bool {
 	a := &f.target.audit
-	return a.standing == unsure && f.key.Dst == a.host && !f.dead() && !c.isPinned(f)
+	return (a.standing == unsure || a.proxy.hides(c.now)) && f.key.Dst == a.host && !f.dead() && !c.isPinned(f)
 }

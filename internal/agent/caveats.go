@@ -40,6 +40,8 @@ func (c *Core) Caveats() []string {
 		})
 	say("only TCP is answered now, and a firewall may be doing that in the target's name, so the way there is not watched.",
 		func(t *target) bool { return t.audit.standing == unsure })
+	say("the last router may have begun to accept connections in the target's name, so the way there is watched only for heavy loss.",
+		func(t *target) bool { return t.audit.proxy.suspected })
 	pinged := func(t *target) bool { return t.alive && t.method == echoMethod }
 	say("only ping is answered, so branches were mapped with probes that only routers answer.",
 		func(t *target) bool { return pinged(t) && c.surveying && !t.hasBlindSpot() })

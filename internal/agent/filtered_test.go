@@ -3,6 +3,7 @@ package agent
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"hopscope/internal/agent/packet"
 	"hopscope/internal/base/knownbug"
@@ -99,6 +100,89 @@ func TestTheVerdictOnAFilterOfTheProbePortEndsSoon(t *testing.T) {
 		cluster := filterProbePort(t, seed)
 		if cluster.runUntil(120); len(cluster.open()) > 0 {
 			t.Errorf("seed %d: %+v", seed, cluster.open())
+		}
+	}
+}
+
+// threeSites has them share j1, a diamond of four and j3.
+func threeSites(seed uint64) *scenario.Scenario {
+	sc := chain(seed, 16, 1, 4, 1)
+	for _, edge := range []string{"e1", "e2"} {
+		sc.Routers = append(sc.Routers, scenario.NewRouter(edge))
+		connect(sc, edge, "j0")
+		addSite(sc, edge, 1)
+	}
+	return sc
+}
+
+func TestAVerdictLastsAsLongAsItsFaultThoughTheProbePortIsClosed(t *testing.T) {
+	t.Parallel()
+	for seed, loss := range []float64{0.2, 1, 0.2, 1} {
+		sc := threeSites(uint64(seed))
+		sc.Events = []scenario.Event{{AtS: 35, UntilS: 150, Kind: scenario.LinkLoss, Link: "b1.1-j2", From: "b1.1", Loss: loss}}
+		w := newWorld(t, sc)
+		cluster := w.reportToEngine(3, 200)
+		for _, a := range w.agents {
+			w.rejectIn(a, "j1", rejecter{from: 80, port: methods[resetMethod].port})
+		}
+		cluster.runUntil(80)
+		before := cluster.alarmed
+		if cluster.runUntil(150); cluster.alarmed-before < 70*time.Second {
+			t.Errorf("seed %d: a verdict was open for %v of the fault's last 70 s", seed, cluster.alarmed-before)
+		}
+		if cluster.runUntil(300); len(cluster.open()) > 0 {
+			t.Errorf("seed %d: %q, long after the repair", seed, cluster.open()[0].Reason)
+		}
+	}
+}
+
+func TestOnlyAFirewallThatPassesPort443EndsPinnedFlows(t *testing.T) {
+	t.Parallel()
+	for _, ports := range [][]uint16{{33434}, {33434, 443}, {0}} {
+		sc, _, _, _ := line(1)
+		w, a := watch(t, sc, 20)
+		w.pin(a, func(*evidence.Flow) bool { return true })
+		for _, port := range ports {
+			w.rejectIn(a, "j1", rejecter{from: 25, port: port})
+		}
+		focus := a.orders.focus
+		for w.now < second(90) {
+			a.Apply(w.now, plan.Update{Focus: &focus})
+			w.runUntil(w.now.Sub(epoch).Seconds() + 5)
+		}
+		if sent, lost := a.tally(75, 90); sent == 0 || (lost == 0) != slices.Equal(ports, []uint16{33434}) {
+			t.Errorf("ports %v: lost %d of %d at the end", ports, lost, sent)
+		}
+	}
+}
+
+// filterAmongLimits has j1 drop the probe port from second 45, where routers answer each asker once a second.
+func filterAmongLimits(t *testing.T, seed uint64) *testCluster {
+	sc := threeSites(seed)
+	for i := range sc.Routers {
+		sc.Routers[i].AskerRate, sc.Routers[i].AskerBurst = 1, scenario.DefaultAskerBurst
+	}
+	w := newWorld(t, sc)
+	cluster := w.reportToEngine(3, 200)
+	for i, a := range w.agents {
+		send, filterAt := a.send, uint8(4+min(i, 1))
+		a.send = func(at clock.Time, b []byte) bool {
+			var p packet.Packet
+			return at > second(45) && p.Parse(b) == nil && p.TTL > filterAt && methodOf(p.Flow) == int(resetMethod) || send(at, b)
+		}
+	}
+	return cluster
+}
+
+func TestAFilterIsGoneRoundSoonWhereRoutersRationTheirReplies(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		cluster := filterAmongLimits(t, seed)
+		cluster.runUntil(95)
+		for _, a := range cluster.w.agents {
+			if slices.ContainsFunc(a.flows.list, func(f *flow) bool { return f.usesMethod(resetMethod) }) {
+				t.Errorf("seed %d: %s still uses the port", seed, a.cfg.Name)
+			}
 		}
 	}
 }

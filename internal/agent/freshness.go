@@ -253,6 +253,7 @@ func (c *Core) watchOutcome(f *flow, wasAnswered bool) {
 		f.misses = 0
 	} else {
 		f.misses = min(f.misses+1, deadAfter)
+		f.target.audit.proxy.noteLoss(c.now)
 	}
 	if !wasDead && !f.dead() {
 		if wasAnswered && f.sibling && !f.path.Reached() && f.promptedAt == 0 {
