@@ -610,6 +610,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [`recover` said that it had failed after it had accepted the loss](bug-failed-recover-had-taken-effect.md)
 - [A host that failed over paged as total loss](bug-failover-probed-from-the-dead-address.md)
 - [A filter on the probe port paged as total loss for good](bug-filter-on-the-probe-port.md)
+- [A probe port that was closed during a fault kept its verdict up](bug-port-closed-during-a-fault.md)
+- [A filtered probe port paged for minutes where routers ration their replies](bug-filter-among-rationed-routers.md)
+- [A SYN proxy kept a dead host healthy](bug-syn-proxy-hid-a-dead-host.md)
 - [A site behind a source filter said that it could borrow](bug-filtered-site-said-it-could-borrow.md)
 - [A first import said that records were there already](bug-first-import-finds-its-own-records.md)
 - [Some agents went on probing forbidden addresses](bug-forbidden-list-came-late.md)

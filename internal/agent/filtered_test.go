@@ -184,6 +184,9 @@ func TestAFilterIsGoneRoundSoonWhereRoutersRationTheirReplies(t *testing.T) {
 				t.Errorf("seed %d: %s still uses the port", seed, a.cfg.Name)
 			}
 		}
+		if cluster.runUntil(200); len(cluster.open()) > 0 {
+			t.Errorf("seed %d: %q", seed, cluster.open()[0].Reason)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
@@ -216,6 +217,10 @@ func (g *group) enlist(f *seam.Flow, world *World) *witness {
 		}
 		if shift, ok := w.find(f, world); ok {
 			return newWitness(f, w.From+shift, w.To+shift)
+		}
+		// An agent changes port only once every flow to the old one has died, whatever its branch. Routers that ration replies would hide the path for minutes.
+		if !g.Placed && g.Rate >= deadRate && w.Agent == f.Agent && f.Tuple.DstPort != w.Tuple.DstPort && f.Tuple.Proto == evidence.TCP && f.Reached && slices.EqualFunc(w.Path, pathOf(f), mayBeOne) {
+			return newWitness(f, 0, len(f.Hops)+1)
 		}
 		// The router before a delay may show another address. A flow that may not cross it must then fall by all of its size.
 		if to := slices.Index(pathOf(f), w.farHop()) + 1; g.AddedMs > 0 && g.Placed && g.Sight == readUnseen && w.farHop().IsValid() && to > 0 {
