@@ -5,3 +5,4 @@
 - **Fix.** Otherwise the free pages become holes in the file, which needs no room. A node that keeps less than another also copies only what it keeps, where it used to take all.
 - **Tests:** `TestKeepingLessMakesRoomWhereNoCopyFits`, `TestANodeThatKeepsLessCopiesNoMoreThanThat`.
 - **Cost.** `ls` shows the old length, and `du` the room. Holes need Linux and a file system that has them; elsewhere the log says why there is no room.
+- **Left.** Age is counted from the file's last addition, so that a clock's leap drops nothing. A file whose contents are all within the new keep of that time does not shrink, however long it has been short. The tester's script passed 3 runs of 5 with the fix. In the failure that was examined, the disk had turned short with only a minute of history.
