@@ -611,6 +611,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [`recover` said that it had failed after it had accepted the loss](bug-failed-recover-had-taken-effect.md)
 - [A host that failed over paged as total loss](bug-failover-probed-from-the-dead-address.md)
 - [A filter on the probe port paged as total loss for good](bug-filter-on-the-probe-port.md)
+- [A probe port that was closed during a fault kept its verdict up](bug-port-closed-during-a-fault.md)
+- [A filtered probe port paged for minutes where routers ration their replies](bug-filter-among-rationed-routers.md)
+- [A SYN proxy kept a dead host healthy](bug-syn-proxy-hid-a-dead-host.md)
 - [A site behind a source filter said that it could borrow](bug-filtered-site-said-it-could-borrow.md)
 - [A first import said that records were there already](bug-first-import-finds-its-own-records.md)
 - [Some agents went on probing forbidden addresses](bug-forbidden-list-came-late.md)
@@ -752,6 +755,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
 - [Two `onlink` gateways on one device counted as one uplink](bug-onlink-gateways.md)
 - [Holes at rationed routers held up a name for a minute or more](bug-rationed-routers-held-up-a-name.md)
+- [A branch had no name where its siblings passed for one router](bug-siblings-joined-as-one-router.md)
 - [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
 - [A firewall passed for the host once its way back changed](bug-firewall-with-a-new-way-back.md)
 - [Two agents under one name took the plan from each other](bug-two-agents-under-one-name.md)
@@ -778,4 +782,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A rule against SYNs with no MSS paged as total loss](bug-syns-had-no-mss.md)
 - [A live host that turned its firewall on was named](bug-host-that-starts-to-refuse.md)
 - [An agent on a router answered for other agents](bug-agent-on-a-router-answered-for-others.md)
+- [A repaired outage read 100% while a lighter fault kept it from being cleared](bug-covered-outage-kept-its-loss.md)
+- [A repaired link stayed open, since its hop's replies met a lossy way back too](bug-hops-replies-kept-a-repaired-link-open.md)
 - [A report charged planned work if its window was added late](bug-late-window-was-not-planned.md)

@@ -26,7 +26,7 @@ func (c *Core) Caveats() []string {
 		say(fmt.Sprintf("a firewall answers %s port %d in the target's name, so that port is not used.", m.proto, m.port),
 			func(t *target) bool { return t.walled>>i&1 != 0 })
 	}
-	say("a filter has begun to drop the first kind of probe and passes another, so that one is used.", func(t *target) bool { return t.filtered != 0 })
+	say("a filter has begun to drop the first kind of probe and passes another, so that one is used.", func(t *target) bool { return t.filtered&^t.walled != 0 })
 	scattered := func(t *target) bool { return t.alive && c.scattersTCP(t) }
 	say("a NAT gives each TCP probe another port, and so another path, so TCP is not used.",
 		func(t *target) bool { return scattered(t) && !t.relabels && !t.lastResort })
@@ -40,6 +40,8 @@ func (c *Core) Caveats() []string {
 		})
 	say("only TCP is answered now, and a firewall may be doing that in the target's name, so the way there is not watched.",
 		func(t *target) bool { return t.audit.standing == unsure })
+	say("the last router may have begun to accept connections in the target's name, so the way there is watched only for heavy loss.",
+		func(t *target) bool { return t.audit.proxy.suspected })
 	pinged := func(t *target) bool { return t.alive && t.method == echoMethod }
 	say("only ping is answered, so branches were mapped with probes that only routers answer.",
 		func(t *target) bool { return pinged(t) && c.surveying && !t.hasBlindSpot() })
