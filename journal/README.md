@@ -717,6 +717,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Lucky flows cleared every place but the one that they also crossed](bug-lucky-flows-cleared-all-but-one-place.md)
 - [Harm that was scattered over a router's addresses cleared the faulty link](bug-scattered-harm-cleared-the-faulty-link.md)
 - [A name on few flows outlasted its repair](bug-name-on-few-flows-outlasted-its-repair.md)
+- [A name was narrowed to a healthy link on nine probes](bug-name-narrowed-on-half-a-second.md)
 - [A router's own delay got a healthy link named](bug-slow-router-misplaced-a-delay.md)
 - [Three pages said what was not so](bug-small-untruths-on-pages.md)
 - [A report gave a spell the evidence of a later one](bug-spell-gets-anothers-evidence.md)

@@ -83,7 +83,7 @@ func (v *view) review() {
 		v.Fell = v.now
 		v.reopen()
 		return
-	case v.gain < v.Margin:
+	case v.gain < v.Margin, v.restsOnNewestSlot():
 		return
 	}
 	all, open := v.eliminate()
@@ -105,6 +105,12 @@ func (v *view) review() {
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
 	}
+}
+
+// restsOnNewestSlot reports whether the harm seems to have begun anew in the last slot, so that no older counts are weighed.
+// That slot may hold only the first records to come, as those of dead flows.
+func (v *view) restsOnNewestSlot() bool {
+	return v.Live && len(v.course) > 1 && v.start() == len(v.course)-1
 }
 
 // displaced reports whether no part of the finding is among the likeliest rivals.
