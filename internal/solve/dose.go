@@ -141,7 +141,7 @@ func (v *view) testDose() {
 	other := v.p > heavy && !v.bursts && v.p > 3*all.rate()
 	steady, saturable := odds >= needed && !other && !v.shedSurge(r.doses), r.obscured && all.rate() > heavy
 	mayBeOwn := saturable || v.bursts && r.burstsOnlyAtNewLoads()
-	v.Dosed = steady && (!mayBeOwn || !v.beganUnderTrials()) && !v.awaitsLull()
+	v.Dosed = steady && (!mayBeOwn || !v.beganUnderTrials()) && !v.awaitsLull() && !v.awaitsTraces(r)
 	// A busy host's own cap leaves a swing little room, so only its silence is shown without a proof.
 	v.Unloaded = r.wasWell && odds > v.Witness*oneIf(r.unsettled || r.obscured) && (!saturable || steady) && (v.Suspect.Kind != target || all.K == all.N)
 	atRest := v.losesAsAtRest() && r.rise() < v.Witness

@@ -43,6 +43,14 @@ func (v *view) awaitsLull() bool {
 	return v.testing() && v.p < 0.9 && !v.bursts && !v.Suspect.isEnd() && v.start() > 0 && (lull < 1 || slotOf(v.Swing.Turns[lull]) < v.began)
 }
 
+// awaitsTraces reports whether heavy loss grew as the place's first flows came, and those are still being traced.
+// Agents that trace send all they can, so a swing only changes which of their probes fill a policer.
+func (v *view) awaitsTraces(r *response) bool {
+	rate, first := pooled(r.doses).rate(), v.calmOf(v.tested)
+	young := keep(v.tested, func(w *witness) bool { return !w.Flow.Moved && v.now.Sub(w.Flow.Since) < tracedFor+2*v.Patience })
+	return v.testing() && !r.wasWell && rate > heavy && rate < 0.9 && len(young) == len(v.tested) && first.K > heavy*first.N && first.versus(rate/2, rate) >= v.Bracket
+}
+
 // burstsOnlyAtNewLoads reports whether every burst began at a load that the place has not borne for a step of the swing.
 // A policer's bucket empties in a push and fills in a lull, so its loss comes and goes too.
 func (r *response) burstsOnlyAtNewLoads() bool {

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"testing"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/model/verdict"
@@ -24,18 +23,18 @@ func TestAPolicerThatTrialsFillIsNotNamed(t *testing.T) {
 }
 
 // One site's traces keep a policer full from the start, and its agents send no more in a push.
-func TestKnownAPolicerThatAColdFleetKeepsFullIsNamed(t *testing.T) {
+func TestAPolicerThatAColdFleetKeepsFullIsNotNamed(t *testing.T) {
 	t.Parallel()
 	quirks := gen.Realistic
 	quirks.Policers = 0.25
 	net, err := quirks.New("scatter", "tiny", 9420044)
 	check(t, err)
 	var wrong error
-	_, err = lab.Virtual{Scenario: net.Scenario, Cores: 1, Until: new(35.0), Answered: func(a verdict.Answer) {
+	_, err = lab.Virtual{Scenario: net.Scenario, Cores: 1, Until: new(50.0), Answered: func(a verdict.Answer) {
 		if someNamed(a.Verdicts) {
 			wrong = errors.New("a place is named with no fault")
 		}
 	}}.Run(t.Context())
 	check(t, err)
-	knownbug.MayShow(t, `a place is named with no fault`, wrong)
+	check(t, wrong)
 }
