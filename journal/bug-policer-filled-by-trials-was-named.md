@@ -19,3 +19,15 @@ Loss that begins after a trial's first probes were well needs one whole lull.
 **Not tried.** A bucket in the model of a limit would cover both, but it would change the odds of every trial.
 
 **A first try** made bursts wait for a lull too. A trial often opens between two, so that held back most, and a pinned day of bursts lost its name.
+
+## In a cold fleet
+
+**Found by** `lab sweep --warm 30 --networks 60 --sample 3 --seed 9420000 --quirks policers=0.25` (model-run). One network of the 60, scatter 9420044, named a policer at 25 s.
+
+**Cause.** It lost about 29% at any seen load from 160 to 630 a second. One site's traces kept it full, and stopped at 27 s. Our reading is that its agents sent all that they could, so a lull only made room for more traces.
+
+**Fix** (`awaitsTraces`). Heavy loss that was never absent, and has grown since the flows' first probes, is no fault until those flows are 35 s old. The trial then saw the loss end, and took it for a limit.
+
+**Test.** `TestAPolicerThatAColdFleetKeepsFullIsNotNamed`.
+
+**Cost.** A heavy fault that begins within the first seconds of its flows can wait until then. That sweep does not count `undetermined` verdicts at policers, which 6 calm runs of 70 once had.

@@ -14,3 +14,7 @@
 
 **Left.** Days 92164 and 92310 were read again. No trace shows the faulty link's address there in either direction, so nothing tells it from its twin.
 The same goes for the script "one hash gives each of three parallel links the address of another": all flows at one address suffer, and none at the others, just as where a router answers from the link in.
+
+**Where one hash picks a link and the next.** The script of that name in `doubts.txt` was right on 20 seeds of 20. The one in `narrow.txt` named the twin on 1 seed of 40, for 5 s, and listed a cleared link on another.
+At the false name, 16 probes a flow had not yet shown that half were spared, and the other address had 1 nat of harm. Waiting while that address has 2 nats did not mend it.
+A lower bar would hold back names on plain diamonds too, and was not measured. `onehash_test.go` shows it.
