@@ -85,3 +85,15 @@ The finding then joins a sibling's verdict that does not list it. From the code,
 
 Only the second was tried. Giving such a finding its own id named one more of the five, and changed nothing in 8 runs of `silent-router`. That was too little to go on, so it is not in the product.
 The rule that is missing is that a finding may join only a verdict that then lists its place.
+
+## False names, read again
+
+Three of nine fresh storms, from seed 9440000, named a healthy segment. None was mended.
+
+| run | the state at the claim |
+| --- | --- |
+| mesh 9440001 | Faults further on hurt both branches of a router alike. Its own replies lost 2 of 193, and those of the claim's last router said nothing. |
+| internet 9440005 | The claim's parallel link and its own other direction each lost 10%. Both routers answer from the link out, so the claim had the twin's address. |
+| scatter 9440008 | Not traced. Its routers have a dozen faulty links between them. |
+
+The next thing to try is that among many faults, a claim needs the replies of its last router to suffer. That would cover only the first. `TestKnownAStormGetsAHealthyPlaceNamed` replays it.
