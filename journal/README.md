@@ -427,6 +427,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
 - [An upgrade dropped rows of a stored list](bug-stored-list-lost-its-rows.md)
 - [An upgrade forgot which flows were dead](bug-upgrade-forgot-the-dead-flows.md)
+- [An upgrade in which agents restart lost a name for good](bug-upgrade-lost-the-direction.md)
 - [An upgrade took a true name back after 10 s](bug-inherited-name-taken-back-early.md)
 - [An uplink paged twice if its site hosted watched prefixes](bug-uplink-paged-twice-for-its-own-prefixes.md)
 - [An uplink was first shown with no traffic](bug-uplink-first-shown-with-no-traffic.md)
@@ -610,6 +611,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [`recover` said that it had failed after it had accepted the loss](bug-failed-recover-had-taken-effect.md)
 - [A host that failed over paged as total loss](bug-failover-probed-from-the-dead-address.md)
 - [A filter on the probe port paged as total loss for good](bug-filter-on-the-probe-port.md)
+- [A probe port that was closed during a fault kept its verdict up](bug-port-closed-during-a-fault.md)
+- [A filtered probe port paged for minutes where routers ration their replies](bug-filter-among-rationed-routers.md)
+- [A SYN proxy kept a dead host healthy](bug-syn-proxy-hid-a-dead-host.md)
 - [A site behind a source filter said that it could borrow](bug-filtered-site-said-it-could-borrow.md)
 - [A first import said that records were there already](bug-first-import-finds-its-own-records.md)
 - [Some agents went on probing forbidden addresses](bug-forbidden-list-came-late.md)
@@ -720,6 +724,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Lucky flows cleared every place but the one that they also crossed](bug-lucky-flows-cleared-all-but-one-place.md)
 - [Harm that was scattered over a router's addresses cleared the faulty link](bug-scattered-harm-cleared-the-faulty-link.md)
 - [A name on few flows outlasted its repair](bug-name-on-few-flows-outlasted-its-repair.md)
+- [A name was narrowed to a healthy link on nine probes](bug-name-narrowed-on-half-a-second.md)
 - [A router's own delay got a healthy link named](bug-slow-router-misplaced-a-delay.md)
 - [Three pages said what was not so](bug-small-untruths-on-pages.md)
 - [A report gave a spell the evidence of a later one](bug-spell-gets-anothers-evidence.md)
