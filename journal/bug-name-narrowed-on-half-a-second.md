@@ -14,3 +14,5 @@ The restart played no part that we could see.
 **Wrong guess.** Asking `lasting` before narrowing. It reads all slots, and so passed.
 
 **Cost.** A fault that truly worsens is weighed one look later.
+
+With the fix, none of those 30 seeds names the healthy link, or loses the right name.

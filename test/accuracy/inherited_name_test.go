@@ -29,9 +29,9 @@ func TestKnownALinkThatDropsSomeFlowsLosesItsNameInAnUpgrade(t *testing.T) {
 	knownbug.MayShow(t, `on day \d+ it has lost its name`, wrong)
 }
 
-func TestKnownTheLinkAfterOneThatDropsSomeFlowsIsNamedAfterARestart(t *testing.T) {
+func TestTheLinkAfterOneThatDropsSomeFlowsIsNotNamedAfterARestart(t *testing.T) {
 	t.Parallel()
 	d := restartWithDeadFlows(t, lab.Virtual{}, 8)
 	healthy := func(v verdict.Verdict) bool { return v.State == verdict.Named && !naming("100.64.10.1")(v) }
-	knownbug.MayShow(t, `a healthy link is named`, d.wrongIf(d.ever(80, healthy), "a healthy link is named"))
+	check(t, d.wrongIf(d.ever(80, healthy), "a healthy link is named"))
 }
