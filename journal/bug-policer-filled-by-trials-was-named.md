@@ -31,3 +31,14 @@ Loss that begins after a trial's first probes were well needs one whole lull.
 **Test.** `TestAPolicerThatAColdFleetKeepsFullIsNotNamed`.
 
 **Cost.** A heavy fault that begins within the first seconds of its flows can wait until then. That sweep does not count `undetermined` verdicts at policers, which 6 calm runs of 70 once had.
+
+## What it cost
+
+`lab bench --loop --class plain --size tiny --runs 60 --seed 9450000`, before and after. The second build also has the other mends to names and to verdicts' lives of the same day, so no figure is one fix's alone.
+
+| | faults | named in 90 s | median | false | contradicted | false all-clears |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 235 | 63.0% | 33.2 s | 0 | 1 | 1 |
+| after | 235 | 63.0% | 32.8 s | 0 | 2 | 2 |
+
+The contradictions and all-clears were not traced. Of about 100 fresh days from 9400000, two named a healthy place, and both guided these mends. After them none of 150 from 9430000 did, which is too few to prove a lower rate.

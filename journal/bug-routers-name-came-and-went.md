@@ -10,5 +10,5 @@
 
 **Tests.** `routers_test.go`.
 
-**Cost.** A second fault on a far link of such a segment is no longer listed. No sweep has measured the cost in names.
+**Cost.** A second fault on a far link of such a segment is no longer listed. [A sweep with other mends](bug-policer-filled-by-trials-was-named.md#what-it-cost) lost no names.
 **Left.** A listed link into the router may be healthy. A router cannot be widened, so its name still goes once old counts no longer clear the link into it.

@@ -16,4 +16,4 @@
 
 **Half and twice** passed for crossings too. They now do only if a second router is late by the same share. A router 60 ms late before a 30 ms link got the healthy link named on 17 seeds of 20.
 
-**A router that was timed on under three flows** was always heard. One that had been slow has few usable round trips for that very reason, so the second script was false on 3 seeds of 20. One flow is now enough to stop hearing it.
+**A router that was timed on under three flows** was always heard. One that had been slow has few usable round trips for that very reason, so the second script was false on 3 seeds of 20. One flow is now enough to stop hearing it. It is now right on all 20.
