@@ -651,6 +651,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A delay that came back took the date of its last spell, and got no verdict](bug-returning-delay-took-its-old-date.md)
 - [Light loss that passed to other flows was cleared on even odds](bug-passing-loss-cleared-on-even-odds.md)
 - [Heavy loss was tested again and again, and never shown](bug-heavy-loss-never-shown.md)
+- [A host that turns lossy as a long fault ends gets no verdict](bug-host-lossy-after-a-fault.md)
 - [An MTU hole hid a dead link behind it](bug-mtu-hole-hid-a-dead-link.md)
 - [A list of names put a router's name on its neighbour](bug-names-on-the-wrong-address.md)
 - [Flows that had survived cleared a fault that kills some flows](bug-new-flows-cleared-a-dead-member.md)
