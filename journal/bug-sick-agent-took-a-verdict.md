@@ -13,3 +13,8 @@ A sick agent gets no verdict, so the harm was then shown nowhere.
 where a trial replaces a worry, where findings explain one, and where a vigil gives up. Asking for several sites, and not several agents, did not cover this case.
 
 **Cost.** If the agent really was the only cause, its early verdict now stays until the others' flows prove well, and ends as `cleared`.
+
+## Loss that narrows to one agent
+
+This was listed as a known issue with no test, and could not be reproduced. All sites cross a trunk that loses 10%, and are then steered round it but for one with a single agent, all of whose flows still suffer.
+The verdict stayed open in 20 runs of 20, ten for each direction: `TestLossThatNarrowsToOneAgentKeepsItsVerdict`.
