@@ -610,6 +610,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [`recover` said that it had failed after it had accepted the loss](bug-failed-recover-had-taken-effect.md)
 - [A host that failed over paged as total loss](bug-failover-probed-from-the-dead-address.md)
 - [A filter on the probe port paged as total loss for good](bug-filter-on-the-probe-port.md)
+- [A probe port that was closed during a fault kept its verdict up](bug-port-closed-during-a-fault.md)
+- [A filtered probe port paged for minutes where routers ration their replies](bug-filter-among-rationed-routers.md)
+- [A SYN proxy kept a dead host healthy](bug-syn-proxy-hid-a-dead-host.md)
 - [A site behind a source filter said that it could borrow](bug-filtered-site-said-it-could-borrow.md)
 - [A first import said that records were there already](bug-first-import-finds-its-own-records.md)
 - [Some agents went on probing forbidden addresses](bug-forbidden-list-came-late.md)
@@ -693,6 +696,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A shorter `--keep-history` made no room on a disk that the history had filled](bug-shorter-keep-made-no-room.md)
 - [An hour that two histories shared had only its larger part](bug-two-histories-in-one-step.md)
 - [A link's window muted a fault on the next link](bug-window-muted-the-next-link.md)
+- [An IPv6 ticket lacked the flow label](bug-ticket-lacked-the-flow-label.md)
+- [An upgrade from c4e8eda cleared a lasting delay, and misdated incidents](bug-first-releases-delay-cleared.md)
+- [Why a series can be far above the totals of its links](series-against-totals.md)
 - [Damage in a stray log lost an agent's retirement](bug-damage-lost-an-agents-retirement.md)
 - [A later fault erased what an incident had hurt](bug-later-fault-erased-a-list.md)
 - [A whole list lacked the traffic of its last seconds](bug-list-lacked-the-last-seconds.md)
@@ -718,6 +724,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Lucky flows cleared every place but the one that they also crossed](bug-lucky-flows-cleared-all-but-one-place.md)
 - [Harm that was scattered over a router's addresses cleared the faulty link](bug-scattered-harm-cleared-the-faulty-link.md)
 - [A name on few flows outlasted its repair](bug-name-on-few-flows-outlasted-its-repair.md)
+- [A name was narrowed to a healthy link on nine probes](bug-name-narrowed-on-half-a-second.md)
 - [A router's own delay got a healthy link named](bug-slow-router-misplaced-a-delay.md)
 - [Three pages said what was not so](bug-small-untruths-on-pages.md)
 - [A report gave a spell the evidence of a later one](bug-spell-gets-anothers-evidence.md)
@@ -749,6 +756,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
 - [Two `onlink` gateways on one device counted as one uplink](bug-onlink-gateways.md)
 - [Holes at rationed routers held up a name for a minute or more](bug-rationed-routers-held-up-a-name.md)
+- [A branch had no name where its siblings passed for one router](bug-siblings-joined-as-one-router.md)
 - [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
 - [A firewall passed for the host once its way back changed](bug-firewall-with-a-new-way-back.md)
 - [Two agents under one name took the plan from each other](bug-two-agents-under-one-name.md)
@@ -775,4 +783,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A rule against SYNs with no MSS paged as total loss](bug-syns-had-no-mss.md)
 - [A live host that turned its firewall on was named](bug-host-that-starts-to-refuse.md)
 - [An agent on a router answered for other agents](bug-agent-on-a-router-answered-for-others.md)
+- [A repaired outage read 100% while a lighter fault kept it from being cleared](bug-covered-outage-kept-its-loss.md)
+- [A repaired link stayed open, since its hop's replies met a lossy way back too](bug-hops-replies-kept-a-repaired-link-open.md)
 - [A report charged planned work if its window was added late](bug-late-window-was-not-planned.md)
