@@ -427,6 +427,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [An upgrade cleared a link that was still dead or slow](bug-upgrade-cleared-live-fault.md)
 - [An upgrade dropped rows of a stored list](bug-stored-list-lost-its-rows.md)
 - [An upgrade forgot which flows were dead](bug-upgrade-forgot-the-dead-flows.md)
+- [An upgrade in which agents restart lost a name for good](bug-upgrade-lost-the-direction.md)
 - [An upgrade took a true name back after 10 s](bug-inherited-name-taken-back-early.md)
 - [An uplink paged twice if its site hosted watched prefixes](bug-uplink-paged-twice-for-its-own-prefixes.md)
 - [An uplink was first shown with no traffic](bug-uplink-first-shown-with-no-traffic.md)
@@ -784,5 +785,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A live host that turned its firewall on was named](bug-host-that-starts-to-refuse.md)
 - [An agent on a router answered for other agents](bug-agent-on-a-router-answered-for-others.md)
 - [A repaired outage read 100% while a lighter fault kept it from being cleared](bug-covered-outage-kept-its-loss.md)
+- [Heavy loss on a few flows was cleared as it eased](bug-heavy-loss-on-few-flows-cleared-as-it-eased.md)
 - [A repaired link stayed open, since its hop's replies met a lossy way back too](bug-hops-replies-kept-a-repaired-link-open.md)
 - [A report charged planned work if its window was added late](bug-late-window-was-not-planned.md)
