@@ -23,6 +23,7 @@ This one acts only at the moment of the guess, and puts that off by 10 s at most
 **Test.** `TestHeavyLossThatNoSwingTellsFromALimitGetsAVerdict`.
 
 **Cost.** A hidden policer that is tipped over in one step, and stays full for 25 s, looks the same and gets an `undetermined` verdict. A new fault across a limit that is being judged waits for that. No fleet over 6 agents was measured.
+Day 20325 of `TestLightOrClumpedLossIsNoRepair` now gets a verdict, on few flows, and that was cleared as its loss eased onto others. Such a verdict has a longer hold-down since (`slowToShow`).
 
 **Left.** Seed 729 has only two targets behind its link, which may both limit their replies. Seed 708 has a full policer on the same flows, and no calm. On seed 706 the flows passed for a sick agent's for a minute.
 

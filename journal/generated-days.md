@@ -78,3 +78,28 @@ But 76208 merged v-2 into v-1, which is about another fault, at 148.5 s, while f
 
 A host that loses 10% from the end of an equal fault on its way had no verdict a minute later on 20 seeds of 20. Without the earlier fault that was 0 of 3.
 Bursts of 500 ms had no open verdict after a minute on seeds 2, 5 and 18 of 20, so their test needs `-seeds 2` to show it. No fix was tried for either.
+
+## 384 more fresh days
+
+These are from seed 6200000, on a build with [the rule for level loss](bug-heavy-loss-never-shown.md). They were not all run on the build before, so they show what is left, and no gain.
+
+| false all-clear | hidden | stuck | second id | false blame |
+| --- | --- | --- | --- | --- |
+| 9 | 42 | 24 | 25 | 2 |
+
+Another 94, from 6100000 and without that rule, had no false all-clear and 9 hidden faults. Drains no longer lead, and no cause is common. None of these was fixed, and only the first two were traced:
+
+| day | what was cleared |
+| --- | --- |
+| 6200029 | A dead link had only 4 witnesses. It went on to drop a quarter of its flows, and spared those 4. New flows are sampled only for a group that spared some from the start. |
+| 6200341 | Loss on a way back changed its kind, and none of its 62 witnesses lost a probe after that. |
+| 6200039 | A named delay of 150 ms, 40 s after the link before it was drained. |
+| 6200028, 6200049 | A delay with no place, after several reroutes and a `close`, or after a drain and a wiped fleet. |
+| 6200287 | A flap of 3%, 11 s into its second spell, just after new agents came. |
+| 6200307 | 3% that outlasted an outage on the same segment. |
+| 6200024, 6200371 | A lossy host's verdict, after the host's repair. The scorer had tied it to a link's fault, perhaps wrongly. |
+
+The first two, and both false blames (6200159 and 6200218), also show without these changes. Day 6200039 does not.
+
+Of the first 7 hidden faults that I read, 3 were bursts of 20 to 100 ms. Probes that leave together are lost together, which the tests take for separate evidence.
+On day 6100020 three trials in a row ended as clean after a few calm seconds, and on day 6100048 the dose test took the clumps for a limit. Weighing a clump as one probe should mend both, and was not tried.
