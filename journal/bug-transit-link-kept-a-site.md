@@ -8,6 +8,8 @@
 
 **Tests.** `TestALinkInTransitThatIsNamedLatePagesOnce` has the three seeds. `TestUnnamedHarmInTransitLosesItsSiteOnlyAsItsAlertChangesAnyway` has each case of the rule.
 
+All 150 seeds now page once for each fault.
+
 **Cost.** A silence on a site no longer holds unnamed harm whose suspects all lie in transit.
 
 **Wrong guess.** That the solver's `toll.Site` was at fault. It was right each time.
