@@ -6,7 +6,7 @@
 
 **Cause.** The report went by when a version got the window's id. Windows are dropped once they end, so it could not look up the start.
 
-**Fix.** The change that enters a window keeps the window's start. The report excuses earlier versions with the same name from then.
+**Fix.** The change that enters a window keeps the window's start. The report excuses earlier versions that share a link with it, from then. A first try wanted the same name, and still charged the 11 s before the name had narrowed.
 
 **Test.** `TestAWindowThatIsAddedLateExcusesTheMinutesSinceItsStart`, and the tester's script.
 

@@ -189,7 +189,8 @@ func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []ver
 			part.To = min(part.To, names[i+1].Watermark)
 		}
 		for _, later := range names[i+1:] {
-			if later.PlannedFrom != 0 && slices.Equal(later.Links, v.Links) && slices.Equal(later.Routers, v.Routers) {
+			// A name that has since narrowed was about the same fault.
+			if later.PlannedFrom != 0 && (slices.Equal(later.Links, v.Links) || slices.ContainsFunc(later.Links, func(l verdict.Link) bool { return slices.Contains(v.Links, l) })) {
 				part.To = min(part.To, later.PlannedFrom)
 			}
 		}
