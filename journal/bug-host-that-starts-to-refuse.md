@@ -8,8 +8,14 @@
 
 **Fix.** The first such error on a flow that is watched puts the target under the ration. Its flows go on, so an open verdict keeps its witnesses.
 
-**Not chosen.** A new search would find port 443, and probe it faster. But it ends the witnesses, and a rule that rejects only above some rate would restart it without end. Setting the search's own flag would make a challenge skip the other methods.
+**Not chosen at first.** A new search would find port 443, and probe it faster. But it ends the witnesses, and a rule that rejects only above some rate would restart it without end. Setting the search's own flag would make a challenge skip the other methods.
 
 **Test.** `TestAHostThatStartsToRefuseShowsNoLoss`, on 20 seeds. Before, 95% of probes were lost on each. After, none is lost from 2 s on. The tester's script gets no verdict, in IPv4 or IPv6.
 
-**Cost.** Such a host gives about one result a second until its agent searches again.
+**Cost.** A host that answers nothing else gives about one result a second.
+
+## The ration alone was not enough
+
+A second run in IPv6 still paged, at 0.6% loss. That kernel answers ten a second, so the agent had to learn the limit from misses, and those counted.
+So the first error now also ends the flows that no verdict rests on, and the search goes on to the next method. It does not come back, so it cannot churn. Pinned flows stay, under the ration.
+`TestAHostThatStartsToRefuseIsWatchedByWhatItStillAnswers` shows it. Four runs on Linux, two in each version of IP, got no verdict.

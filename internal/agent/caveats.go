@@ -49,7 +49,7 @@ func (c *Core) Caveats() []string {
 		func(t *target) bool { return pinged(t) && (!c.surveying || t.hasBlindSpot()) })
 	say("this host refuses to send the probes, so nothing is known of the way there.", func(t *target) bool { return t.unsendable && !t.alive })
 	if !c.surveying {
-		say("only ICMP errors come back, and hosts ration those, so probing may be slow.", func(t *target) bool { return t.alive && (t.rationed || t.refusing) })
+		say("only ICMP errors come back, and hosts ration those, so probing may be slow.", func(t *target) bool { return t.alive && (t.rationed || t.refusing>>t.method&1 != 0) })
 		say("nothing is answered, so the way there is not watched.", func(t *target) bool { return !t.alive && t.rounds > 0 && !t.unsendable })
 	}
 	return caveats

@@ -106,7 +106,7 @@ func (f *flow) isExtra() bool {
 
 // rationed reports whether f is answered by ICMP errors, which hosts ration.
 func (f *flow) rationed() bool {
-	return f.target.rationed || f.target.refusing || f.key.Proto == evidence.UDP && f.target.role == watched
+	return f.target.rationed || f.refused() || f.key.Proto == evidence.UDP && f.target.role == watched
 }
 
 // payer is f's destination, if that rations its answers to each asker.

@@ -207,7 +207,7 @@ func (c *Core) settle(p *probe, r *reply) {
 	}
 	if t := p.flow.target; r.byError && t.role == watched && p.fate == awaited {
 		t.host.Ration.Answered(p.sent)
-		t.refusing = t.refusing || p.purpose == endToEnd && !p.flow.isExtra() && !p.flow.rationed()
+		c.noteRefusal(p, r)
 	}
 	switch {
 	case p.ttl == 0 && p.purpose != mapping && !r.arrived:

@@ -48,3 +48,14 @@ func TestAHostThatStartsToRefuseShowsNoLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatStartsToRefuseIsWatchedByWhatItStillAnswers(t *testing.T) {
+	t.Parallel()
+	sc, _, _, _ := line(1)
+	w, a := watch(t, sc, 25)
+	w.refuseFrom(a, 30)
+	w.runUntil(60)
+	if slices.ContainsFunc(a.targets.list, func(x *target) bool { return !x.alive || x.method != echoMethod }) {
+		t.Error("a target is not watched by ping")
+	}
+}

@@ -44,8 +44,8 @@ type search struct {
 	filtered uint8
 	// rationed says that the target answers with ICMP errors, since nothing else gets an answer.
 	rationed bool
-	// refusing says that it has begun to send such errors in place of the answers that it was found by.
-	refusing bool
+	// refusing has a bit for each method that has begun to get such errors in place of its answers.
+	refusing uint8
 	// listens says that it has answered from an open port.
 	listens bool
 	// unsendable says that the host refused to send its last probe.
@@ -164,7 +164,7 @@ func (c *Core) settlesFor(j *job) bool {
 // found settles on the address and method that have just answered.
 func (c *Core) found(t *target, rtt time.Duration) {
 	t.alive, t.failures, t.rtt, t.filterTest.at = true, 0, rtt, 0
-	t.refusing = false
+	t.refusing &^= 1 << t.method
 	for i := len(t.flows) - 1; i >= 0; i-- {
 		if f := t.flows[i]; f.key.Dst != t.host.Addr || f.key.Src != t.src {
 			c.retire(f)

@@ -1,0 +1,31 @@
+package agent
+
+import "slices"
+
+// A host that turns its firewall on begins to answer with ICMP errors. It rations those, and the rest would pass for loss.
+
+// refused reports whether f's target has begun to refuse its method.
+func (f *flow) refused() bool {
+	return f.target.refusing != 0 && methodOf(f.key) >= 0 && f.target.refusing>>methodOf(f.key)&1 != 0
+}
+
+// noteRefusal puts a method under the host's ration at its first error, and looks for one that is not rationed.
+// Pinned flows go on, as a verdict rests on them. An error from nearer than the host is for a challenge to judge.
+func (c *Core) noteRefusal(p *probe, r *reply) {
+	t, method := p.flow.target, methodOf(p.flow.key)
+	if p.purpose != endToEnd || p.flow.isExtra() || p.flow.rationed() || method < 0 {
+		return
+	}
+	if t.refusing |= 1 << method; !t.alive || int(t.method) != method || t.lastResort || t.isNearer(r.ttl) {
+		return
+	}
+	for _, f := range slices.Backward(t.flows) {
+		if f.usesMethod(t.method) && !c.isPinned(f) {
+			c.retire(f)
+		}
+	}
+	t.alive, t.length, t.rtt = false, 0, 0
+	t.refused |= 1 << method
+	c.searchOn(t)
+	c.queueTarget(t)
+}
