@@ -76,21 +76,52 @@ func TestMendedClaims(t *testing.T) {
 // TestKnownClaims replays the causes that are still open. Any change to the solver alters its probes, and may hide one by luck.
 func TestKnownClaims(t *testing.T) {
 	t.Parallel()
-	for cause, run := range map[string]replay{
-		"a hole hides a limited router": played("reroutes-2"),
-		"a gap that no path has":        benched("loop", "plain", "mesh", 109136),
+	const (
+		link         = `FALSE BLAME \S+ at \S+ s named link `
+		segment      = `FALSE BLAME \S+ at \S+ s named segment `
+		contradicted = `CONTRADICTED .* probes across it suffered`
+	)
+	for cause, c := range map[string]struct {
+		run   replay
+		shows string
+	}{
+		"a hole hides a limited router":          {played("reroutes-2"), segment},
+		"a gap that no path has":                 {benched("loop", "plain", "mesh", 109136), segment},
+		"the link after a slow one":              {generatedDay(6200159), link},
+		"a segment beside light loss":            {generatedDay(6200218), segment},
+		"a step that hurts fewer than it claims": {benchedTiny("clos", 9450012), contradicted},
+		"a step that hurts hardly any":           {benchedTiny("clos", 9450027), contradicted},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			knownbug.MayShow(t, `FALSE BLAME \S+ at \S+ s named segment `, wrongClaims(run(t)))
+			knownbug.MayShow(t, c.shows, wrongClaims(c.run(t)))
 		})
 	}
 }
 
-// TestKnownAllClear replays a verdict on a way back that ends while its fault lasts.
+// TestKnownAllClear replays verdicts that end while their faults last.
 func TestKnownAllClear(t *testing.T) {
 	t.Parallel()
-	knownbug.MayShow(t, `FALSE ALL-CLEAR link_loss l154\(`, matching(falseAllClear, swept("clos", 62002, "link:l154:r53")(t)))
+	const (
+		cleared = `FALSE ALL-CLEAR .* was cleared`
+		merged  = `FALSE ALL-CLEAR .* which is about another fault`
+	)
+	for cause, c := range map[string]struct {
+		run   replay
+		shows string
+	}{
+		"a way back that no trace shows":         {swept("clos", 62002, "link:l154:r53"), `FALSE ALL-CLEAR link_loss l154\(`},
+		"a dead link goes on to drop some flows": {generatedDay(6200029), cleared},
+		"loss on a way back changes its kind":    {generatedDay(6200341), cleared},
+		"the link before a slow one is drained":  {generatedDay(6200039), cleared},
+		"light loss is merged in a mesh":         {benchedTiny("mesh", 9450006), merged},
+		"light loss is merged in a chain":        {benchedTiny("chain", 9450023), merged},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			knownbug.MayShow(t, c.shows, matching(falseAllClear, c.run(t)))
+		})
+	}
 }
 
 var falseAllClear = regexp.MustCompile(`FALSE ALL-CLEAR`)
@@ -136,14 +167,27 @@ func sweptCase(family string, seed uint64, only, kind string) replay {
 
 // benched is one run of lab bench, with --loop or --analyze.
 func benched(mode, name, family string, seed uint64) replay {
+	return benchedAt("small", mode, name, family, seed)
+}
+
+func benchedTiny(family string, seed uint64) replay {
+	return benchedAt("tiny", "loop", "plain", family, seed)
+}
+
+func benchedAt(size, mode, name, family string, seed uint64) replay {
 	return func(t *testing.T) []string {
 		class, err := gen.ClassNamed(name)
 		check(t, err)
 		return runAll(t, bench.Config{
-			Classes: []gen.Class{class}, Families: []string{family}, Runs: 1, Size: "small", Quirks: gen.Realistic, Seed: seed,
+			Classes: []gen.Class{class}, Families: []string{family}, Runs: 1, Size: size, Quirks: gen.Realistic, Seed: seed,
 			Loop: mode == "loop", Analyze: mode == "analyze", LinkRate: 60, Jobs: 1,
 		})[0].Problems()
 	}
+}
+
+// generatedDay is one of lab days.
+func generatedDay(seed uint64) replay {
+	return func(t *testing.T) []string { return dayFailures(t, seed) }
 }
 
 // played is a scenario in testdata, with packets.
