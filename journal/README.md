@@ -504,6 +504,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Salvage from a history whose time was ahead throttled its agents](bug-salvage-throttles-agents.md)
 - [Salvage set a list that had been refused](bug-salvage-sets-a-refused-list.md)
 - [Searches missed incidents](bug-search-misses-incidents.md)
+- [Two suspected regressions were old bugs](bug-two-suspected-regressions.md)
 - [Senders that take no plans got no name, or a way back's](bug-senders-that-take-no-plans.md)
 - [Siblings that crossed the fault made it a way back](bug-siblings-that-cross-the-fault.md)
 - [Sites and agents' names had no limit](bug-names-without-a-limit.md)

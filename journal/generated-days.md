@@ -99,7 +99,8 @@ Another 94, from 6100000 and without that rule, had no false all-clear and 9 hid
 | 6200307 | 3% that outlasted an outage on the same segment. |
 | 6200024, 6200371 | A lossy host's verdict, after the host's repair. The scorer had tied it to a link's fault, perhaps wrongly. |
 
-The first two, and both false blames (6200159 and 6200218), also show without these changes. Day 6200039 does not.
+The first two, and both false blames (6200159 and 6200218), also show without these changes. Day 6200039 does not, [by chance](bug-two-suspected-regressions.md).
+Those five days are in `TestKnownAllClear` and `TestKnownClaims`, with four runs of `lab bench --size tiny` that have not been traced. Three of the days show nothing without their twists.
 
 Of the first 7 hidden faults that I read, 3 were bursts of 20 to 100 ms. Probes that leave together are lost together, which the tests take for separate evidence.
 On day 6100020 three trials in a row ended as clean after a few calm seconds, and on day 6100048 the dose test took the clumps for a limit. Weighing a clump as one probe should mend both, and was not tried.

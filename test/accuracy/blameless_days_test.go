@@ -37,6 +37,10 @@ var hiddenFault = regexp.MustCompile(`^HIDDEN`)
 func allDayFailures(t *testing.T, seed uint64) []string {
 	d, err := day.New(seed, "tiny", gen.Realistic)
 	check(t, err)
+	return failuresOf(t, d)
+}
+
+func failuresOf(t *testing.T, d *day.Day) []string {
 	result, err := d.Run(t.Context(), nil)
 	if check(t, err); result.Crash != "" {
 		t.Fatal(result.Crash)

@@ -15,6 +15,7 @@ import (
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/bench"
+	"hopscope/internal/lab/day"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
@@ -185,9 +186,14 @@ func benchedAt(size, mode, name, family string, seed uint64) replay {
 	}
 }
 
-// generatedDay is one of lab days.
+// generatedDay is one of lab days, with its twist.
 func generatedDay(seed uint64) replay {
-	return func(t *testing.T) []string { return dayFailures(t, seed) }
+	return func(t *testing.T) []string {
+		d, err := day.New(seed, "tiny", gen.Realistic)
+		check(t, err)
+		check(t, d.AddTwist())
+		return failuresOf(t, d)
+	}
 }
 
 // played is a scenario in testdata, with packets.
