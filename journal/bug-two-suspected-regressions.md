@@ -11,7 +11,8 @@ It counts as late only those marked `Suffered`, and few new witnesses are. At 20
 That rule is the same in 5606a592. Taking out `endShift`, the nearest change since, leaves the day as it is.
 
 **A mend that is not in.** Counting a witness as late also if `w.LateMs > g.AddedMs/2` keeps the verdict open until 37 s after the repair, and the day passes.
-An estimate can be too low, so this may hold repaired delays open.
+An estimate can be too low, so this may hold repaired delays open. Of 32 tests of delays and days, it changes a reading in only `TestADelayEndsWithItsRepairWhateverWayItsFlowsTake`, which still passes.
+It was left out because it moves that run, and has had neither the other long tests nor a sweep of fresh days.
 
 **Test:** `TestKnownAllClear`, an expected failure.
 
