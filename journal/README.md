@@ -187,6 +187,7 @@ These are records, and decide nothing.
 - [Which tests fail by chance](tests-that-fail-by-chance.md)
 - [What may fail by chance on Linux routers](chance-on-linux-routers.md)
 - [An outside check of the promises and the upgrade, at 240534c6](promises-with-pauses-and-first-batches.md)
+- [Accuracy and cost before and after the fixes, at 7ffd4380](before-and-after-7ffd4380.md)
 
 ## The first solver
 
