@@ -18,3 +18,8 @@
 **Cost.** The new try may first name a segment around the link, for a few seconds.
 
 **Loss that halves** kept its name on 20 seeds of 20 before this change too, so `TestHeavyLossThatHalvesKeepsItsName` is an ordinary test now. What mended [that](bug-name-lost-as-loss-halved.md) was not looked for.
+
+## Half of it was taken back
+
+Trying a finding anew as soon as its witnesses' loss fell let one agent take a name away by hiding its loss: seed 9 of `TestAnAgentThatStartsToHideANamedFaultBendsNoVerdict`. Only the whole CI showed that.
+A finding is now tried anew only when it would have been before, and the new try still forgets the heavier loss. The test above passes with that half and fails without it. The 20 seeds were not run again.

@@ -28,3 +28,8 @@ Day 20325 of `TestLightOrClumpedLossIsNoRepair` now gets a verdict, on few flows
 **Left.** Seed 729 has only two targets behind its link, which may both limit their replies. Seed 708 has a full policer on the same flows, and no calm. On seed 706 the flows passed for a sick agent's for a minute.
 
 **Also seen.** For about 7 s after a trial, a gauge counts a quarter of its flows' true loss, since their probes are still weighed as the trial's. The test at rest takes that for an uneven loss, and waits 8 s longer.
+
+## The second fix was taken back
+
+With it and the first together, `TestAReleaseThatComputesOtherwiseGoesOnFromTheLast` lost a name after its handover. Without either one it passes. How they do that was not traced.
+So two targets that have half of a heavy loss are again taken for its cause. The table's figures were measured with that fix, and not again. The test above still passes.

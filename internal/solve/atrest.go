@@ -132,7 +132,7 @@ func (s *Solver) prolongRest(r *restingLoss) {
 	for _, c := range r.Seconds[max(0, len(r.Seconds)-seconds):] {
 		lately.add(c, 1)
 	}
-	if r.Rate > 0 || s.Now.Sub(r.Since) > longest || lately.rate() <= heavy || s.Now.Sub(r.Loaded) <= settleFor || r.mayBeHosts(lately.rate()) {
+	if r.Rate > 0 || s.Now.Sub(r.Since) > longest || lately.rate() <= heavy || s.Now.Sub(r.Loaded) <= settleFor || r.mayBeHosts() {
 		return
 	}
 	for _, l := range s.Limits {
@@ -153,9 +153,8 @@ func (r *restingLoss) noteHosts(g *gauge, blows []blow) {
 	}
 }
 
-// mayBeHosts reports whether two targets may be behind a loss, since hosts lose at rest too.
-// They must have half of a light one. Of a heavy one, even a sixth is more than the others would lose as a matter of course.
-func (r *restingLoss) mayBeHosts(rate float64) bool {
+// mayBeHosts reports whether half of a loss is to two targets. Hosts lose at rest too.
+func (r *restingLoss) mayBeHosts() bool {
 	lost := map[netip.Addr]int{}
 	for _, host := range r.Hosts {
 		lost[host]++
@@ -164,7 +163,7 @@ func (r *restingLoss) mayBeHosts(rate float64) bool {
 	for _, n := range counts[:max(0, len(counts)-2)] {
 		others += n
 	}
-	return 2*others <= len(r.Hosts) && (rate <= heavy || 6*others <= len(r.Hosts))
+	return 2*others <= len(r.Hosts)
 }
 
 func (r *restingLoss) halves() (early, late count) {
@@ -196,7 +195,7 @@ func (s *Solver) goesOn(r *restingLoss, usual float64) bool {
 	case 3*min(early.rate(), late.rate()) < max(early.rate(), late.rate()), uneven >= s.params.Witness, !r.bore(late):
 		r.Seconds = r.Seconds[len(r.Seconds)/2:]
 		return true
-	case evidence < s.params.Hurt || all.rate() < usual+slightLoss || r.mayBeHosts(all.rate()):
+	case evidence < s.params.Hurt || all.rate() < usual+slightLoss || r.mayBeHosts():
 		return true
 	case s.lowerGuesses(r):
 		r.Seconds, r.Loaded = r.Seconds[len(r.Seconds)/2:], s.Now

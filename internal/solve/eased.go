@@ -9,10 +9,3 @@ func (t *trial) forgetHeavier() {
 		t.forget(r.Changed.Add(slotLength))
 	}
 }
-
-// steppedDown reports whether the witnesses have steadily had a small part of a finding's loss for some seconds.
-func (v *view) steppedDown() bool {
-	f, r := &v.Finding, &v.reading
-	return v.Live && v.Symptom == loss && f.Kind == inNetwork && f.Doubt == "" && r.Size > 0 && r.Size < f.Loss/3 && r.Pause == 0 &&
-		r.Changed > f.At && r.LastHurt.Sub(r.Changed) >= quietFor(false)
-}

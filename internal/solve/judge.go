@@ -119,9 +119,6 @@ func (t *trial) look(c *court) {
 	case v.sortKinds():
 	case t.testing():
 		v.try()
-	case v.steppedDown():
-		v.Fell = v.now
-		v.reopen()
 	default:
 		v.hold()
 	}

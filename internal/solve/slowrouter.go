@@ -38,7 +38,8 @@ func (v *view) muteSlowRouters() {
 		}
 	}
 	for router, all := range crossings {
-		v.muted[router] = !slices.ContainsFunc(wholes, func(whole float64) bool { return lateBy(whole, all, v.Excess) })
+		// One flow's reply may be late by its own way back.
+		v.muted[router] = len(all) > 1 && !slices.ContainsFunc(wholes, func(whole float64) bool { return lateBy(whole, all, v.Excess) })
 	}
 	for _, w := range v.byID {
 		w.hops = slices.DeleteFunc(w.hops, func(h hopCount) bool { return v.muted[h.router] })

@@ -3,9 +3,12 @@
 package oncall_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/verdict"
@@ -75,17 +78,29 @@ func (p plot) play(t *testing.T, seed uint64, turnS float64) (named, turned bool
 	return id != "", turned
 }
 
+// On these seeds the name is still a segment at the plot's turn, and has the promised 90 s.
+var narrowsLate = map[string]uint64{"reroutes": 6, "drain": 41}
+
+func TestKnownASegmentNarrowsLateUnderReplyLimits(t *testing.T) {
+	t.Parallel()
+	var late error
+	for name, p := range map[string]plot{"drain": lossThenDrain, "reroutes": reroutesThenLoss} {
+		if named, _ := p.play(t, narrowsLate[name], p.turnS); !named {
+			late = errors.Join(late, fmt.Errorf("no link is named by the turn of %s", name))
+		}
+	}
+	knownbug.Shows(t, `no link is named by the turn`, late)
+}
+
 // Here the routers keep their limits. The link must be named before the plot's own turn.
 func TestThePlotsOfTheScreensEndAsShownUnderReplyLimits(t *testing.T) {
 	t.Parallel()
-	// On these it is still a segment then, and has the promised 90 s.
-	late := map[string][]uint64{"reroutes": {6}}
 	for name, p := range map[string]plot{"drain": lossThenDrain, "repair": lossThenRepair, "reroutes": reroutesThenLoss} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := uint64(1); seed <= 12; seed++ {
+			for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 41} {
 				turnS := p.turnS
-				if slices.Contains(late[name], seed) {
+				if narrowsLate[name] == seed {
 					turnS = p.onsetS + 90
 				}
 				if named, turned := p.play(t, seed, turnS); !named || !turned {
