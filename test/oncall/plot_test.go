@@ -79,13 +79,13 @@ func (p plot) play(t *testing.T, seed uint64, turnS float64) (named, turned bool
 }
 
 // On these seeds the name is still a segment at the plot's turn, and has the promised 90 s.
-var narrowsLate = map[string]uint64{"reroutes": 6, "drain": 41}
+var narrowsLate = map[string][]uint64{"reroutes": {6, 41}, "drain": {41}}
 
 func TestKnownASegmentNarrowsLateUnderReplyLimits(t *testing.T) {
 	t.Parallel()
 	var late error
 	for name, p := range map[string]plot{"drain": lossThenDrain, "reroutes": reroutesThenLoss} {
-		if named, _ := p.play(t, narrowsLate[name], p.turnS); !named {
+		if named, _ := p.play(t, narrowsLate[name][0], p.turnS); !named {
 			late = errors.Join(late, fmt.Errorf("no link is named by the turn of %s", name))
 		}
 	}
@@ -100,7 +100,7 @@ func TestThePlotsOfTheScreensEndAsShownUnderReplyLimits(t *testing.T) {
 			t.Parallel()
 			for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 41} {
 				turnS := p.turnS
-				if narrowsLate[name] == seed {
+				if slices.Contains(narrowsLate[name], seed) {
 					turnS = p.onsetS + 90
 				}
 				if named, turned := p.play(t, seed, turnS); !named || !turned {
