@@ -790,3 +790,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Heavy loss on a few flows was cleared as it eased](bug-heavy-loss-on-few-flows-cleared-as-it-eased.md)
 - [A repaired link stayed open, since its hop's replies met a lossy way back too](bug-hops-replies-kept-a-repaired-link-open.md)
 - [A report charged planned work if its window was added late](bug-late-window-was-not-planned.md)
+- [A comma in a ticket's cell hid the cells after it](bug-comma-in-a-ticket-cell.md)

@@ -6,3 +6,7 @@
 - **Tests:** `TestANodeThatKeepsMoreAgainAnswersOnlyOnceItHasTheRest`, `TestDisksThatAreSwappedBesideANodeThatKeepsLessLoseNothing`, `TestNodesThatHaveAllKeptLessAnswerWithWhatIsLeft`.
 - **Cost.** After its keep is raised, a node serves no history at a start until every voter has answered once. That lasts until the file covers the new keep.
 - **Left.** `drain` lets the last node with a longer keep go, since a rolling restart to a shorter one needs that.
+
+## The fix forgot its answer at a restart
+
+A tester raised the keep on five voters, stopped one, and restarted another. That node refused history until the first came back, since it knew only in memory that no voter had more. The file now keeps that: `TestANodeRemembersThatNoVoterHadKeptMore`.

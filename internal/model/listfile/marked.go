@@ -91,17 +91,27 @@ func addressCell(text string) []string {
 
 var (
 	errCutShort = errors.New(`the # may start a comment or stand in a cell before more of the entry; remove it, or put a space and a word after it`)
-	// lastBorder matches the last separator of a text, and the space that the table puts after it.
-	lastBorder = regexp.MustCompile(`([,;|\t])( ?)[^,;|\t]*$`)
+	// border matches a separator, and the space that the table puts after it.
+	border = regexp.MustCompile(`([,;|\t])( ?)`)
 )
 
 // hidesCells reports whether the # that starts rest stands in a table's cell, before others that say what the row forbids.
 // That is doubtful if the text may as well be a sentence or a disabled entry, or if only spaces align the table.
 func hidesCells(before, rest string) (hides, doubtful bool) {
-	separator, space := "  ", ""
-	if border := lastBorder.FindStringSubmatch(before); border != nil {
-		separator, space = border[1], border[2]
+	borders := border.FindAllStringSubmatch(before, -1)
+	if borders == nil {
+		return hidesCellsAfter("  ", "", before, rest)
 	}
+	// The last may be a comma inside the cell.
+	for _, b := range [][]string{borders[len(borders)-1], borders[0]} {
+		if hides, doubtful = hidesCellsAfter(b[1], b[2], before, rest); hides || doubtful {
+			break
+		}
+	}
+	return hides, doubtful
+}
+
+func hidesCellsAfter(separator, space, before, rest string) (hides, doubtful bool) {
 	own, later, _ := strings.Cut(rest, separator)
 	if spacedRemark.MatchString(own) && !inName(before, rest) {
 		return false, false

@@ -129,6 +129,8 @@ func TestATicketInALaterCellHidesNoneOfAForbiddenRow(t *testing.T) {
 		"start,note,end\n192.0.2.0,case #4411,192.0.2.99\n",
 		"prefix,customer,second prefix\n192.0.2.0/24,Example #2,198.51.100.0/24\n",
 		"192.0.2.0,#4411 abuse,24\n",
+		"192.0.2.0/24\tAcme, Inc #4411\t198.51.100.0/24\n",
+		"192.0.2.0/24;Acme, Inc #4411;198.51.100.0/24\n",
 		"192.0.2.0/24,C# shop,2001:db8::/32\n",
 		"192.0.2.0/24,https://example.net/a#b,2001:db8::/32\n",
 		"192.0.2.0, #4411 abuse desk, 255.255.255.0\n",

@@ -54,8 +54,6 @@ type Archive struct {
 	dropped []period
 	// released is how many bytes were in use when the free pages were last given back.
 	released int64
-	// longest is the numExpired that no voter could better.
-	longest clock.Time
 
 	mu     sync.Mutex
 	queue  []*tier.Addition

@@ -24,11 +24,11 @@ func (a *Archive) lengthen(ctx context.Context) error {
 	var lacks bool
 	if err := a.store.view(func(t tx) error {
 		stamp, expired, lacks = t.number(numStamp), t.number(numExpired), t.shorterThan(a.Keep) && t.number(numMixed) == 0
+		lacks = lacks && expired != t.number(numLongest)
 		return nil
 	}); err != nil {
 		return err
 	}
-	lacks = lacks && expired != a.longest
 	a.mu.Lock()
 	a.shortened = lacks
 	a.mu.Unlock()
@@ -49,10 +49,10 @@ func (a *Archive) lengthen(ctx context.Context) error {
 			waiting = fmt.Errorf("it once kept less, and cannot copy the rest: %w", err)
 		}
 	}
-	if waiting == nil {
-		a.longest = expired
+	if waiting != nil {
+		return waiting
 	}
-	return waiting
+	return a.store.update(func(t tx) error { return t.setNumber(numLongest, expired) })
 }
 
 // copyFrom takes a parcel from one node, however little it keeps.

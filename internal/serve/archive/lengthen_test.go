@@ -85,3 +85,19 @@ func TestANodeThatKeepsLessCopiesNoMoreThanThat(t *testing.T) {
 	c.settle()
 	c.wantSent("once it keeps all", 2*day, 48, time.Hour)
 }
+
+func TestANodeRemembersThatNoVoterHadKeptMore(t *testing.T) {
+	c := keptLess(t)
+	left := sent(must(c.nodes[0].series(ams, 0, 2*day, time.Hour)))
+	c.nodes[1].wipe()
+	c.nodes[2].wipe()
+	c.nodes[0].keepAll()
+	c.settle()
+	c.wantSent("with nothing to copy", 2*day, left, time.Hour)
+	c.nodes[2].down = true
+	c.nodes[0].keepAll()
+	c.settle()
+	if got, err := c.nodes[0].series(ams, 0, 2*day, time.Hour); err != nil || sent(got) != left {
+		t.Errorf("after a restart with a voter down: %v", err)
+	}
+}

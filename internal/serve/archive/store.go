@@ -124,6 +124,8 @@ const (
 	numTotal = "total"
 	// numExpired is the stamp of the newest period that has gone for being older than some node's keep.
 	numExpired = "expired"
+	// numLongest is the numExpired that no voter could better.
+	numLongest = "longest"
 )
 
 // errBroken means that the file cannot be used at all.
