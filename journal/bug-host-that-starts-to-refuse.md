@@ -19,3 +19,7 @@
 A second run in IPv6 still paged, at 0.6% loss. That kernel answers ten a second, so the agent had to learn the limit from misses, and those counted.
 So the first error now also ends the flows that no verdict rests on, and the search goes on to the next method. It does not come back, so it cannot churn. Pinned flows stay, under the ration.
 `TestAHostThatStartsToRefuseIsWatchedByWhatItStillAnswers` shows it. Four runs on Linux, two in each version of IP, got no verdict.
+
+## The ration outlasted the firewall
+
+A tester had the hosts refuse for 15 s. They were probed at a twentieth of the rate from then on, and a later 3% fault was named late or not at all. Eight plain answers in a row now lift the ration: `TestAHostThatStopsRefusingIsProbedAsBefore`, on 20 seeds.

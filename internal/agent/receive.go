@@ -208,6 +208,8 @@ func (c *Core) settle(p *probe, r *reply) {
 	if t := p.flow.target; r.byError && t.role == watched && p.fate == awaited {
 		t.host.Ration.Answered(p.sent)
 		c.noteRefusal(p, r)
+	} else if r.arrived && !r.byError && (t.rationed || t.refusing != 0) && p.purpose == endToEnd {
+		t.notePlainAnswer(p.flow)
 	}
 	switch {
 	case p.ttl == 0 && p.purpose != mapping && !r.arrived:

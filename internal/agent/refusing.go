@@ -13,7 +13,7 @@ func (f *flow) refused() bool {
 // Pinned flows go on, as a verdict rests on them. An error from nearer than the host is for a challenge to judge.
 func (c *Core) noteRefusal(p *probe, r *reply) {
 	t, method := p.flow.target, methodOf(p.flow.key)
-	if p.purpose != endToEnd || p.flow.isExtra() || p.flow.rationed() || method < 0 {
+	if t.plain = 0; p.purpose != endToEnd || p.flow.isExtra() || p.flow.rationed() || method < 0 {
 		return
 	}
 	if t.refusing |= 1 << method; !t.alive || int(t.method) != method || t.lastResort || t.isNearer(r.ttl) {
@@ -28,4 +28,16 @@ func (c *Core) noteRefusal(p *probe, r *reply) {
 	t.refused |= 1 << method
 	c.searchOn(t)
 	c.queueTarget(t)
+}
+
+// notePlainAnswer lifts the ration once the host has stopped refusing. One answer is too few, as a rule may refuse only above some rate.
+func (t *target) notePlainAnswer(f *flow) {
+	const enough = 8
+	if !f.refused() && !(t.rationed && f.usesMethod(t.method)) {
+		return
+	}
+	if t.plain++; t.plain >= enough {
+		t.refusing &^= 1 << methodOf(f.key)
+		t.rationed, t.plain = t.rationed && !f.usesMethod(t.method), 0
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/agent/packet"
 	"hopscope/internal/lab/emu"
+	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
@@ -57,5 +58,24 @@ func TestAHostThatStartsToRefuseIsWatchedByWhatItStillAnswers(t *testing.T) {
 	w.runUntil(60)
 	if slices.ContainsFunc(a.targets.list, func(x *target) bool { return !x.alive || x.method != echoMethod }) {
 		t.Error("a target is not watched by ping")
+	}
+}
+
+func TestAHostThatStopsRefusingIsProbedAsBefore(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		sc, _, _, _ := line(seed)
+		for i := range sc.Prefixes {
+			sc.Prefixes[i].Answers = scenario.TCP
+		}
+		w, a := watch(t, sc, 25)
+		w.refuseFrom(a, 30)
+		w.runUntil(60)
+		w.tamper = nil
+		w.runUntil(100)
+		before, _ := a.tally(20, 29)
+		if after, lost := a.tally(90, 99); after < before/2 || lost > 0 {
+			t.Errorf("seed %d: %d probes before, and %d after, of which %d were lost", seed, before, after, lost)
+		}
 	}
 }
