@@ -792,3 +792,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A report charged planned work if its window was added late](bug-late-window-was-not-planned.md)
 - [A comma in a ticket's cell hid the cells after it](bug-comma-in-a-ticket-cell.md)
 - [A firewall that resets all TCP leaves its hosts healthy](bug-firewall-resets-all-tcp.md)
+- [The last outside record](last-outside-record.md)

@@ -56,18 +56,14 @@ func (r *Remote) Validate() error {
 // Meanwhile it learns how far the leader has got, so that it can go on from there.
 func (a *Archive) Export(ctx context.Context, to Remote, present func(context.Context) (Present, bool)) {
 	var complained time.Time
-	var resumed, last clock.Time
+	var held pause
 	for wait.Sleep(ctx, time.Second) {
 		now, leads := present(ctx)
 		done, err := a.exported(ctx)
-		// The watermark leaps at a start, and at the end of an outage.
-		if now.Watermark.Sub(last) > longestStep {
-			resumed = now.Watermark
-		}
-		if last = max(last, now.Watermark); leads && !a.settled(ctx, resumed, last) {
+		if held.follow(now.Watermark); leads && !held.overdue() && !a.settled(ctx, held.resumed, held.last) {
 			continue
 		} else if leads {
-			resumed = 0
+			held.began, held.resumed = 0, 0
 		}
 		for ; leads && err == nil; done = done.Add(time.Minute) {
 			if now.Watermark.Sub(done) < time.Minute+remoteDelay {
@@ -82,11 +78,22 @@ func (a *Archive) Export(ctx context.Context, to Remote, present func(context.Co
 	}
 }
 
+// pause is the wait for backlogs. It began at the first leap of the watermark since minutes were last sent, and resumed is the latest.
+type pause struct{ began, resumed, last clock.Time }
+
+// follow notes a leap, which comes at a start and at the end of an outage.
+func (p *pause) follow(watermark clock.Time) {
+	if watermark.Sub(p.last) > longestStep {
+		p.began, p.resumed = cmp.Or(p.began, watermark), watermark
+	}
+	p.last = max(p.last, watermark)
+}
+
+// overdue keeps one outage after another from holding the minutes up for good.
+func (p *pause) overdue() bool { return p.last.Sub(p.began) > longestWait }
+
 // settled reports whether shards have given out what they and the agents held when inference resumed.
 func (a *Archive) settled(ctx context.Context, resumed, watermark clock.Time) bool {
-	if watermark.Sub(resumed) > longestWait {
-		return true
-	}
 	changed := resumed
 	a.Flush(ctx)
 	err := a.read(ctx, func(t tx) error {

@@ -20,3 +20,12 @@ func TestRemoteWriteWaitsWhileShardsOweTheTimeBeforeAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOutageAfterAnotherHoldsRemoteWriteUpForTenMinutesAtMost(t *testing.T) {
+	var held pause
+	for i := range 15 {
+		if held.follow(epoch.Add(time.Duration(i) * time.Minute)); held.overdue() != (i > 10) || held.resumed != held.last {
+			t.Fatalf("after %d minutes: %+v", i, held)
+		}
+	}
+}
