@@ -33,7 +33,7 @@ func (c *Core) noteRefusal(p *probe, r *reply) {
 // notePlainAnswer lifts the ration once the host has stopped refusing. One answer is too few, as a rule may refuse only above some rate.
 func (t *target) notePlainAnswer(f *flow) {
 	const enough = 8
-	if !f.refused() && !(t.rationed && f.usesMethod(t.method)) {
+	if !f.refused() && (!t.rationed || !f.usesMethod(t.method)) {
 		return
 	}
 	if t.plain++; t.plain >= enough {
