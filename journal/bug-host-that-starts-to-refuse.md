@@ -23,3 +23,8 @@ So the first error now also ends the flows that no verdict rests on, and the sea
 ## The ration outlasted the firewall
 
 A tester had the hosts refuse for 15 s. They were probed at a twentieth of the rate from then on, and a later 3% fault was named late or not at all. Eight plain answers in a row now lift the ration: `TestAHostThatStopsRefusingIsProbedAsBefore`, on 20 seeds.
+
+## A pinned flow started a search
+
+With the new search, `TestAdviceOnRealVerdictsAgreesWithTheTruth` failed: 63 of 318 alternatives that cross a fault were called clear. It passes if an error on a pinned flow starts no search, so none does now.
+My guess is that an agent took over a pin to a host that had always refused. How that led to the wrong advice was not traced, so other runs may give it too.

@@ -10,13 +10,14 @@ func (f *flow) refused() bool {
 }
 
 // noteRefusal puts a method under the host's ration at its first error, and looks for one that is not rationed.
-// Pinned flows go on, as a verdict rests on them. An error from nearer than the host is for a challenge to judge.
+// Pinned flows go on, as a verdict rests on them, and start no search: one may have been taken over for a host that always refused.
+// An error from nearer than the host is for a challenge to judge.
 func (c *Core) noteRefusal(p *probe, r *reply) {
 	t, method := p.flow.target, methodOf(p.flow.key)
 	if t.plain = 0; p.purpose != endToEnd || p.flow.isExtra() || p.flow.rationed() || method < 0 {
 		return
 	}
-	if t.refusing |= 1 << method; !t.alive || int(t.method) != method || t.lastResort || t.isNearer(r.ttl) {
+	if t.refusing |= 1 << method; c.isPinned(p.flow) || !t.alive || int(t.method) != method || t.lastResort || t.isNearer(r.ttl) {
 		return
 	}
 	for _, f := range slices.Backward(t.flows) {
