@@ -34,6 +34,8 @@ type identity struct {
 	wall                 uint8
 	wallProved, wallSeen clock.Time
 	wallPost             post
+	// realPortStopped is when one that passes other probes last refused port 443.
+	realPortStopped clock.Time
 	// skirted is the reply TTL of one that closes only some ports.
 	skirted   uint8
 	lookalike lookalike
@@ -41,6 +43,8 @@ type identity struct {
 	// smallFrom has a bit for each distance from which a small probe was answered. padWall is the reply TTL of a firewall that resets padded ones.
 	smallFrom uint64
 	padWall   uint8
+	// vouchedAt is when a TCP flow last got an answer that was in no doubt, and overtakenAt when one that has had such was refused from nearer.
+	vouchedAt, overtakenAt clock.Time
 	// doubtedAt is when an answer last had a flow traced again.
 	doubtedAt clock.Time
 }
@@ -104,6 +108,20 @@ func (c *Core) vet(p *probe, r *reply) {
 	}
 }
 
+// trustedRTT lets no refusal shorten f's round trip until it has passed its challenge.
+// The cluster would take a firewall's for the usual one, and then its removal for a longer route.
+func (f *flow) trustedRTT(now clock.Time, r *reply) time.Duration {
+	switch t := f.target; {
+	case f.key.Proto != evidence.TCP:
+	case r.accepted || !t.isNearer(r.ttl):
+		f.vouchedRTT, t.vouchedAt = f.usualRTT, now
+	case f.vouchedRTT != 0:
+		t.overtakenAt = now
+		return max(r.rtt, f.vouchedRTT)
+	}
+	return r.rtt
+}
+
 // challenge tests whether the answer that ended a trace was the target's own, by probes of two other methods.
 type challenge struct {
 	round  uint8
@@ -112,6 +130,8 @@ type challenge struct {
 	// upheld says that the target has answered the ping from the same TTL.
 	upheld bool
 	twinTest
+	twinsDone bool
+	realPort  realPortTest
 }
 
 // pingForged reports whether the ping was refused in the target's name.
@@ -169,7 +189,10 @@ func (c *Core) runChallenge(j *job) bool {
 	if !j.needsChallenge() || j.isFirst() && (j.passed() || c.knownWall(j.flow.target, j.answerTTL())) {
 		return true
 	}
-	return (j.challenge.upheld || c.runRivals(j)) && c.runTwins(j)
+	ch := &j.challenge
+	// Port 443 may spare it the twins, and they may show a need for that.
+	ch.twinsDone = ch.twinsDone || (ch.upheld || c.runRivals(j)) && (ch.twins != nil || c.runRealPort(j)) && c.runTwins(j)
+	return ch.twinsDone && c.runRealPort(j)
 }
 
 func (c *Core) runRivals(j *job) bool {
@@ -237,21 +260,29 @@ func (c *Core) settleChallenge(p *probe, r *reply) {
 		j.challenge.twins[i].reply = new(*r)
 		c.tracer.rosterOf(j).Set(j.slot, 0)
 	}
+	if j.flow.job != j {
+		return
+	}
+	j.hearRealPort(p, r)
 	for i := range j.challenge.rivals {
-		switch v := &j.challenge.rivals[i]; {
-		case v.flow != p.flow || j.flow.job != j:
-			continue
-		case r.refused:
-			v.refusedTTL = r.ttl
-		case r.arrived:
-			v.answerTTL, v.echoed = r.ttl, v.echoed || i == 0 && !r.byError
-			j.challenge.upheld = j.challenge.upheld || i == 0 && ttl == j.end && !r.byError
-		case ttl < j.end:
-			v.before, v.beforeTTL = r.from, r.ttl
-		case r.from != p.flow.key.Dst:
-			v.routers |= 1 << ttl
+		if v := &j.challenge.rivals[i]; v.flow == p.flow {
+			v.hear(j, p, r)
+			j.challenge.upheld = j.challenge.upheld || i == 0 && ttl == j.end && r.arrived && !r.byError
+			c.tracer.rosterOf(j).Set(j.slot, 0)
 		}
-		c.tracer.rosterOf(j).Set(j.slot, 0)
+	}
+}
+
+func (v *rival) hear(j *job, p *probe, r *reply) {
+	switch {
+	case r.refused:
+		v.refusedTTL = r.ttl
+	case r.arrived:
+		v.answerTTL, v.echoed = r.ttl, v.echoed || v.flow.key.Proto == evidence.ICMP && !r.byError
+	case int(p.ttl) < j.end:
+		v.before, v.beforeTTL = r.from, r.ttl
+	case r.from != p.flow.key.Dst:
+		v.routers |= 1 << p.ttl
 	}
 }
 
@@ -292,8 +323,9 @@ func (j *job) walled(now clock.Time) bool {
 	t, ch, away := j.flow.target, &j.challenge, distance(j.answerTTL())
 	ping, fromLast := &ch.rivals[0], j.fromLastRouter()
 	// A route may have gained a branch that is one hop shorter, which the rivals did not take.
+	// A firewall that is known to be the last router needs no such doubt, though this trace has not heard that router.
 	slack := 0
-	if !j.isFirst() && !fromLast {
+	if known := t.isWall(now, j.answerTTL()) && t.wallPost == (post{hop: j.end}); !j.isFirst() && !fromLast && !known {
 		slack = 1
 	}
 	asNear := func(v rival) bool {
@@ -340,10 +372,9 @@ func (c *Core) knownWall(t *target, replyTTL uint8) bool {
 }
 
 // concludeChallenge acts on j's challenge, and reports whether j still has a path to give.
-// A firewall that only closes one port is gone round. Any other is a fault like a silent drop.
+// A firewall that spares real traffic is gone round. Any other is a fault like a silent drop.
 func (c *Core) concludeChallenge(j *job) bool {
 	t, ttl := j.flow.target, j.answerTTL()
-	current := j.flow.usesMethod(t.method)
 	told := j.twinsTell()
 	walled := told > theTarget || told < theTarget && j.walled(c.now)
 	if !walled {
@@ -360,15 +391,23 @@ func (c *Core) concludeChallenge(j *job) bool {
 		// A firewall answers at any TTL, so a trace that has not asked the hop before may have passed one.
 		if ping := &j.challenge.rivals[0]; t.vouched == 0 || j.hops[j.end-1].probed() || ping.echoed && distance(ping.answerTTL) <= distance(ttl) {
 			t.vouch(ttl, ping.echoed)
+		} else if ping.echoed && j.refusedEarly(c.now) && t.isNearer(ttl) {
+			// Nor does it show a shorter way back, or that firewall's removal would pass for a longer one.
+			j.hops[j.end].replyTTL = t.vouched
 		}
 		return true
 	case c.surveying && t.rounds > 0: // It traces a silent target as far as it can.
-	case told == branchWall:
-	case j.isFirst(), told == portWall, current && told != fullWall && j.closesOnePort():
+	case c.mayAlwaysHaveStood(j):
+		if j.kind == retrace {
+			c.retire(j.flow)
+		}
+		return false
+	case told == branchWall, j.sparesOthers(c.now) && c.stopsRealTraffic(j):
+	case j.isFirst(), j.sparesOthers(c.now):
 		if told == portWall {
 			t.skirted = ttl
 		}
-		if current {
+		if j.flow.usesMethod(t.method) {
 			c.passWall(j)
 		}
 		return false
@@ -393,12 +432,20 @@ func (c *Core) noteWall(j *job) {
 
 func (f *flow) usesMethod(method uint8) bool { return methodOf(f.key) == int(method) }
 
-// closesOnePort reports whether a rival got through the very box that answered, and not by another branch.
+// sparesOthers reports whether j ended at a firewall that lets another method through.
+func (j *job) sparesOthers(now clock.Time) bool {
+	told := j.twinsTell()
+	return told == portWall || told < theTarget && j.flow.usesMethod(j.flow.target.method) && j.walled(now) && j.closesOnePort()
+}
+
 func (j *job) closesOnePort() bool {
-	forks := j.lastRouterHas(func(e *graph.Edge) bool { return e.Fan.Width > 1 })
-	return slices.ContainsFunc(j.challenge.rivals[:], func(v rival) bool {
-		return v.routers != 0 && j.sameWay(&v) && (!forks || j.fromLastRouter())
-	})
+	return slices.ContainsFunc(j.challenge.rivals[:], j.gotThrough) || slices.ContainsFunc(j.challenge.realPort.rivals, j.gotThrough)
+}
+
+// gotThrough reports whether a rival passed the very box that answered, and not by another branch.
+func (j *job) gotThrough(v rival) bool {
+	forks := func(e *graph.Edge) bool { return e.Fan.Width > 1 }
+	return v.routers != 0 && j.sameWay(&v) && (j.fromLastRouter() || !j.lastRouterHas(forks))
 }
 
 // passWall moves t on from a method that a middlebox answers.

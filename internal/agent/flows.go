@@ -36,6 +36,8 @@ type flow struct {
 	// usualRTT and usualReplyTTL are what replies have looked like, and odd counts
 	// those in a row that did not. slowest is a fading maximum.
 	usualRTT, slowest time.Duration
+	// vouchedRTT is usualRTT as of the last answer that was in no doubt.
+	vouchedRTT time.Duration
 	// heard is when the newest probe that has been answered was sent.
 	heard clock.Time
 	ref   evidence.Ref

@@ -222,7 +222,7 @@ func (c *Core) settle(p *probe, r *reply) {
 	case p.purpose == endToEnd:
 		p.fate, p.rtt, p.flow.heard = answered, r.rtt, max(p.flow.heard, p.sent)
 		if p.excuse == 0 {
-			p.rtt = c.reportedRTT(p.flow, r.rtt)
+			p.rtt = c.reportedRTT(p.flow, p.flow.trustedRTT(c.now, r))
 			c.watchReply(p.flow, r)
 		}
 	case p.purpose == witness, p.purpose == sounding:

@@ -178,8 +178,9 @@ func (c *Core) found(t *target, rtt time.Duration) {
 }
 
 // reviewSilence starts the search again for a target that has stopped answering.
+// Behind a firewall that has begun to refuse TCP, it would settle on pings, which show nothing of that.
 func (c *Core) reviewSilence(t *target) {
-	if !t.alive || len(t.flows) == 0 && t.failures < 3 {
+	if !t.alive || len(t.flows) == 0 && t.failures < 3 || t.lostRealPort(c.now) {
 		return
 	}
 	for _, f := range t.flows {

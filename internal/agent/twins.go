@@ -78,7 +78,7 @@ func (c *Core) runTwins(j *job) bool {
 		if !c.needsTwins(j) {
 			return true
 		}
-		if t.twinned != nil {
+		if t.twinned != nil && t.twinned != j {
 			c.sleep(j, c.patience(j))
 			return false
 		}
