@@ -791,5 +791,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A repaired link stayed open, since its hop's replies met a lossy way back too](bug-hops-replies-kept-a-repaired-link-open.md)
 - [A report charged planned work if its window was added late](bug-late-window-was-not-planned.md)
 - [A comma in a ticket's cell hid the cells after it](bug-comma-in-a-ticket-cell.md)
-- [A firewall that resets all TCP leaves its hosts healthy](bug-firewall-resets-all-tcp.md)
+- [A firewall that reset all TCP left its hosts healthy](bug-firewall-resets-all-tcp.md)
+- [The verdict on a firewall outlasted its removal](bug-firewall-verdict-outlasted-it.md)
+- [A probe port that is closed on one branch pages for good](bug-probe-port-closed-on-one-branch.md)
+- [Hosts that refuse ten probes a second show loss](bug-hosts-that-refuse-ten-a-second.md)
 - [The last outside record](last-outside-record.md)

@@ -222,8 +222,10 @@ type rejecter struct {
 	// early ones act before they look at the TTL. Forgers send their ICMP errors in the target's name,
 	// and mute ones send only resets. One with a port lets all else through.
 	early, forges, mute bool
-	port                uint16
-	initialTTL          uint8
+	// prohibits has SYNs get such errors too.
+	prohibits  bool
+	port       uint16
+	initialTTL uint8
 }
 
 func (w *world) rejectAt(a *testAgent, r rejecter) {
@@ -241,7 +243,7 @@ func (w *world) rejectAt(a *testAgent, r rejecter) {
 		if r.forges {
 			from = p.Flow.Dst
 		}
-		if back := at.Add(time.Duration(2*passed) * time.Millisecond); p.TCPFlags == packet.SYN {
+		if back := at.Add(time.Duration(2*passed) * time.Millisecond); p.TCPFlags == packet.SYN && !r.prohibits {
 			w.deliver(back, packet.AppendAnswer(nil, &p, ttl))
 		} else if !r.mute {
 			w.deliver(back, packet.AppendError(nil, packet.PortUnreachable, from, ttl, p.Raw, nil))
