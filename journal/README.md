@@ -794,5 +794,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A firewall that reset all TCP left its hosts healthy](bug-firewall-resets-all-tcp.md)
 - [The verdict on a firewall outlasted its removal](bug-firewall-verdict-outlasted-it.md)
 - [A probe port that is closed on one branch pages for good](bug-probe-port-closed-on-one-branch.md)
+- [A host that only refuses died with no verdict](bug-refusing-host-died-unseen.md)
 - [Hosts that refuse ten probes a second show loss](bug-hosts-that-refuse-ten-a-second.md)
 - [The last outside record](last-outside-record.md)

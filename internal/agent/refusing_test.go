@@ -79,3 +79,19 @@ func TestAHostThatStopsRefusingIsProbedAsBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatOnlyRefusesGetsAVerdictWhileItIsDead(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		sc := threeSites(seed)
+		host := &sc.Prefixes[0]
+		host.Answers, host.AskerRate = scenario.Prohibited, 1
+		sc.Events = []scenario.Event{{AtS: 75, UntilS: 170, Kind: scenario.TargetLoss, Prefix: host.Prefix, Loss: 1}}
+		cluster := newWorld(t, sc).reportToEngine(3, 667)
+		cluster.runUntil(170)
+		during := len(cluster.open())
+		if cluster.runUntil(240); during != 1 || len(cluster.open()) > 0 {
+			t.Errorf("seed %d: %d verdicts while it was dead, and %d after", seed, during, len(cluster.open()))
+		}
+	}
+}

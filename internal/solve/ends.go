@@ -49,7 +49,7 @@ func (v *view) blameEnd(all, open []*rival) {
 		}
 	}
 	slices.SortFunc(f.Prefixes, netip.Prefix.Compare)
-	f.Quiet = !news || !v.dosed()
+	f.Quiet = !news || !v.dosed() && !v.provedBySilence(end)
 	f.Undosed = news && f.Quiet
 	f.Final = !news && !inside || alone && v.Dosed
 	f.Scope, f.Reason = v.shownAs(end, alone, inside)

@@ -96,6 +96,16 @@ func (v *view) shortOfReplies(target netip.Addr) bool {
 	return limit > 0 && (!v.silenced() || limit*v.Heard.Sub(slotTime(v.began)).Seconds() < v.Hurt)
 }
 
+// provedBySilence ends the dose test of a target that has long ignored every probe. Agents keep to a host's ration
+// by themselves, so no swing can raise its load, and the test would never end.
+func (v *view) provedBySilence(end *rival) bool {
+	const enough = 20
+	all, lasted := counted(v.panel), v.Heard.Sub(slotTime(v.began))
+	proved := v.Live && end.Kind == target && end.drawable() == v.Suspect && all.K == all.N && all.N >= enough && lasted >= 3*v.Patience
+	v.Dosed = v.Dosed || proved
+	return proved
+}
+
 // heedRation keeps a trial in step with its target's limit, which the planner may find at any time.
 // Its loss is then shown only if it proves to be a fault. A silence that was put down to the limit is tried again once it is long.
 func (v *view) heedRation() {
