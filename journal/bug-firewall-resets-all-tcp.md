@@ -15,7 +15,7 @@ While it refuses the port, the target stays on TCP. A flow that never got past i
 | The last router | 0 | 20 | 8 to 15 s |
 
 It is also 20 of 20 in IPv6, for hosts on port 443, and among rationed routers (up to 31 s). All held, and were gone two minutes after the repair.
-On Linux routers an earlier form of the fix gave a verdict in 12 and 15 s, which cleared 5 s after the repair. A reset of the probe port alone, and a firewall that was always there, got none.
+On Linux routers the verdict came in 13 and 14 s, and cleared 5 s after the repair. A reset of the probe port alone, and a firewall that was always there, got none.
 A firewall that drops all TCP, or rejects it in its own name, already got a verdict.
 
 **Wrong turns.**

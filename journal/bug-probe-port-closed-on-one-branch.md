@@ -8,7 +8,7 @@
 
 **Fix, for resets** (`agent/realport.go`). Fresh flows on port 443 are asked at the firewall and just past it, until one is seen to pass that very router.
 
-**Test.** `TestAProbePortThatIsResetOnOneBranchGetsNoVerdict`.
+**Test.** `TestAProbePortThatIsResetOnOneBranchGetsNoVerdict`. The tester's script got no verdict in 150 s, in one run.
 
 **Still open.** At a `--rate` of 200, with 16 targets, challenges run out of time before they get that far. Rationed routers hide the branch.
 A filter that drops or rejects is not challenged at all: `TestKnownAProbePortThatIsDroppedOnOneBranchKeepsItsVerdict`. Nothing was built for it. Counting losses on both ports would take about 60 pairs for each target behind every dead branch.

@@ -12,3 +12,10 @@ With three sites, 0 of 20 seeds had a verdict before. Now all have, after 25 to 
 **Test.** `TestAHostThatOnlyRefusesGetsAVerdictWhileItIsDead`.
 
 **Cost.** A host whose limit other traffic uses up entirely for that long is taken for dead. One agent alone may send too few probes; that was not measured.
+
+## A host that had only begun to refuse
+
+The tester's script still got no verdict. Such a host's flows are made anew, and the traces of 16 used up its ration: it gave one result in 20 s, and no trial opened.
+It now gets two flows. Of 20 seeds, 3 had a verdict before. Now all have, within 35 s: `TestAHostThatStartsToRefuseAndThenDiesGetsAVerdict`.
+
+**Cost.** Fewer branches to that host are watched. Hosts that have always refused keep their flows, since the change was not measured for them.

@@ -35,6 +35,9 @@ func (c *Core) deficit(t *target) int {
 		return 0
 	}
 	want := min(c.targets.quota, maxFlowsTo(t))
+	if t.rationed && t.turned {
+		want = min(want, flowsAfterTurning)
+	}
 	alive := living(t)
 	short := want - len(t.flows)
 	if !t.alive && !c.surveying || alive == 0 && len(t.flows) < maxFlowsTo(t)/2 {

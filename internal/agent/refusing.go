@@ -4,6 +4,10 @@ import "slices"
 
 // A host that turns its firewall on begins to answer with ICMP errors. It rations those, and the rest would pass for loss.
 
+// flowsAfterTurning is all that such a host gets, if nothing else is answered. The traces of more would use up its ration,
+// and leave no flow with enough results to show its death.
+const flowsAfterTurning = 2
+
 // refused reports whether f's target has begun to refuse its method.
 func (f *flow) refused() bool {
 	return f.target.refusing != 0 && methodOf(f.key) >= 0 && f.target.refusing>>methodOf(f.key)&1 != 0
@@ -25,7 +29,7 @@ func (c *Core) noteRefusal(p *probe, r *reply) {
 			c.retire(f)
 		}
 	}
-	t.alive, t.length, t.rtt = false, 0, 0
+	t.alive, t.length, t.rtt, t.turned = false, 0, 0, true
 	t.refused |= 1 << method
 	c.searchOn(t)
 	c.queueTarget(t)

@@ -95,3 +95,34 @@ func TestAHostThatOnlyRefusesGetsAVerdictWhileItIsDead(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatStartsToRefuseAndThenDiesGetsAVerdict(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w := newWorld(t, threeSites(seed))
+		host, cluster := w.sc.Prefixes[0].Target, w.reportToEngine(3, 667)
+		for _, a := range w.agents {
+			send, fullAt := a.send, clock.Time(0)
+			a.send = func(at clock.Time, b []byte) bool {
+				var p packet.Packet
+				if at < second(45) || p.Parse(b) != nil || p.Flow.Dst != host {
+					return send(at, b)
+				}
+				hops := len(w.truePath(p.Flow, at))
+				if int(p.TTL) < hops {
+					return send(at, b)
+				}
+				if at < second(76) && fullAt.Sub(at) <= 5*time.Second {
+					fullAt = max(fullAt, at).Add(time.Second)
+					w.deliver(at.Add(time.Duration(2*hops-4)*time.Millisecond), packet.AppendProhibited(nil, host, uint8(65-hops), p.Raw))
+				}
+				return true
+			}
+		}
+		cluster.runUntil(76)
+		early := cluster.alarmed
+		if cluster.runUntil(160); early > 0 || len(cluster.open()) == 0 {
+			t.Errorf("seed %d: a verdict was open for %v while it lived, and %d are now", seed, early, len(cluster.open()))
+		}
+	}
+}

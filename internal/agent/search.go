@@ -46,6 +46,8 @@ type search struct {
 	rationed bool
 	// refusing has a bit for each method that has begun to get such errors in place of its answers.
 	refusing uint8
+	// turned says that such errors have ended its flows.
+	turned bool
 	// plain counts its own answers since its last such error.
 	plain uint8
 	// listens says that it has answered from an open port.
