@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/roomy"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger"
 )
@@ -68,7 +69,7 @@ func newNode(t *testing.T) *node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	n := &node{t: t}
-	n.cfg = ledger.Config{Dir: filepath.Join(t.TempDir(), "data"), Listen: listener.Addr().String()}
+	n.cfg = ledger.Config{Dir: filepath.Join(t.TempDir(), "data"), Listen: listener.Addr().String(), FS: roomy.FS}
 	n.cfg.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", n.cfg.Listen)
 	n.cfg.Revokes = func(entry []byte, id string) bool { return string(entry) == revoke+id }
 	server := &http.Server{Handler: n}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"hopscope/internal/base/roomy"
 	"hopscope/internal/ledger"
 )
 
@@ -198,7 +199,7 @@ func TestFailedFsyncStopsTheNode(t *testing.T) {
 	t.Parallel()
 	var failing atomic.Bool
 	n := newNode(t)
-	n.cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	n.cfg.FS = errorfs.Wrap(roomy.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if failing.Load() && op.Kind == errorfs.OpFileSyncData {
 			return errorfs.ErrInjected
 		}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/roomy"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/client"
 	"hopscope/internal/model/api"
@@ -103,6 +105,7 @@ func newMember(t *testing.T, config Config) *member {
 	m := &member{t: t, port: newPort(t), settings: config, stop: func() {}}
 	m.addr = m.port.Addr().String()
 	m.settings.Ledger.Dir, m.settings.Ledger.Listen = t.TempDir(), m.addr
+	m.settings.Ledger.FS = cmp.Or(config.Ledger.FS, roomy.FS)
 	m.settings.Log = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", m.addr)
 	m.settings.Tamper = func(_ *tier.Copy, it *tier.Item) *tier.Item {
 		m.stalling.RLock()

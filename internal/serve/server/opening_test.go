@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"hopscope/internal/base/roomy"
 	"hopscope/internal/model/api"
 )
 
 func TestNodeRefusesReadsWhileItOpensItsData(t *testing.T) {
 	c := newCluster(t, 1, Config{})
 	m, diskReady := c[0], make(chan struct{})
-	m.settings.Ledger.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+	m.settings.Ledger.FS = errorfs.Wrap(roomy.FS, errorfs.InjectorFunc(func(errorfs.Op) error {
 		<-diskReady
 		return nil
 	}))

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"hopscope/internal/base/roomy"
 	"hopscope/internal/client"
 )
 
@@ -20,7 +20,7 @@ func TestASenderLeavesANodeWhoseFsyncIsSlow(t *testing.T) {
 	c := newCluster(t, 3, Config{})
 	var slow, first, last atomic.Value
 	for _, m := range c {
-		m.settings.Ledger.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		m.settings.Ledger.FS = errorfs.Wrap(roomy.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && slow.Load() == m.addr {
 				time.Sleep(400 * time.Millisecond)
 			}

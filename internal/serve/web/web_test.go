@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"hopscope/internal/base/roomy"
 	"hopscope/internal/client"
 	"hopscope/internal/ledger"
 	"hopscope/internal/model/api"
@@ -50,7 +51,7 @@ func startSite(t *testing.T) *site {
 	t.Parallel()
 	secret := must(auth.Parse([]byte(strings.Repeat("secret", 8))))
 	node := must(server.Open(server.Config{
-		Ledger: ledger.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0"}, Credential: secret, Log: slog.New(slog.DiscardHandler),
+		Ledger: ledger.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", FS: roomy.FS}, Credential: secret, Log: slog.New(slog.DiscardHandler),
 	}))
 	Mount(node)
 	ctx, stop := context.WithCancel(context.Background())
