@@ -12,14 +12,14 @@ import (
 var (
 	errNumbered = errors.New(`this line may be an entry or a comment; remove the # from its first cell, or start the line with "# "`)
 	// numbered matches up to a # that has text right after it, or stands in a table after its border or an empty cell, or in a quoted cell.
-	numbered = regexp.MustCompile(`^[\s\x{a0}\x{feff}\x{200b}"']*(#[^\s#]|[|,;][|,;\s"']*#|"#[^"]*" *[|,;\t])`)
-	ticket   = regexp.MustCompile(`^#([\pL_/-]*|(?i:inc|chg|ticket|case|ref) )\d[\w-]*[.:)\]"']*[\s\x{a0},;|]`)
-	// joined matches a ticket with only a mark before the next number. No IPv6 address has a letter after f.
-	joined = regexp.MustCompile(`(#[\pL_-]*[g-zG-Z][\pL_-]*\d+)[-–—:=>]+(\d)`)
+	numbered = regexp.MustCompile(`^[\s\x{a0}\x{feff}\x{200b}"'(\[]*(#[^\s#]|[|,;][|,;\s"']*#|"#[^"]*" *[|,;\t])`)
+	ticket   = regexp.MustCompile(`^#([\pL_/-]*|(?:\p{Lu}{2,3}|(?i:inc|chg|ticket|case|ref)) )\d[\w-]*([./]\d+)?[.:)\]"']*[\s\x{a0},;|]`)
+	// joined matches a ticket with only a mark before the next number. No IPv6 address has a letter after f, or a dot in its second group.
+	joined = regexp.MustCompile(`(#[\pL_-]*[g-zG-Z][\pL_-]*\d+)[-–—:=>]+(\d)|(#\d+)[-–—:=>]+(\d+\.)`)
 	// parted matches what is no sentence running into the address after it: it has no words, or ends in a mark.
 	parted = regexp.MustCompile(`^\PL*$|[-–—:=>→]$`)
 	// term matches the words of a network's comments that have a ticket's shape.
-	term = regexp.MustCompile(`^#(?i:rfc|bcp|ipv|v|asn?|vlan|vrf)[-_]?\d`)
+	term = regexp.MustCompile(`^#(?i:rfc|bcp|ipv|v|asn?|vlan|vrf)[-_ ]?\d`)
 	// clause matches several words and their punctuation.
 	clause = regexp.MustCompile(`^[^,;|\t]+ [^,;|\t]+[,;] `)
 )
@@ -27,7 +27,7 @@ var (
 // unnumbered returns such a row from after its first # to any other.
 func unnumbered(text string) string { return strings.SplitN(unjoined(text), "#", 3)[1] }
 
-func unjoined(text string) string { return joined.ReplaceAllString(text, "$1 $2") }
+func unjoined(text string) string { return joined.ReplaceAllString(text, "$1$3 $2$4") }
 
 // mayBeNumbered reports whether a line that reads as a comment may be such a row.
 func (f *reading) mayBeNumbered(text string) bool {
@@ -54,6 +54,13 @@ func (f *reading) mayBeNumbered(text string) bool {
 
 func isAddressName(name string) bool { return namesAColumn(name, prefixColumn, addressColumn) }
 
+// losesItsAddress reports whether a # cuts a line that is no header off from all its addresses, as in "INC#4411,192.0.2.0/24".
+// What is left would pass for a title.
+func losesItsAddress(r row) bool {
+	return len(r.cells) > 0 && strings.Contains(r.text, "#") && addressLike.MatchString(r.text) &&
+		!slices.ContainsFunc(r.cells, func(cell string) bool { return addressLike.MatchString(cell) || isAddressName(cell) })
+}
+
 // namesAbove splits a row's header. If that starts with a column called #, it has passed for a comment too.
 func (f *reading) namesAbove(text string) (names []string, separator rune) {
 	for _, header := range slices.Backward(slices.Concat(f.above, f.headings)) {
@@ -68,7 +75,7 @@ func (f *reading) namesAbove(text string) (names []string, separator rune) {
 
 // looksLikeARow tells a row from prose with no help from a header, given the words before its first address.
 func (f *reading) looksLikeARow(text string, lead []string) bool {
-	if term.MatchString(lead[0]) {
+	if term.MatchString(text) {
 		return false
 	}
 	words := addressCell(text)

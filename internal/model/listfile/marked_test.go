@@ -166,3 +166,22 @@ func TestACommentThatMayHideACellRefusesANewDoNotProbeList(t *testing.T) {
 		}
 	}
 }
+
+func TestNoShapeOfTicketDropsARowOfANewDoNotProbeList(t *testing.T) {
+	const row, other = "192.0.2.0/24\n", "203.0.113.0/24\n"
+	for _, lead := range []string{
+		"INC#4411,", "INC#4411 ", "Ticket #4411: ", "Acme #2,", "Acme,Ticket # INC4411,", "2026-01-03 #INC4411 ",
+		"[#INC4411] ", "(#4411) ", "#INC4411.2 ", "#INC4411/2 ", "#RT 4411 ", "#4411:",
+	} {
+		for _, text := range []string{lead + row + other, other + lead + row, "ticket,prefix\n" + lead + row + other} {
+			if got := reader(Forbidden)(text); !strings.HasPrefix(got, "f:") && !strings.Contains(got, "192.0.2.0/24") {
+				t.Errorf("%q: %s", text, got)
+			}
+		}
+	}
+	for _, first := range []string{"prefix # such as 10.0.0.0/8\n", "#RFC 1918 10.0.0.0/8\n", "#AS 64500 10.0.0.0/8\n", "#2001:db8::/32\n", "#10.0.0.0/8 10.1.0.0/16\n"} {
+		if got := reader(Forbidden)(first + row); got != "[192.0.2.0/24]" {
+			t.Errorf("%q: %s", first, got)
+		}
+	}
+}

@@ -150,7 +150,7 @@ func (f *reading) take(text string, line int) (int, error) {
 		return 0, nil
 	case f.refuse(err) != nil:
 		return line, err
-	case !f.stored && f.mayBeNumbered(text):
+	case !f.stored && (f.mayBeNumbered(text) || f.omitsNothing && losesItsAddress(entry)):
 		return line, errNumbered
 	case f.omitsNothing && f.mayBeNumbered(text):
 		return line, f.byPosition(row{cells: []string{unnumbered(text)}})
