@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hopscope/internal/model/affected"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
@@ -42,6 +43,15 @@ func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
 		for _, p := range places {
 			s.AddListed(v.Evidence.Sites, p.Prefixes)
 		}
+	}
+	return s.Set
+}
+
+// Crossed returns the traffic whose own flows met a verdict's places from its onset until a time. With no time, it is only what has left them.
+func (l Lookup) Crossed(v *verdict.Verdict, until clock.Time) *affected.Set {
+	s := survey{l, new(affected.Set), map[shard.Goal]affected.Sites{}}
+	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutCrossed, Places: affected.Places(v), Since: v.Began(), Until: until}) {
+		s.add(f, false)
 	}
 	return s.Set
 }

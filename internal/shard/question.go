@@ -49,6 +49,8 @@ const (
 	AboutExposures
 	// AboutAnswering asks which of Prefixes have ever answered: Answering.
 	AboutAnswering
+	// AboutCrossed asks for the flows that met Places from Since to Until, or with no Until have left them: Ends and Sites.
+	AboutCrossed
 )
 
 // Question is one step of a look-up. Every shard is asked it.
@@ -69,8 +71,8 @@ type Question struct {
 	Back     bool
 	Vicinity *Vicinity
 	Lasts    []Node
-	// Since is when a fault began.
-	Since clock.Time
+	// Since is when a fault began, and Until when it ended.
+	Since, Until clock.Time
 
 	Prefixes []netip.Prefix
 	Sites    []string
@@ -129,6 +131,8 @@ func (s *Shard) Answer(q *Question) *Finding {
 		f.Answering = s.answering(q.Prefixes)
 	case AboutCrossing:
 		s.crossing(f, q)
+	case AboutCrossed:
+		s.crossed(f, q)
 	case AboutBeside:
 		s.beside(f, q)
 	case AboutBehind:

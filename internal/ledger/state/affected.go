@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"hopscope/internal/model/affected"
+	"hopscope/internal/model/clock"
 )
 
 // Past either bound, the records of the incidents that were first surveyed longest ago go, unless they are still listed.
@@ -14,6 +16,9 @@ const (
 	maxAffectedBytes   = 64 << 20
 	maxAffectedRecords = maxChanges
 )
+
+// batchSpan is more than the time that one batch's results cover.
+const batchSpan = 3 * time.Second
 
 // AffectedEntry offers updates to the records of what incidents have hurt.
 func AffectedEntry(ticket Ticket, updates []affected.Update) ([]byte, error) {
@@ -64,6 +69,21 @@ func (s *State) trimAffected(records map[string]*affected.Record, mostBytes, mos
 
 // AffectedRecords returns what each incident has hurt, by id.
 func (s *State) AffectedRecords() map[string]*affected.Record { return s.Affected }
+
+// AffectedArrears says which of those late evidence may have outdated.
+func (s *State) AffectedArrears() affected.Arrears { return s.Arrears }
+
+// noteEvidence takes the time of a batch's newest result, and that of its sender's last before it, or 0.
+// A batch that ends a silence stands for the backlog that follows it, but not for all of a long absence.
+func (s *State) noteEvidence(newest, before clock.Time) {
+	oldest := newest.Add(-batchSpan)
+	if before != 0 && before <= newest {
+		oldest = max(before, newest.Add(-recordedSiteLife))
+	}
+	if !s.earlier() {
+		s.Oldest = min(cmp.Or(s.Oldest, oldest), oldest)
+	}
+}
 
 // HasSite reports whether a site of that name is active.
 func (s *State) HasSite(name string) bool { return s.Sites[name] != nil }

@@ -77,6 +77,11 @@ func (s *State) applyBatch(body []byte) Outcome {
 	}
 	// Evidence that cannot be weighed makes nothing fresh, but does show a site to wait for.
 	newest := min(r.Newest.Add(offset), r.Received)
+	if r.Results > 0 && out.Work.Presumed.Unproved {
+		s.noteEvidence(min(r.Newest.Add(out.Work.Presumed.Offset), r.Received), 0)
+	} else if r.Results > 0 && dated {
+		s.noteEvidence(newest, agent.Newest)
+	}
 	if weighed := dated && !inc.Unmapped; !weighed && r.Results > 0 {
 		s.noteAgent(agent, &r, 0, false)
 		s.awaitSite(agent.Site, newest, &r)

@@ -122,6 +122,11 @@ func (s *State) applyChunk(ticket Ticket, body []byte) Outcome {
 	s.count(results, c.Batch)
 	fleet := s.hasFleet() && !s.beforeVersion3()
 	for _, site := range sites {
+		before := site.Newest.Add(-recordedSiteLife) // Nothing says how far back a file goes.
+		if known := s.Sites[site.Site]; known != nil && !known.Live && known.Newest <= site.Newest {
+			before = known.Newest
+		}
+		s.noteEvidence(site.Newest, before)
 		if s.noteSite(site.Site, site.Newest, false); !fleet {
 			s.noteTargets(site.Newest)
 		}

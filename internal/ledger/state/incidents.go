@@ -28,7 +28,9 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		v := &verdicts[i]
 		old := gone[v.ID]
-		delete(gone, v.ID)
+		if delete(gone, v.ID); !s.earlier() {
+			s.Arrears = s.Arrears.Following(old, v, s.Affected)
+		}
 		same := old != nil && old.Standing() == v.Standing()
 		if !s.upgrading() {
 			// Alerts are derived from the changes, so these hold all that picks an alert's labels.

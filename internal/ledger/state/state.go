@@ -47,6 +47,8 @@ type data struct {
 	TargetsProbed clock.Time
 
 	Committed Solved
+	// Outages are the last times in which the watermark stood, oldest first.
+	Outages []verdict.Spell
 	// Bequeathed is the last cut before the present generation of inference.
 	Bequeathed clock.Time
 	Changes    []verdict.Verdict
@@ -56,6 +58,9 @@ type data struct {
 	Sizes map[string]float64
 	// Affected holds what each incident has hurt, by id. It is replaced, never changed.
 	Affected map[string]*affected.Record
+	Arrears  affected.Arrears
+	// Oldest is how far back the evidence since the last cut goes, or 0.
+	Oldest clock.Time
 
 	Settings map[api.Setting]Setting
 	// Windows is the maintenance setting, parsed.

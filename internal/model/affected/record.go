@@ -19,7 +19,9 @@ type Record struct {
 	Partial bool
 	// Pending is set from a survey of the open verdict until the one that follows its end is in.
 	Pending bool
-	Blocks  []Block
+	// Reviewed is the cut up to which it has taken in evidence that came late.
+	Reviewed clock.Time
+	Blocks   []Block
 	// Updates counts those that it has taken.
 	Updates uint64
 }

@@ -93,7 +93,7 @@ func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) []Upda
 	return updates(old, v, found, now, afresh)
 }
 
-func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh bool) (steps []Update) {
+func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh bool) []Update {
 	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: found.Partial || Untraceable(v)}}
 	next.Pending = Grows(v)
 	if next.Afresh = afresh; afresh {
@@ -114,6 +114,12 @@ func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh
 		return nil
 	}
 	next.Summary = found.Summary()
+	return next.carrying(blocks)
+}
+
+// carrying spreads some blocks over as many steps as they need.
+func (u *Update) carrying(blocks []Block) (steps []Update) {
+	next := *u
 	for size := 0; len(blocks) > 0; blocks = blocks[1:] {
 		if size += len(blocks[0].Data); size > updateBytes && next.Blocks != nil {
 			// Until the last step the record covers no place, so nobody takes it for whole.
@@ -148,7 +154,7 @@ func (u *Update) Apply(old *Record) *Record {
 	}
 	next := u.Record
 	if next.Updates = u.After + 1; old != nil && !u.Afresh {
-		next.Blocks = slices.Concat(old.Blocks, u.Blocks)
+		next.Blocks, next.Reviewed = slices.Concat(old.Blocks, u.Blocks), max(old.Reviewed, u.Reviewed)
 	}
 	return &next
 }

@@ -27,10 +27,10 @@ const (
 	// remoteDelay is how long after its end a minute is sent. A receiver takes no corrections, so all shards must have given it out.
 	remoteDelay = 90 * time.Second
 	// After an outage the same time must pass with nothing added to its minutes, since a backlog waits in the shards as long
-	// as any result. An import of old results holds the minutes up for no more than longestWait.
-	longestStep, longestWait = 20 * time.Second, 10 * time.Minute
-	requestBytes             = 1 << 20
-	requestWait              = 30 * time.Second
+	// as any result. An import of old results, or one outage after another, holds a minute up for no more than longestWait.
+	longestWait  = 10 * time.Minute
+	requestBytes = 1 << 20
+	requestWait  = 30 * time.Second
 )
 
 // RemoteKinds names the kinds of series that can be sent.
@@ -56,19 +56,10 @@ func (r *Remote) Validate() error {
 // Meanwhile it learns how far the leader has got, so that it can go on from there.
 func (a *Archive) Export(ctx context.Context, to Remote, present func(context.Context) (Present, bool)) {
 	var complained time.Time
-	var held pause
 	for wait.Sleep(ctx, time.Second) {
 		now, leads := present(ctx)
 		done, err := a.exported(ctx)
-		if held.follow(now.Watermark); leads && !held.overdue() && !a.settled(ctx, held.resumed, held.last) {
-			continue
-		} else if leads {
-			held.began, held.resumed = 0, 0
-		}
-		for ; leads && err == nil; done = done.Add(time.Minute) {
-			if now.Watermark.Sub(done) < time.Minute+remoteDelay {
-				break
-			}
+		for ; leads && err == nil && a.ripe(ctx, now, done); done = done.Add(time.Minute) {
 			err = a.exportMinute(ctx, to, now, done)
 		}
 		if err != nil && leads && ctx.Err() == nil && time.Since(complained) > complainEvery {
@@ -78,24 +69,25 @@ func (a *Archive) Export(ctx context.Context, to Remote, present func(context.Co
 	}
 }
 
-// pause is the wait for backlogs. It began at the first leap of the watermark since minutes were last sent, and resumed is the latest.
-type pause struct{ began, resumed, last clock.Time }
-
-// follow notes a leap, which comes at a start and at the end of an outage.
-func (p *pause) follow(watermark clock.Time) {
-	if watermark.Sub(p.last) > longestStep {
-		p.began, p.resumed = cmp.Or(p.began, watermark), watermark
+// ripe reports whether a minute may be sent. It goes by the log alone, so no restart or change of leader alters the wait.
+func (a *Archive) ripe(ctx context.Context, now Present, minute clock.Time) bool {
+	if now.Watermark.Sub(minute) < time.Minute+remoteDelay {
+		return false
 	}
-	p.last = max(p.last, watermark)
+	a.Flush(ctx)
+	// The outages that matter are those that begin while it waits.
+	var first, resumed clock.Time
+	for _, outage := range now.Outages {
+		if outage.To > minute && outage.From.Sub(max(minute.Add(time.Minute), resumed)) < remoteDelay {
+			first, resumed = cmp.Or(first, outage.To), outage.To
+		}
+	}
+	return resumed == 0 || now.Watermark.Sub(first) > longestWait || a.settled(ctx, resumed, now.Watermark)
 }
-
-// overdue keeps one outage after another from holding the minutes up for good.
-func (p *pause) overdue() bool { return p.last.Sub(p.began) > longestWait }
 
 // settled reports whether shards have given out what they and the agents held when inference resumed.
 func (a *Archive) settled(ctx context.Context, resumed, watermark clock.Time) bool {
 	changed := resumed
-	a.Flush(ctx)
 	err := a.read(ctx, func(t tx) error {
 		for _, s := range t.stored(minutes, 0, floor(resumed, time.Minute)) {
 			changed = max(changed, s.Stamp)

@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/series"
+	"hopscope/internal/model/verdict"
 )
 
 func TestRemoteWriteWaitsWhileShardsOweTheTimeBeforeAnOutage(t *testing.T) {
@@ -22,10 +25,48 @@ func TestRemoteWriteWaitsWhileShardsOweTheTimeBeforeAnOutage(t *testing.T) {
 }
 
 func TestOneOutageAfterAnotherHoldsRemoteWriteUpForTenMinutesAtMost(t *testing.T) {
-	var held pause
+	c, now := newCluster(t, 1), present
+	c.count(epoch, true, series.Cell{}, series.Watched.Of(0))
+	c.settle()
 	for i := range 15 {
-		if held.follow(epoch.Add(time.Duration(i) * time.Minute)); held.overdue() != (i > 10) || held.resumed != held.last {
-			t.Fatalf("after %d minutes: %+v", i, held)
+		now.Watermark = minute(3).Add(time.Duration(i) * time.Minute)
+		now.Outages = append(now.Outages, verdict.Spell{From: now.Watermark.Add(-time.Minute), To: now.Watermark})
+		if c.nodes[0].ripe(c.hasty, now, epoch) != (i > 10) {
+			t.Fatalf("it is wrong after %d minutes", i)
 		}
+	}
+}
+
+// Each Export is a leader that has just started. It has one look at the cluster.
+func TestALeaderThatHasJustStartedWaitsOnlyForAnOutage(t *testing.T) {
+	for name, want := range map[string]struct {
+		outages  []verdict.Spell
+		exported clock.Time
+	}{
+		"no outage":                 {nil, minute(8)},
+		"one that is long over":     {[]verdict.Spell{{From: minute(1), To: minute(3)}}, minute(8)},
+		"one that has just ended":   {[]verdict.Spell{{From: minute(6), To: minute(9)}}, minute(4)},
+		"one soon after the former": {[]verdict.Spell{{From: minute(4), To: minute(5)}, {From: minute(6), To: minute(9)}}, minute(2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, now := newCluster(t, 1), present
+			c.count(epoch, true, series.Cell{}, series.Watched.Of(0))
+			c.settle()
+			must(c.nodes[0].exported(t.Context()))
+			c.now, now.Watermark, now.Outages = minute(10), minute(10), want.outages
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			looks := 0
+			c.nodes[0].Export(ctx, Remote{}, func(context.Context) (Present, bool) {
+				if looks++; looks > 1 {
+					stop()
+				}
+				return now, looks == 1
+			})
+			if got := c.nodes[0].Exported(); got != want.exported {
+				t.Errorf("it has sent up to %v", got.Std())
+			}
+		})
 	}
 }

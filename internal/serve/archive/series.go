@@ -35,6 +35,8 @@ type Present struct {
 	Verdicts [][]verdict.Verdict
 	// Watermark is the last cut that all shards have made.
 	Watermark clock.Time
+	// Outages are the last times in which it stood, oldest first.
+	Outages []verdict.Spell
 }
 
 // subject picks the rows that a series sums. With no wants, it is all in the span.

@@ -59,18 +59,20 @@ func (s surveyed) logged(v, hurting *verdict.Verdict, cut clock.Time) surveyed {
 // surveyIncidents has the leader keep the log's records of what each incident hurts. It reads the shards as a look-up
 // does, so inference does not depend on it. A new leader goes on from the records.
 func (n *Node) surveyIncidents(ctx context.Context) {
-	last := map[string]surveyed{}
+	last, reviewed := map[string]surveyed{}, map[string]clock.Time{}
 	for wait.Sleep(ctx, surveyPoll) {
 		if !n.IsLeader() {
 			clear(last)
+			clear(reviewed)
 			continue
 		}
 		for due := true; due && ctx.Err() == nil; {
-			var latest state.Solved
-			var changes []verdict.Verdict
-			n.inspect(func(s *state.State) { latest, changes = s.Latest(), s.Record().Changes })
+			v := n.ownView()
 			var took time.Duration
-			if took, due = n.surveyNext(ctx, &latest, changes, last, time.Now()); due {
+			if took, due = n.surveyNext(ctx, &v.Solved, v.Changes, last, time.Now()); !due {
+				took, due = n.reviewNext(ctx, n.ownView(), reviewed)
+			}
+			if due {
 				wait.Sleep(ctx, min(took, maxRest))
 				n.admission.yieldToEvidence(ctx, took)
 			}
@@ -266,9 +268,9 @@ func (v *View) Reach(found *verdict.Verdict) *api.Reach {
 	if record == nil {
 		return nil
 	}
-	current := !record.Pending
+	current := v.isFinal(found.ID, nil)
 	if found.Open() {
-		current = record.Covers(found) && !affected.Untraceable(found)
+		current = record.Covers(found) && !affected.Untraceable(found) && (affected.AtHosts(found) || len(v.sitesUnseen()) == 0)
 	}
 	reach := &api.Reach{Summary: record.Summary, Whole: record.Whole() && current}
 	reach.Sites = append([]string{}, reach.Sites...)

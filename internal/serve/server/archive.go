@@ -16,7 +16,6 @@ import (
 	"hopscope/internal/base/scavenger"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger"
-	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
@@ -63,7 +62,7 @@ func pastRead[T any](usual time.Duration, read func(*View, context.Context, api.
 // present knows routers only if it needs them, since the solver must answer for that.
 func (v *View) present(ctx context.Context, q api.Query) (archive.Present, error) {
 	m, err := v.Matcher(ctx, q)
-	return archive.Present{Router: m.router(), Verdicts: [][]verdict.Verdict{v.Changes, v.Past, v.Verdicts}, Watermark: v.Time}, err
+	return archive.Present{Router: m.router(), Verdicts: [][]verdict.Verdict{v.Changes, v.Past, v.Verdicts}, Watermark: v.Time, Outages: v.outages}, err
 }
 
 // watchedPrefix makes an address stand for the prefix around it that was watched in a period.
@@ -129,8 +128,6 @@ func (n *Node) exportSeries(ctx context.Context) {
 	}
 	n.archive.Export(ctx, n.config.RemoteWrite, func(ctx context.Context) (now archive.Present, sends bool) {
 		if status := n.ledger.Status(); exporter(status.Leader, status.Members) != status.Self {
-			// It must know, should it come to send, whether there has just been an outage.
-			n.inspect(func(s *state.State) { now.Watermark = s.Latest().Time })
 			return now, false
 		}
 		v, err := n.Read(ctx)

@@ -11,6 +11,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
 )
 
 // quorumTimeout outlasts an election, and leaves a busy node time to refuse
@@ -30,7 +31,19 @@ type View struct {
 	Acknowledged state.Totals
 	// Affected holds what each incident has hurt, by id.
 	Affected map[string]*affected.Record
+	Arrears  affected.Arrears
+	outages  []verdict.Spell
 	node     *Node
+}
+
+// ownView is what this node has applied, which may be behind the cluster. It has no time.
+func (n *Node) ownView() *View {
+	v := &View{node: n}
+	n.inspect(func(s *state.State) {
+		v.Record, v.Acknowledged, v.Affected, v.Arrears = s.Record(), s.Acknowledged(), s.AffectedRecords(), s.AffectedArrears()
+		v.outages = s.RecentOutages()
+	})
+	return v
 }
 
 // Read returns a view that holds everything committed before the call, or an
@@ -44,10 +57,7 @@ func (n *Node) Read(ctx context.Context) (*View, error) {
 	// A node that has just started may need a moment to hear the voters' clocks,
 	// and a new cluster to commit its first watermark.
 	for {
-		v := &View{node: n}
-		n.inspect(func(s *state.State) {
-			v.Record, v.Acknowledged, v.Affected = s.Record(), s.Acknowledged(), s.AffectedRecords()
-		})
+		v := n.ownView()
 		var timed bool
 		v.Now, timed = n.clocks.now()
 		switch {

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"hopscope/internal/model/affected"
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/verdict"
+)
+
+func TestOnlyEvidenceOfAVerdictsTimeMakesItsListOweAReview(t *testing.T) {
+	for name, c := range map[string]struct {
+		// lon reports until then, and the verdict is closed at 50 s.
+		until float64
+		late  func(*timeline)
+		owes  bool
+	}{
+		"all came in order":     {98, func(l *timeline) { l.report("lon", 99, 1, 0) }, false},
+		"a silence ends":        {45, func(l *timeline) { l.report("lon", 99, 1, 0) }, true},
+		"a later silence ends":  {60, func(l *timeline) { l.report("lon", 99, 1, 0) }, false},
+		"a file of its time":    {98, func(l *timeline) { l.load("fra", 55) }, true},
+		"a backlog of its time": {98, func(l *timeline) { backlog(l, 48) }, true},
+		"a later backlog":       {98, func(l *timeline) { backlog(l, 70) }, false},
+	} {
+		l, v := &timeline{State: New()}, linkVerdict(verdict.Named, "100.64.0.2", 0)
+		for now := 1.0; now < 99; now++ {
+			if now <= c.until {
+				l.report("lon", now, 1, 0)
+			}
+			v.Watermark = at(now)
+			if l.solve(now, v); now == 50 {
+				l.closeByHand(v.ID, "ops", "")
+			}
+		}
+		record := &affected.Record{Reviewed: at(60)}
+		c.late(l)
+		l.State = restored(l.State)
+		l.solve(100, v)
+		if end := l.AffectedArrears().Ends[v.ID]; record.Owes(end.Late) != c.owes || end.Until != at(50).Add(closingStep) {
+			t.Errorf("%s: got %+v", name, end)
+		}
+	}
+}
+
+func backlog(l *timeline, measured float64) {
+	l.Apply(batchEntry(agentBatch("lon", 1000, 1, at(measured)), api.Sender{Clock: at(99), Backlog: true}, at(99)))
+}
+
+func TestEachOutageIsNotedOnceAndOutlivesACheckpoint(t *testing.T) {
+	l := &timeline{State: New()}
+	for _, now := range []float64{1, 2, 20, 21, 60, 61} {
+		l.solve(now)
+	}
+	// Inference stalls, and then works through the cuts.
+	var cuts []*Cut
+	for now := 70.0; now <= 120; now += 10 {
+		cuts = append(cuts, l.Apply(CutEntry(at(now))).Work.Cut)
+	}
+	for _, cut := range cuts {
+		l.Apply(must(AnswerEntry(Solved{Cut: *cut}, l.Latest())))
+	}
+	if got := restored(l.State).RecentOutages(); !slices.Equal(got, []verdict.Spell{{From: at(21), To: at(60)}, {From: at(61), To: at(120)}}) {
+		t.Errorf("got %+v", got)
+	}
+}
