@@ -38,7 +38,7 @@ func withEvidence(versions, answer []verdict.Verdict) []verdict.Verdict {
 	versions = slices.Clone(versions)
 	for i := range versions {
 		for j := range answer {
-			if answer[j].ID == versions[i].ID {
+			if answer[j].ID == versions[i].ID && answer[j].Recurrences == versions[i].Recurrences {
 				versions[i].Evidence = answer[j].Evidence
 			}
 		}

@@ -1,9 +1,12 @@
 package state
 
 import (
+	"bytes"
+	"fmt"
 	"net/netip"
 	"testing"
 
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/maintenance"
 	"hopscope/internal/model/verdict"
 )
@@ -43,6 +46,27 @@ func TestALinksWindowHoldsItsFaultInTheOtherVersionOfIP(t *testing.T) {
 			if held := s.Committed.Verdicts[0].Maintenance == "m"; held != (c.held && six.Watermark >= 10 && six.Watermark < 20) {
 				t.Errorf("%s, at %d: held is %v", name, six.Watermark, held)
 			}
+		}
+	}
+}
+
+func TestANewWindowTellsTheHistoryOfEndedVerdictsThatItHolds(t *testing.T) {
+	l, v := &timeline{State: New()}, linkVerdict(verdict.Named, "100.64.0.2", 0)
+	v.ASNs, v.Watermark = []uint32{1}, at(10)
+	l.solve(10, v)
+	v.State, v.Watermark = verdict.Cleared, at(20)
+	l.solve(20, v)
+	l.solve(30)
+	var text bytes.Buffer
+	for i, c := range []struct {
+		asn   uint32
+		from  float64
+		tells bool
+	}{{2, 5, false}, {1, 25, false}, {1, 12, true}, {3, 1, false}, {1, 15, false}, {1, 5, true}} {
+		must(0, maintenance.Write(&text, []maintenance.Window{{ID: fmt.Sprint(i), From: at(c.from), Until: at(100), ASN: c.asn}}))
+		told := l.Apply(NewUpload(uint64(i), api.Maintenance, text.Bytes()).Entry(1, 0)).Work.Versions
+		if len(l.Windows) != i+1 || len(l.Changes) != 2 || (len(told) == 1) != c.tells || c.tells && (told[0].PlannedFrom != at(c.from) || told[0].Open()) {
+			t.Errorf("window %d tells of %+v", i, told)
 		}
 	}
 }

@@ -166,7 +166,10 @@ func (s *State) applySettingPart(k kind, body []byte) Outcome {
 		if err = cmp.Or(damage, err); err != nil {
 			return Outcome{Err: err}
 		}
-		s.Windows = windows
+		before := s.Windows
+		if s.Windows = windows; !s.earlier() {
+			s.excuseEnded(before)
+		}
 	}
 	s.Settings[name] = setting
 	if name == api.Targets && s.TargetsProbed == 0 && !s.upgrading() {

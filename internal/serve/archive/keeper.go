@@ -55,6 +55,8 @@ type Archive struct {
 	// released is how many bytes were in use when the free pages were last given back.
 	released int64
 
+	unsaved unsaved
+
 	mu     sync.Mutex
 	queue  []*tier.Addition
 	queued int
@@ -330,8 +332,13 @@ func (a *Archive) Behind() error {
 
 // read is view for a reader who has seen the log's end.
 func (a *Archive) read(ctx context.Context, read func(tx) error) error {
+	return a.readUpTo(ctx, never, read)
+}
+
+// readUpTo is read for one who asks about nothing after a time.
+func (a *Archive) readUpTo(ctx context.Context, to clock.Time, read func(tx) error) error {
 	a.await(ctx, readWait, false)
-	if err := a.Behind(); err != nil {
+	if err := a.Behind(); err != nil && !a.wholeThoughShort(to) {
 		return err
 	}
 	return a.view(func(t tx) error {

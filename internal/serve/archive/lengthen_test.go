@@ -101,3 +101,22 @@ func TestANodeRemembersThatNoVoterHadKeptMore(t *testing.T) {
 		t.Errorf("after a restart with a voter down: %v", err)
 	}
 }
+
+func TestANodeThatKeepsMoreWaitsForAShortVoterOnlyWhileNoOtherHasTheRest(t *testing.T) {
+	for _, onlyCopy := range []bool{false, true} {
+		c := keptLess(t)
+		c.nodes[1].short, c.nodes[2].short = true, onlyCopy
+		c.count(c.now, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+		c.settle()
+		c.nodes[0].keepAll()
+		c.settle()
+		if got, err := c.nodes[0].series(ams, 0, 3*day, time.Hour); (err != nil) != onlyCopy || err == nil && sent(got) != 49 {
+			t.Errorf("with copies only on short disks (%v): %v", onlyCopy, err)
+		}
+		c.nodes[1].short = false
+		c.settle()
+		if got, err := c.nodes[0].series(ams, 0, 3*day, time.Hour); err != nil || sent(got) != 49 {
+			t.Errorf("once that has room, got %+v: %v", got, err)
+		}
+	}
+}

@@ -17,7 +17,7 @@ import (
 func (a *Archive) Report(ctx context.Context, now Present, asn uint32, p api.Period) (*api.Report, error) {
 	r := &api.Report{ASN: asn, From: p.From, To: p.To}
 	var watched, all, inside, unplanned []verdict.Spell
-	err := a.read(ctx, func(t tx) (err error) {
+	err := a.readUpTo(ctx, p.To, func(t tx) (err error) {
 		if r.Incidents, err = t.incidents(now, asn, p); err == nil {
 			watched, err = t.watched(asn, p)
 		}
@@ -180,6 +180,12 @@ func (t tx) raiseToWorst(in *verdict.Verdict, spell []verdict.Verdict) error {
 // and a window that was added late for the time since its start.
 func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []verdict.Spell) {
 	names := slices.DeleteFunc(slices.Clone(versions), func(v verdict.Verdict) bool { return v.State != verdict.Named && !v.KeepsPlace() })
+	for _, v := range versions {
+		// A window that was added after the end speaks of the last name.
+		if n := len(names); n > 0 && !v.Open() && v.PlannedFrom != 0 {
+			names[n-1].PlannedFrom = min(cmp.Or(names[n-1].PlannedFrom, never), v.PlannedFrom)
+		}
+	}
 	for i, v := range names {
 		part := harm
 		if i > 0 {
@@ -188,7 +194,7 @@ func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []ver
 		if i+1 < len(names) {
 			part.To = min(part.To, names[i+1].Watermark)
 		}
-		for _, later := range names[i+1:] {
+		for _, later := range names[i:] {
 			// A name that has since narrowed was about the same fault.
 			if later.PlannedFrom != 0 && (slices.Equal(later.Links, v.Links) || slices.ContainsFunc(later.Links, func(l verdict.Link) bool { return slices.Contains(v.Links, l) })) {
 				part.To = min(part.To, later.PlannedFrom)

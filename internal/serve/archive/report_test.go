@@ -204,3 +204,20 @@ func TestAWindowThatIsAddedLateExcusesTheMinutesSinceItsStart(t *testing.T) {
 		t.Errorf("%v minutes are before the window", late.UnplannedMinutes)
 	}
 }
+
+func TestAWindowThatIsAddedAfterTheEndExcusesTheMinutesSinceItsStart(t *testing.T) {
+	for _, end := range []func(*verdict.Verdict){repaired, closed(verdict.ClosedByHand)} {
+		c, versions := newCluster(t, 1), life("v-1", 10, 30, []uint32{1}, end)
+		gone, again, now := versions[1], versions[1], present
+		gone.Watermark, again.PlannedFrom, now.Verdicts = minute(70), minute(12), [][]verdict.Verdict{versions}
+		c.commit(nil, append(versions, gone)...)
+		c.commit(nil, again)
+		c.settle()
+		if r := must(c.nodes[0].Report(c.hasty, now, 1, api.Period{From: epoch, To: epoch.Add(day)})); r.Minutes != 20 || r.UnplannedMinutes != 2 || len(r.Incidents) != 1 {
+			t.Errorf("%v of %v minutes are unplanned, in %d incidents", r.UnplannedMinutes, r.Minutes, len(r.Incidents))
+		}
+		if found := must(c.nodes[0].Verdict(c.hasty, "v-1")); found.Watermark != gone.Watermark {
+			t.Errorf("its last version is of %v", found.Watermark.Std())
+		}
+	}
+}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/series"
 )
 
@@ -31,13 +31,29 @@ func TestKeepingLessMakesRoomOnAShortDisk(t *testing.T) {
 	}
 }
 
-func TestKnownAShortNodeServesNoPast(t *testing.T) {
-	c := newCluster(t, 1)
-	c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
-	c.settle()
-	c.nodes[0].short, c.now = true, epoch.Add(day)
-	c.count(c.now, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
-	c.settle()
-	_, err := c.nodes[0].series(ams, 0, time.Hour, time.Hour)
-	knownbug.Shows(t, `no_quorum: this node's history is behind: its disk is short`, err)
+func TestAShortNodeServesThePastThatItHasWhole(t *testing.T) {
+	for name, spoil := range map[string]func(*cluster){
+		"a late result":  func(c *cluster) { c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams")) },
+		"an old verdict": func(c *cluster) { c.commit(nil, life("v-1", 10, 1400, []uint32{1}, repaired)[1]) },
+		"a restart":      func(c *cluster) { c.nodes[0].restart(len(c.log)) },
+	} {
+		c := newCluster(t, 1)
+		n := c.nodes[0]
+		c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+		c.settle()
+		n.short, c.now = true, epoch.Add(day)
+		c.count(c.now, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+		c.settle()
+		if got, err := n.series(ams, 0, time.Hour, time.Hour); err != nil || sent(got) != 1 {
+			t.Fatalf("got %+v: %v", got, err)
+		}
+		if _, err := n.series(ams, 0, day+time.Second, time.Hour); codeOf(err) != api.NoQuorum {
+			t.Errorf("a time that it lacks gets %v", err)
+		}
+		spoil(c)
+		c.settle()
+		if _, err := n.series(ams, 0, time.Hour, time.Hour); codeOf(err) != api.NoQuorum {
+			t.Errorf("after %s it gets %v", name, err)
+		}
+	}
 }

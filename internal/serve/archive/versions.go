@@ -109,6 +109,8 @@ func (a *Archive) Verdict(ctx context.Context, id string) (found verdict.Verdict
 		if err = cmp.Or(err, t.countVersions()); err != nil || len(all) == 0 {
 			return cmp.Or(err, error(api.Errorf(api.NotFound, "there is no verdict %q", id)))
 		}
+		// A late window stores an earlier version again.
+		slices.SortStableFunc(all, func(a, b verdict.Verdict) int { return cmp.Compare(a.Watermark, b.Watermark) })
 		found = all[len(all)-1]
 		return t.addEvidence(&found)
 	})

@@ -25,7 +25,8 @@ const (
 	stuckAfter  = 1500 * time.Millisecond
 	maxPatience = 15 * time.Second
 	// A shard that is stuck while a copy loads is moved again after loadWithin, or up to twice that on a busy cluster.
-	loadWithin = 15 * time.Second
+	loadWithin    = 15 * time.Second
+	mostDoublings = 4
 	// A node whose copy is not ready within readyWithin gets no shards for shunFor. Only one at a time
 	// does, since under overload each that went would make it worse for the rest.
 	readyWithin = time.Minute
@@ -176,6 +177,8 @@ type watch struct {
 	// Each shard has been stuck since waited, with no more than so many moves.
 	moves  [tier.Count]uint64
 	waited [tier.Count]time.Time
+	// overdue counts the moves that it has had since it got stuck, each for want of a loaded copy.
+	overdue [tier.Count]int
 }
 
 func newWatch() *watch {
@@ -197,10 +200,17 @@ func lasted(since map[string]time.Time, addr string, holds bool) time.Duration {
 func (w *watch) stalls(b *tier.Book, stuck tier.Set) tier.Stalls {
 	stalls := tier.Stalls{Stuck: stuck}
 	for _, id := range tier.All() {
+		// Each move puts an end to some copy's loading, so the patience doubles once two have not helped.
+		patience := (loadWithin + 3*b.Inertia()) << min(max(w.overdue[id]-1, 0), mostDoublings)
+		late := !w.waited[id].IsZero() && time.Since(w.waited[id]) > patience
 		switch moves := b.Shards[id].Moves; {
-		case !stuck.Has(id) || moves != w.moves[id] || w.waited[id].IsZero():
-			w.moves[id], w.waited[id] = moves, time.Now()
-		case time.Since(w.waited[id]) > loadWithin+3*b.Inertia():
+		case !stuck.Has(id):
+			w.moves[id], w.waited[id], w.overdue[id] = moves, time.Now(), 0
+		case moves != w.moves[id] || w.waited[id].IsZero():
+			if w.moves[id], w.waited[id] = moves, time.Now(); late {
+				w.overdue[id]++
+			}
+		case late:
 			stalls.Overdue |= 1 << id
 		}
 	}

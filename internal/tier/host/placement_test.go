@@ -1,9 +1,13 @@
 package host
 
 import (
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"hopscope/internal/ledger"
+	"hopscope/internal/model/clock"
 	"hopscope/internal/tier"
 )
 
@@ -21,5 +25,38 @@ func TestANodeThatCannotWriteGetsNoShards(t *testing.T) {
 	}
 	if len(up) != 3 || up[0].Shunned || up[1].Shunned || !up[2].Shunned {
 		t.Errorf("got %+v", up)
+	}
+}
+
+// The first two hosts say that they are ready, and are wedged.
+func TestRescuesLetACopyThatLoadsSlowlyFinish(t *testing.T) {
+	for nodes := 3; nodes <= 7; nodes++ {
+		for _, loading := range []time.Duration{20 * time.Second, 50 * time.Second, 3 * time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				w, b, began := newWatch(), &tier.Book{Nodes: map[string]tier.Presence{}}, map[tier.Host]time.Time{}
+				var up []tier.Node
+				for i := range nodes {
+					up = append(up, tier.Node{Addr: fmt.Sprint(i), Voter: true})
+				}
+				line := &b.Shards[0]
+				line.Hosts = []tier.Host{{Addr: "0"}, {Addr: "1"}}
+				b.Nodes["0"], b.Nodes["1"] = tier.Presence{Ready: 1}, tier.Presence{Ready: 1}
+				for start := time.Now(); time.Since(start) < time.Minute+4*loading; time.Sleep(time.Second) {
+					if p := b.Place(up, w.stalls(b, 1), clock.Now(), false); p != nil && p.Hosts[0] != nil {
+						b.Version, line.Hosts = b.Version+1, p.Hosts[0]
+					}
+					for _, h := range line.Hosts {
+						switch h = (tier.Host{Addr: h.Addr, Since: h.Since}); {
+						case h.Since == 0:
+						case began[h].IsZero():
+							began[h], line.Moves = time.Now(), line.Moves+1
+						case time.Since(began[h]) >= loading:
+							return
+						}
+					}
+				}
+				t.Errorf("with %d nodes, no copy had %v to load, in %d moves", nodes, loading, line.Moves)
+			})
+		}
 	}
 }
