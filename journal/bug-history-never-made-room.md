@@ -14,4 +14,4 @@
 
 **Not chosen.** Dropping history that the operator asked to keep. It cannot be made again.
 
-**Left.** Reads are refused until there is room (`TestKnownAShortNodeServesNoPast`). The tester's own case still shows: all of its history was added in the last minute, so none expires.
+**Left.** Reads were refused until there was room, which is [fixed](bug-short-disk-served-no-past.md). The tester's own case still shows: all of its history was added in the last minute, so none expires.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAWindowThatIsAddedLateExcusesTheMinutesSinceItsStart`, and the tester's script.
 
-**Cost.** One more field in a verdict's changes. A window that is added after its verdict has ended still excuses nothing.
+**Cost.** One more field in a verdict's changes. A window that is added after its verdict has ended needed [another fix](bug-window-after-the-end-excused-nothing.md).

@@ -38,8 +38,8 @@ type Cut struct {
 	// Retired reports whether the log says that a site is not. SiteAt returns that of the agent with an address, or "". Either may be nil.
 	Retired func(site string) bool
 	SiteAt  func(netip.Addr) string
-	// Heir, which may be nil, returns the newest agent with the address and egress of another.
-	Heir func(agent string, addr netip.Addr) (name, site string)
+	// Heir, which may be nil, returns the newest agent with the address and egress of another, at a site or with "" at any.
+	Heir func(agent, at string, addr netip.Addr) (name, site string)
 	// Afresh has the solver go on from the Inherited verdicts, which were published before, in place of those that it has.
 	Afresh    bool
 	Inherited []verdict.Verdict

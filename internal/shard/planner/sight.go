@@ -25,13 +25,14 @@ func (c *Centre) SiteAt(addr netip.Addr) string {
 	return ""
 }
 
-// Heir returns the newest agent that has another's address, and probes by the same egress. Its name is "" if there is none.
-func (c *Centre) Heir(agent string, addr netip.Addr) (name, site string) {
+// Heir returns the newest agent that has another's address, and probes by the same egress, at a site or with "" at any.
+// Its name is "" if there is none.
+func (c *Centre) Heir(agent, at string, addr netip.Addr) (name, site string) {
 	_, held := c.hosts[addr]
 	_, egress := evidence.SplitVantage(agent)
 	for i := len(c.Members) - 1; held && i >= 0; i-- {
 		m := c.Members[i]
-		if _, own := evidence.SplitVantage(m.Name); own == egress && slices.Contains(m.Hello.Addrs, addr) {
+		if _, own := evidence.SplitVantage(m.Name); own == egress && (at == "" || at == m.Hello.Site) && slices.Contains(m.Hello.Addrs, addr) {
 			return m.Name, m.Hello.Site
 		}
 	}

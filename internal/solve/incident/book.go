@@ -31,7 +31,7 @@ type World struct {
 	Silent  []string
 	Retired func(site string) bool
 	SiteAt  func(netip.Addr) string
-	Heir    func(agent string, addr netip.Addr) (name, site string)
+	Heir    func(agent, at string, addr netip.Addr) (name, site string)
 	// Router knows every address, if only as a router of its own.
 	Router func(netip.Addr) seam.Router
 	// Limited reports whether a router is known to limit its replies.

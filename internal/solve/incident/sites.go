@@ -46,7 +46,11 @@ func (w *witness) followRename(world *World) bool {
 	if world.Heir == nil || w.Agent == "" {
 		return false
 	}
-	name, site := world.Heir(w.Agent, w.Tuple.Src)
+	at := w.Site
+	if world.isRetired(at) {
+		at = ""
+	}
+	name, site := world.Heir(w.Agent, at, w.Tuple.Src)
 	if name == "" || name == w.Agent && site == w.Site || site != w.Site && !world.isRetired(w.Site) {
 		return false
 	}

@@ -1,0 +1,12 @@
+# A whole list lacked a site whose evidence came after the last survey
+
+- **Found by** the last outside record. A verdict was closed by hand at 195 s, and one site's losses from 185 s were acknowledged at 221 s.
+- **Cause.** A survey sees the paths of its own moment. Nothing asked whether all evidence of the verdict's time was in, and nothing looked again.
+- **Fix.** A list is not whole while a site owes evidence of its time. At each cut the state notes which lists late evidence may have outdated, and those are not whole until the leader has reviewed them.
+  A review asks the shards which flows crossed the place during the fault, by their earlier paths. New rows are added, and the list then stays not whole, since the branches beside a past route cannot be inferred.
+- **The same mistake elsewhere.** A backlog can show an open verdict a route that came and went, so those are reviewed too. Searches of the history cleared a site by a list whose last survey never came; they now use the same rule.
+- **Not taken.** A plain second survey lists traffic that came after the repair, and misses a route that came and went. To mark every list that late evidence touches would leave none whole in a large fleet.
+- **A lead that is dismissed.** A list stays pending if its verdict leaves the answer before any leader has made the last survey. Such a survey would be late, so the list is rightly not whole either way.
+- **Tests:** `TestEvidenceThatComesAfterTheLastSurveyGetsItsRows`, `TestAListIsNotWholeWhileASiteOwesEvidenceOfItsTime` and `TestOnlyEvidenceOfAVerdictsTimeMakesItsListOweAReview`.
+- **Cost.** While a site is silent and not retired, no list of that time is whole. After a close by hand, `whole` takes about 5 s, where it took 1. Each review is a question to the shards and a log entry; its cost at 3,000 agents was not measured.
+- **Left.** A chunk of an import says only its sites' newest times, and none over 15 minutes old, so older files start no review. Nor do verdicts on hosts get any. A list cannot know of one cut-off agent at a site that reports, until its backlog comes. An open verdict's list says `whole` until its review, up to one survey's period later.
