@@ -8,5 +8,6 @@
 - **Not taken.** A plain second survey lists traffic that came after the repair, and misses a route that came and went. To mark every list that late evidence touches would leave none whole in a large fleet.
 - **A lead that is dismissed.** A list stays pending if its verdict leaves the answer before any leader has made the last survey. Such a survey would be late, so the list is rightly not whole either way.
 - **Tests:** `TestEvidenceThatComesAfterTheLastSurveyGetsItsRows`, `TestAListIsNotWholeWhileASiteOwesEvidenceOfItsTime` and `TestOnlyEvidenceOfAVerdictsTimeMakesItsListOweAReview`.
+- **On real processes,** a site was cut off, crossed the named link for 6 s, and came back 25 s after a close by hand. Before, the list stayed whole with 32 rows. Now it is not whole from the close, and has 36 rows 4 s after the return. If the site never crosses, it is whole again then.
 - **Cost.** While a site is silent and not retired, no list of that time is whole. After a close by hand, `whole` takes about 5 s, where it took 1. Each review is a question to the shards and a log entry; its cost at 3,000 agents was not measured.
 - **Left.** A chunk of an import says only its sites' newest times, and none over 15 minutes old, so older files start no review. Nor do verdicts on hosts get any. A list cannot know of one cut-off agent at a site that reports, until its backlog comes. An open verdict's list says `whole` until its review, up to one survey's period later.

@@ -270,7 +270,8 @@ func (v *View) Reach(found *verdict.Verdict) *api.Reach {
 	}
 	current := v.isFinal(found.ID, nil)
 	if found.Open() {
-		current = record.Covers(found) && !affected.Untraceable(found) && (affected.AtHosts(found) || len(v.sitesUnseen()) == 0)
+		// A silent site leaves it as old as an overdue survey does.
+		current = record.Covers(found) && !affected.Untraceable(found) && (affected.AtHosts(found) || v.heardSince(v.Now.Add(-surveyEvery-lateAfter), nil))
 	}
 	reach := &api.Reach{Summary: record.Summary, Whole: record.Whole() && current}
 	reach.Sites = append([]string{}, reach.Sites...)

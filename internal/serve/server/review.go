@@ -96,7 +96,11 @@ func (v *View) lastOpenVersion(id string) *verdict.Verdict {
 // isFinal reports whether an ended verdict's record has taken in all evidence of its time, and none of the sites still owes any. No sites stands for all.
 func (v *View) isFinal(id string, sites []string) bool {
 	record, end := v.Affected[id], v.Arrears.Ends[id]
-	return !record.Pending && !record.Owes(end.Late) && !slices.ContainsFunc(v.Lagging, func(lags state.SiteTime) bool {
-		return lags.Newest < end.Until && (sites == nil || slices.Contains(sites, lags.Site))
+	return !record.Pending && !record.Owes(end.Late) && v.heardSince(end.Until, sites)
+}
+
+func (v *View) heardSince(at clock.Time, sites []string) bool {
+	return !slices.ContainsFunc(v.Lagging, func(lags state.SiteTime) bool {
+		return lags.Newest < at && (sites == nil || slices.Contains(sites, lags.Site))
 	})
 }

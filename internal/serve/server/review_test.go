@@ -80,7 +80,7 @@ func TestAListIsNotWholeWhileASiteOwesEvidenceOfItsTime(t *testing.T) {
 		t.Error("a list whose last survey never came clears a site")
 	}
 	record.Pending = false
-	for silent, want := range map[time.Duration][2]bool{6 * time.Second: {true, true}, 20 * time.Second: {false, true}, 40 * time.Second: {false, false}} {
+	for silent, want := range map[time.Duration][2]bool{20 * time.Second: {true, true}, 28 * time.Second: {false, true}, 40 * time.Second: {false, false}} {
 		view.Lagging = []state.SiteTime{{Site: "lon", Newest: now.Add(-silent)}}
 		if got := [2]bool{view.Reach(&v).Whole, view.Reach(&ended).Whole}; got != want || spares("lon") != want[1] || !spares("ams") {
 			t.Errorf("after %v of silence, open and ended are whole: %v", silent, got)
