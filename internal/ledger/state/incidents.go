@@ -48,11 +48,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 			v.Maintenance = maintenance.Mirroring(s.Windows, v, current[v.Counterpart])
 		}
 		if !same || v.Maintenance != window {
-			change := s.versionOf(v)
-			if i := slices.IndexFunc(s.Windows, func(w maintenance.Window) bool { return w.ID == v.Maintenance }); i >= 0 && window == "" && v.Maintenance != "" {
-				change.PlannedFrom = s.Windows[i].From
-			}
-			s.Changes = s.remember(s.Changes, change, maxChanges)
+			s.Changes = s.remember(s.Changes, s.versionOf(v), maxChanges)
 		} else if v.State == verdict.Named && !s.earlier() && sizeOf(v) > swelling*s.Sizes[v.ID] {
 			s.versions = append(s.versions, s.versionOf(v))
 		}
@@ -83,6 +79,7 @@ func (s *State) versionOf(v *verdict.Verdict) verdict.Verdict {
 	}
 	version := *v
 	version.Evidence, version.Held, version.Record = nil, nil, nil
+	version.Planned = maintenance.Planned(s.Windows, v)
 	return version
 }
 

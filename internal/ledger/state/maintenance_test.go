@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"hopscope/internal/model/api"
@@ -18,7 +19,7 @@ func TestTheStartAndEndOfAWindowAreChangesToItsVerdicts(t *testing.T) {
 	for v.Watermark = 1; v.Watermark < 30; v.Watermark++ {
 		s.Committed.Verdicts = s.follow([]verdict.Verdict{v})
 	}
-	if c := s.Changes; len(c) != 3 || c[1].Maintenance != "m" || c[1].Watermark != 10 || c[1].PlannedFrom != 10 || c[2].Maintenance != "" || c[2].Watermark != 20 {
+	if c := s.Changes; len(c) != 3 || c[1].Maintenance != "m" || c[1].Watermark != 10 || !slices.Equal(c[1].Planned, []verdict.Spell{{From: 10, To: 20}}) || c[2].Maintenance != "" || c[2].Watermark != 20 {
 		t.Errorf("the changes are %+v", c)
 	}
 }
@@ -62,11 +63,25 @@ func TestANewWindowTellsTheHistoryOfEndedVerdictsThatItHolds(t *testing.T) {
 		asn   uint32
 		from  float64
 		tells bool
-	}{{2, 5, false}, {1, 25, false}, {1, 12, true}, {3, 1, false}, {1, 15, false}, {1, 5, true}} {
+	}{{2, 5, false}, {1, 25, false}, {1, 12, true}, {3, 1, false}, {1, 5, true}} {
 		must(0, maintenance.Write(&text, []maintenance.Window{{ID: fmt.Sprint(i), From: at(c.from), Until: at(100), ASN: c.asn}}))
 		told := l.Apply(NewUpload(uint64(i), api.Maintenance, text.Bytes()).Entry(1, 0)).Work.Versions
-		if len(l.Windows) != i+1 || len(l.Changes) != 2 || (len(told) == 1) != c.tells || c.tells && (told[0].PlannedFrom != at(c.from) || told[0].Open()) {
+		if len(l.Windows) != i+1 || len(l.Changes) != 2 || (len(told) == 1) != c.tells || c.tells && (!slices.Equal(told[0].Planned, []verdict.Spell{{From: at(c.from), To: at(100)}}) || told[0].Open()) {
 			t.Errorf("window %d tells of %+v", i, told)
+		}
+	}
+}
+
+func TestTheHistoryHearsOfAnOpenNamesWindowsBeforeTheirTime(t *testing.T) {
+	l, v := &timeline{State: New()}, linkVerdict(verdict.Named, "100.64.0.2", 0)
+	v.ASNs, v.Watermark = []uint32{1}, at(10)
+	l.solve(10, v)
+	for i, windows := range [][]maintenance.Window{{{ID: "m", From: at(50), Until: at(60), ASN: 1}}, nil} {
+		var text bytes.Buffer
+		must(0, maintenance.Write(&text, windows))
+		told := l.Apply(NewUpload(uint64(i), api.Maintenance, text.Bytes()).Entry(1, 0)).Work.Versions
+		if len(told) != 1 || len(told[0].Planned) != len(windows) || told[0].Watermark <= v.Watermark || len(l.Changes) != 1 {
+			t.Errorf("with %d windows it tells of %+v", len(windows), told)
 		}
 	}
 }

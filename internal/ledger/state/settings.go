@@ -168,7 +168,7 @@ func (s *State) applySettingPart(k kind, body []byte) Outcome {
 		}
 		before := s.Windows
 		if s.Windows = windows; !s.earlier() {
-			s.excuseEnded(before)
+			s.replan(before)
 		}
 	}
 	s.Settings[name] = setting

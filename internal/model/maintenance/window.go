@@ -67,12 +67,7 @@ func Covering(windows []Window, v *verdict.Verdict, before string) string {
 	if !v.Open() {
 		return before
 	}
-	// Work often drains the place, so that its name lapses.
-	lapsed := v.LastNamed != nil && !slices.ContainsFunc(v.Candidates, func(p verdict.Place) bool { return !within(p, v.LastNamed.Place) })
-	claim := *v
-	if lapsed && v.KeepsPlace() {
-		claim.Place = v.LastNamed.Place
-	}
+	claim, lapsed := claimOf(v)
 	for i := range windows {
 		w := &windows[i]
 		if w.inForce(v) && (lapsed && w.ID == before || w.holds(windows, &claim)) {
@@ -80,6 +75,29 @@ func Covering(windows []Window, v *verdict.Verdict, before string) string {
 		}
 	}
 	return ""
+}
+
+// claimOf allows for work that drains the place, so that its name lapses.
+func claimOf(v *verdict.Verdict) (claim verdict.Verdict, lapsed bool) {
+	lapsed = v.LastNamed != nil && !slices.ContainsFunc(v.Candidates, func(p verdict.Place) bool { return !within(p, v.LastNamed.Place) })
+	if claim = *v; lapsed && v.KeepsPlace() {
+		claim.Place = v.LastNamed.Place
+	}
+	return claim, lapsed
+}
+
+// Planned returns the times of the windows that hold an open verdict's name, or would when in force.
+func Planned(windows []Window, v *verdict.Verdict) (times []verdict.Spell) {
+	if !v.Open() || v.State != verdict.Named && !v.KeepsPlace() {
+		return nil
+	}
+	claim, _ := claimOf(v)
+	for i := range windows {
+		if w := &windows[i]; w.Until > v.Began() && (w.ID == v.Maintenance || w.holds(windows, &claim)) {
+			times = append(times, verdict.Spell{From: w.From, To: w.Until})
+		}
+	}
+	return times
 }
 
 // Mirroring returns the id of a link's window that holds a verdict's counterpart, or "". A window has the addresses of one

@@ -147,8 +147,8 @@ type Verdict struct {
 	Site string `json:"site,omitempty"`
 	// Maintenance is the id of a window of planned work that holds its whole claim. It then does not page.
 	Maintenance string `json:"maintenance,omitempty"`
-	// PlannedFrom is that window's start. It is kept only with the change that enters the window, which may have been added late.
-	PlannedFrom clock.Time `json:"planned_from,omitzero"`
+	// Planned has the times of all windows that hold its name, past or to come. Only the history's versions have it.
+	Planned []Spell `json:"planned,omitempty"`
 	// Recurrences counts the times that it came back after clearing. Spells then has the first spell, and the latest.
 	Recurrences int     `json:"recurrences,omitempty"`
 	Spells      []Spell `json:"spells,omitempty"`

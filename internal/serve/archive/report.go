@@ -176,14 +176,15 @@ func (t tx) raiseToWorst(in *verdict.Verdict, spell []verdict.Verdict) error {
 	return err
 }
 
-// outsideWindows cuts a spell of harm where its name entered or left a maintenance window. The first name speaks for the time before it,
-// and a window that was added late for the time since its start.
+// outsideWindows cuts the planned times out of a spell of harm. Each name speaks for the time until the next, and the first also for that before it.
+// A window that was added late is known only to later versions.
 func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []verdict.Spell) {
-	names := slices.DeleteFunc(slices.Clone(versions), func(v verdict.Verdict) bool { return v.State != verdict.Named && !v.KeepsPlace() })
+	var names []verdict.Verdict
 	for _, v := range versions {
-		// A window that was added after the end speaks of the last name.
-		if n := len(names); n > 0 && !v.Open() && v.PlannedFrom != 0 {
-			names[n-1].PlannedFrom = min(cmp.Or(names[n-1].PlannedFrom, never), v.PlannedFrom)
+		if n := len(names); v.State == verdict.Named || v.KeepsPlace() {
+			names = append(names, v)
+		} else if n > 0 {
+			names[n-1].Planned = slices.Concat(names[n-1].Planned, v.Planned)
 		}
 	}
 	for i, v := range names {
@@ -194,17 +195,30 @@ func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []ver
 		if i+1 < len(names) {
 			part.To = min(part.To, names[i+1].Watermark)
 		}
+		// The version in the answer names its window, but has no times.
+		if part.From >= part.To || v.Maintenance != "" && v.Planned == nil {
+			continue
+		}
+		left := []verdict.Spell{part}
 		for _, later := range names[i:] {
 			// A name that has since narrowed was about the same fault.
-			if later.PlannedFrom != 0 && (slices.Equal(later.Links, v.Links) || slices.ContainsFunc(later.Links, func(l verdict.Link) bool { return slices.Contains(v.Links, l) })) {
-				part.To = min(part.To, later.PlannedFrom)
+			if slices.Equal(later.Links, v.Links) || slices.ContainsFunc(later.Links, func(l verdict.Link) bool { return slices.Contains(v.Links, l) }) {
+				for _, window := range later.Planned {
+					left = without(left, window)
+				}
 			}
 		}
-		if v.Maintenance == "" && part.From < part.To {
-			parts = append(parts, part)
-		}
+		parts = append(parts, left...)
 	}
 	return parts
+}
+
+// without returns what lies on either side of a gap.
+func without(spells []verdict.Spell, gap verdict.Spell) (left []verdict.Spell) {
+	for _, s := range spells {
+		left = append(left, verdict.Spell{From: s.From, To: min(s.To, gap.From)}, verdict.Spell{From: max(s.From, gap.To), To: s.To})
+	}
+	return slices.DeleteFunc(left, func(s verdict.Spell) bool { return s.From >= s.To })
 }
 
 // lastHarm never counts time in which nobody saw the fault.

@@ -199,7 +199,7 @@ func TestALikeFaultJustBeforeIsNoBaseline(t *testing.T) {
 }
 
 func TestAWindowThatIsAddedLateExcusesTheMinutesSinceItsStart(t *testing.T) {
-	late := changed(newCluster(t, 1), func(*verdict.Verdict) {}, func(v *verdict.Verdict) { v.Maintenance, v.PlannedFrom = "m-1", minute(12) })
+	late := changed(newCluster(t, 1), func(*verdict.Verdict) {}, func(v *verdict.Verdict) { v.Maintenance, v.Planned = "m-1", planned(12, 100) })
 	if late.UnplannedMinutes != 2 {
 		t.Errorf("%v minutes are before the window", late.UnplannedMinutes)
 	}
@@ -209,7 +209,7 @@ func TestAWindowThatIsAddedAfterTheEndExcusesTheMinutesSinceItsStart(t *testing.
 	for _, end := range []func(*verdict.Verdict){repaired, closed(verdict.ClosedByHand)} {
 		c, versions := newCluster(t, 1), life("v-1", 10, 30, []uint32{1}, end)
 		gone, again, now := versions[1], versions[1], present
-		gone.Watermark, again.PlannedFrom, now.Verdicts = minute(70), minute(12), [][]verdict.Verdict{versions}
+		gone.Watermark, again.Planned, now.Verdicts = minute(70), planned(12, 100), [][]verdict.Verdict{versions}
 		c.commit(nil, append(versions, gone)...)
 		c.commit(nil, again)
 		c.settle()
@@ -218,6 +218,34 @@ func TestAWindowThatIsAddedAfterTheEndExcusesTheMinutesSinceItsStart(t *testing.
 		}
 		if found := must(c.nodes[0].Verdict(c.hasty, "v-1")); found.Watermark != gone.Watermark {
 			t.Errorf("its last version is of %v", found.Watermark.Std())
+		}
+	}
+}
+
+func planned(from, to int) []verdict.Spell {
+	return []verdict.Spell{{From: minute(from), To: minute(to)}}
+}
+
+// The harm lasts from minute 10 to 30, and has versions at 10 and 25.
+func TestAReportGoesByAWindowsOwnEdges(t *testing.T) {
+	for name, c := range map[string]struct {
+		held          bool
+		first, second []verdict.Spell
+		unplanned     float64
+	}{
+		"it passed between two versions": {false, planned(12, 20), nil, 12},
+		"it ended between them":          {true, planned(5, 15), nil, 15},
+		"it was removed at the second":   {true, planned(5, 100), nil, 5},
+		"it was removed before its time": {false, planned(27, 100), nil, 20},
+		"an earlier one joined it":       {false, planned(20, 100), planned(5, 100), 0},
+	} {
+		r := changed(newCluster(t, 1), func(v *verdict.Verdict) {
+			if v.Planned = c.first; c.held {
+				v.Maintenance = "m-1"
+			}
+		}, func(v *verdict.Verdict) { v.Planned = c.second })
+		if r.UnplannedMinutes != c.unplanned {
+			t.Errorf("%s: %v minutes are unplanned", name, r.UnplannedMinutes)
 		}
 	}
 }

@@ -14,10 +14,8 @@ func (t tx) seenParts(in api.Incident, versions []verdict.Verdict) []api.Inciden
 	for _, gap := range slices.Concat(outOfSight(versions), t.unprobed(in.Spell)) {
 		var left []api.Incident
 		for _, part := range parts {
-			for _, side := range []verdict.Spell{{From: part.From, To: min(part.To, gap.From)}, {From: max(part.From, gap.To), To: part.To}} {
-				if side.From < side.To {
-					left = append(left, cut(part, side))
-				}
+			for _, side := range without([]verdict.Spell{part.Spell}, gap) {
+				left = append(left, cut(part, side))
 			}
 		}
 		parts = left

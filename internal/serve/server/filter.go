@@ -147,7 +147,8 @@ func (m Matcher) MayHurt(v *verdict.Verdict, sites []string) bool {
 		return true
 	case !affected.Untraceable(v):
 		// What a late survey has missed, or replies that cross, may be any site's.
-		return !record.Whole() || !v.Open() && !m.view.isFinal(v.ID, sites)
+		_, ended := m.view.Arrears.Ends[v.ID]
+		return !record.Whole() || ended && !m.view.isFinal(v.ID, sites)
 	}
 	return len(sites) == 0 || e == nil || v.HurtsReplies(sites) ||
 		slices.ContainsFunc(sites, func(site string) bool { return slices.Contains(e.Sites, site) || slices.Contains(record.Sites, site) })
