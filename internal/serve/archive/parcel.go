@@ -47,8 +47,10 @@ type parcel struct {
 	Expired   clock.Time
 	Shortened bool
 	Standing  standing
-	Leaving   bool
-	Digest    uint64
+	// Holds is how far a short node's file and queue reach.
+	Holds   clock.Time
+	Leaving bool
+	Digest  uint64
 }
 
 func (p *parcel) filled() bool { return p.Whole || len(p.Periods) > 0 }

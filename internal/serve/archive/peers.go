@@ -127,7 +127,7 @@ func (a *Archive) ServePeer(w http.ResponseWriter, r *http.Request) error {
 	a.mu.Lock()
 	out, sound := &parcel{Stamp: a.saved, Stuck: a.stuck, Expired: never}, a.follows()
 	a.mu.Unlock()
-	out.Standing, out.Leaving = a.standing(), a.Cluster.Leaving()
+	a.describe(out)
 	err := a.view(func(t tx) (err error) {
 		if o.Digest {
 			out.Digest = digest(t.inheritance())

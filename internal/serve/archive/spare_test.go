@@ -57,3 +57,34 @@ func TestAVoterThatRestartsAsItCopiesIsNoSpare(t *testing.T) {
 	}
 	must(0, c.nodes[0].AwaitSpare(t.Context(), "node1"))
 }
+
+func TestTheLastShortVoterThatHoldsTheHistoryIsNotLetGo(t *testing.T) {
+	for name, stop := range map[string]func(*node){"restarted": func(n *node) { n.restart(len(n.c.log)) }, "wiped": (*node).wipe} {
+		c := newCluster(t, 3)
+		count := func() {
+			c.count(epoch, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+			c.settle()
+		}
+		count()
+		for _, n := range c.nodes {
+			n.short = true
+		}
+		count()
+		for _, n := range c.nodes[:2] {
+			must(0, c.nodes[2].AwaitSpare(t.Context(), n.addr))
+			stop(n)
+			count()
+		}
+		for _, asked := range c.nodes {
+			if asked.AwaitSpare(t.Context(), "node2") == nil {
+				t.Errorf("%s lets it go once the others are %s", asked.addr, name)
+			}
+		}
+		c.nodes[0].short = false
+		c.settle()
+		must(0, c.nodes[0].AwaitSpare(t.Context(), "node2"))
+		if got := sent(must(c.nodes[0].series(ams, 0, time.Hour, time.Hour))); got != 4 {
+			t.Errorf("%s, it has %d probes", name, got)
+		}
+	}
+}
