@@ -27,4 +27,4 @@ A tester had the hosts refuse for 15 s. They were probed at a twentieth of the r
 ## A pinned flow started a search
 
 With the new search, `TestAdviceOnRealVerdictsAgreesWithTheTruth` failed: 63 of 318 alternatives that cross a fault were called clear. It passes if an error on a pinned flow starts no search, so none does now.
-My guess is that an agent took over a pin to a host that had always refused. How that led to the wrong advice was not traced, so other runs may give it too.
+My guess is that an agent took over a pin to a host that had always refused. That only dealt the dice: the advice had [a defect of its own](bug-advice-through-a-silent-router.md).

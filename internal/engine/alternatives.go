@@ -64,6 +64,11 @@ func (l Lookup) hosts(prefixes map[netip.Prefix]bool) (map[netip.Prefix][]topo.I
 type detours struct {
 	// placed is set if the fault lies in links or routers, so that a trace can go round it.
 	placed bool
+	// mapped is set if the map has all its links. One that ends at a host is on no path, so no trace is seen to miss it.
+	mapped bool
+	// intoSilence is as in the verdict's evidence.
+	intoSilence bool
+
 	ways   map[string][]shard.WayOut
 	homes  homes
 	toHost map[detourKey[topo.IP]][]*shard.Detour
@@ -82,8 +87,8 @@ func (l Lookup) detours(v *verdict.Verdict, sites []string, known homes) *detour
 		ways: map[string][]shard.WayOut{}, homes: known, around: shard.NewVicinity(),
 		toHost: map[detourKey[topo.IP]][]*shard.Detour{}, toHome: map[detourKey[shard.Node]][]*shard.Detour{},
 	}
-	d.placed = canSteerRound(v)
-	q := &shard.Question{Topic: shard.AboutDetours, Places: places, Sites: sites, Since: v.Began()}
+	d.placed, d.intoSilence = canSteerRound(v), v.Evidence != nil && v.Evidence.IntoSilence
+	q := &shard.Question{Topic: shard.AboutDetours, Places: places, IntoSilence: d.intoSilence, Sites: sites, Since: v.Began()}
 	for dest, goals := range known {
 		q.Dests = append(q.Dests, dest)
 		for _, g := range goals {
@@ -92,6 +97,7 @@ func (l Lookup) detours(v *verdict.Verdict, sites []string, known homes) *detour
 	}
 	var flows []*shard.Detour
 	var goals []shard.Goal
+	var mapped []netip.Addr
 	for _, f := range l.Ask(q) {
 		for _, way := range f.WaysOut {
 			d.ways[way.Site] = append(d.ways[way.Site], way)
@@ -102,7 +108,11 @@ func (l Lookup) detours(v *verdict.Verdict, sites []string, known homes) *detour
 			}
 		}
 		d.around.Add(f.Vicinity)
+		mapped = append(mapped, f.Mapped...)
 	}
+	d.mapped = !slices.ContainsFunc(places, func(p verdict.Place) bool {
+		return slices.ContainsFunc(p.Links, func(l verdict.Link) bool { return !slices.Contains(mapped, l.Far) })
+	})
 	known.learn(l, goals)
 	for _, f := range flows {
 		host := detourKey[topo.IP]{f.Site, f.Egress, f.Dest}
@@ -174,7 +184,7 @@ func (d *detours) crosses(way shard.WayOut, flows []*shard.Detour) *bool {
 	}
 	// One that goes round the fault to all the routers behind it does not come near it, and so needs few flows to each.
 	elsewhere := way.Round >= shard.ManyFlows && d.around.Before[shard.OriginNode(way.Site, way.Egress)] == 0 && len(hashes) > 0
-	if slices.ContainsFunc(flows, d.mayCross) || !elsewhere && (len(hashes) < d.flowsNeeded(way, flows) || d.fansOut(flows)) {
+	if !d.mapped || slices.ContainsFunc(flows, d.mayCross) || !elsewhere && (len(hashes) < d.flowsNeeded(way, flows) || d.fansOut(flows)) {
 		return nil
 	}
 	return new(false)
@@ -182,6 +192,9 @@ func (d *detours) crosses(way shard.WayOut, flows []*shard.Detour) *bool {
 
 // mayCross reports whether other flows by the same way may meet the fault.
 func (d *detours) mayCross(f *shard.Detour) bool {
+	if d.intoSilence && (f.Gap > 0 || d.around.Surfaces(f.Course)) {
+		return true // It may pass the same silent router, by another address of the one before.
+	}
 	return f.Arrives || d.around.Fork(f.Course) >= 0 || slices.ContainsFunc(d.courses(f), d.around.Ties)
 }
 

@@ -98,16 +98,28 @@ func (s *Shard) follows(addr topo.AddrID, before netip.Addr) bool {
 	})
 }
 
-// intoSilence returns the flows whose next hop is hidden after a router at which one of the places goes into silence.
-func (s *Shard) intoSilence(places []verdict.Place) *roaring.Bitmap {
-	routers, flows := map[netip.Addr]bool{}, roaring.New()
+// brinks are the routers at which some places go into silence.
+type brinks map[netip.Addr]bool
+
+func (s *Shard) brinksOf(places []verdict.Place) brinks {
+	routers := brinks{}
 	for _, p := range places {
 		for _, l := range p.Links {
 			routers[s.chart.Router(l.Near)] = routers[s.chart.Router(l.Near)] || l.HiddenHops > 0
 		}
 	}
+	return routers
+}
+
+func (s *Shard) leavesBrink(routers brinks, l *topo.Link) bool {
+	return l.Hidden > 0 && l.Near != 0 && l.Far != 0 && routers[s.chart.Router(s.topo.Addr(l.Near))]
+}
+
+// intoSilence returns the flows whose next hop is hidden after a router at which one of the places goes into silence.
+func (s *Shard) intoSilence(places []verdict.Place) *roaring.Bitmap {
+	routers, flows := s.brinksOf(places), roaring.New()
 	for id, l := range s.topo.Links {
-		leaves := l.Hidden > 0 && l.Near != 0 && routers[s.chart.Router(s.topo.Addr(l.Near))]
+		leaves := s.leavesBrink(routers, &l)
 		if l.Far == 0 || !leaves && !routers[s.chart.Router(s.topo.Addr(l.Far))] {
 			continue
 		}

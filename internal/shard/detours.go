@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -40,7 +41,7 @@ type WayOut struct {
 
 func (s *Shard) detours(f *Finding, q *Question) {
 	r, index, wanted := s.courses(), s.indexFaults(q.Places), map[topo.SiteID]bool{}
-	f.Vicinity = r.vicinity(index.byLink, q.Since)
+	f.Vicinity = r.vicinity(r.mayHold(index, q), q.Since)
 	// A fault on a link that an egress leaves by may meet any of its flows, as one member of a bundle does.
 	faultyExit := map[*egress]bool{}
 	for _, name := range q.Sites {
@@ -58,6 +59,9 @@ func (s *Shard) detours(f *Finding, q *Question) {
 	for _, p := range q.Places {
 		for _, l := range p.Links {
 			fars[s.topo.FindAddr(l.Far)], farRouters[s.chart.Router(l.Far)] = true, true
+			if s.knowsHop(l.Far) {
+				f.Mapped = append(f.Mapped, l.Far)
+			}
 		}
 	}
 	flows, hosts := r.endingAt(q.Lasts), map[topo.DestID]bool{}
@@ -86,6 +90,20 @@ func (s *Shard) detours(f *Finding, q *Question) {
 			f.Detours = append(f.Detours, d)
 		}
 	}
+}
+
+// mayHold returns the links that may hold the fault. On the way into a silent router, it lies before all that router's ways out.
+func (r *courses) mayHold(index placeIndex, q *Question) map[topo.LinkID][]int {
+	if !q.IntoSilence {
+		return index.byLink
+	}
+	links, routers := maps.Clone(index.byLink), r.brinksOf(q.Places)
+	for id := range topo.LinkID(len(r.topo.Links)) {
+		if links[id] == nil && r.leavesBrink(routers, &r.topo.Links[id]) {
+			links[id] = []int{0}
+		}
+	}
+	return links
 }
 
 // ManyFlows all miss one branch in 16 once in 500 times.

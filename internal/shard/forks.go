@@ -220,6 +220,16 @@ func (v *Vicinity) Hides(c Course, gap uint8) bool {
 	return leads && before <= gap
 }
 
+// Surfaces reports whether a course comes out of a hole at one of the fault's far ends.
+func (v *Vicinity) Surfaces(c Course) bool {
+	for i, to := range c[1:] {
+		if after, follows := v.After[to.Node]; follows && after == 0 && to.TTL > c[i].TTL+1 {
+			return true
+		}
+	}
+	return false
+}
+
 // hops is the length of the shortest way across the fault between two nodes.
 func (v *Vicinity) hops(from, to Node) int {
 	before, leads := v.Before[from]

@@ -39,7 +39,7 @@ const (
 	AboutBehind
 	// AboutAgents fills Agents, without the flows to Places.
 	AboutAgents
-	// AboutDetours asks how Sites can reach Dests and Lasts, and which ways lead across Places: WaysOut, Detours and Vicinity.
+	// AboutDetours asks how Sites can reach Dests and Lasts, and which ways lead across Places: WaysOut, Detours, Vicinity and Mapped.
 	AboutDetours
 	// AboutEgresses fills Astray.
 	AboutEgresses
@@ -58,7 +58,7 @@ type Question struct {
 	Flows  []verdict.FlowEvidence
 	Links  []verdict.Link
 	Places []verdict.Place
-	// IntoSilence asks instead for the flows that go into silence where the places do.
+	// IntoSilence asks instead for the flows that go into silence where the places do. AboutDetours adds their ways to Vicinity.
 	IntoSilence bool
 	Subjects    []api.Subject
 	// Blind names, in order, the agents that vouch for nothing.
@@ -104,6 +104,8 @@ type Finding struct {
 	WaysOut []WayOut
 	Detours []Detour
 	Astray  []api.StrayEgress
+	// Mapped has those far ends of the places' links that are routers or agents.
+	Mapped []netip.Addr
 }
 
 // Answer reads the shard, and changes nothing that it will report.
@@ -112,7 +114,7 @@ func (s *Shard) Answer(q *Question) *Finding {
 	f := new(Finding)
 	switch q.Topic {
 	case AboutAddr:
-		f.Found = s.topo.FindAddr(q.Query.Addr) != 0 || len(s.topo.AgentsAt(topo.IPOf(q.Query.Addr))) > 0
+		f.Found = s.knowsHop(q.Query.Addr)
 	case AboutAny:
 		f.Found = len(s.gather(s.selected(q.Query), 1)) > 0
 	case AboutFlows:
@@ -147,4 +149,9 @@ func (s *Shard) Answer(q *Question) *Finding {
 		f.Answered = s.answered()
 	}
 	return f
+}
+
+// knowsHop reports whether an address is a router's or an agent's.
+func (s *Shard) knowsHop(addr netip.Addr) bool {
+	return s.topo.FindAddr(addr) != 0 || len(s.topo.AgentsAt(topo.IPOf(addr))) > 0
 }
