@@ -793,3 +793,5 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A comma in a ticket's cell hid the cells after it](bug-comma-in-a-ticket-cell.md)
 - [A firewall that resets all TCP leaves its hosts healthy](bug-firewall-resets-all-tcp.md)
 - [The last outside record](last-outside-record.md)
+- [Probes across a hole were missing from links' totals, and not unplaced](bug-totals-lacked-probes-across-holes.md)
+- [Alternatives through a silent router were called clear](bug-advice-through-a-silent-router.md)

@@ -8,4 +8,4 @@ The limit now counts from the first leap: `TestOneOutageAfterAnotherHoldsRemoteW
 
 **A `whole` list lacked a hurt row.** Its verdict was closed by hand at 195 s, and one site's losses from 185 s were acknowledged only at 221 s. No fix was tried.
 
-**What the checker no longer sees.** Its first run found an uplink's totals up to 12% short of its series, after agents had restarted during an outage. Some flows had lost their gateway's hop. Its author then left such flows out, and widened that check from 0.5% to 1%. The cause is not proved.
+**What the checker no longer sees.** Its first run found an uplink's totals up to 12% short of its series, after agents had restarted during an outage. Some flows had lost their gateway's hop. Its author then left such flows out, and widened that check from 0.5% to 1%. [The cause](bug-totals-lacked-probes-across-holes.md) was found later.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
@@ -24,3 +25,11 @@ func (h *Hub) Solver() Solver { return h.solver }
 
 // RetireSites has no silent site awaited any more.
 func (e *Engine) RetireSites() { e.hub.Tell(nil, func(string) bool { return true }) }
+
+// Unplaced counts the probes that links' totals may lack. It makes a cut that the hub never sees, so the engine is spent.
+func (e *Engine) Unplaced(now clock.Time) (probes uint64) {
+	for _, s := range e.shards {
+		probes += s.Cut(now).Unplaced
+	}
+	return probes
+}

@@ -33,7 +33,10 @@ type Way struct {
 
 func wayOf(path *topo.Path) Way { return Way{path.Links(), path.Restless} }
 
-func (w Way) whole() bool { return !w.Partial && len(w.Links) > 0 }
+// whole reports whether a way has all the links that its probes crossed, as far as traces can show them.
+func (t *Tally) whole(w Way) bool {
+	return !w.Partial && len(w.Links) > 0 && !slices.ContainsFunc(w.Links, t.m.Skips)
+}
 
 // or returns what is sure of probes that took either way.
 func (w Way) or(other Way) Way {
@@ -72,7 +75,7 @@ func (t *Tally) book(id topo.FlowID, way Way, sent, lost int64) {
 		t.withhold(id, way, sent, lost)
 	default:
 		// The probes of a reverse path are another flow's replies.
-		if !way.whole() && !f.Echo {
+		if !t.whole(way) && !f.Echo {
 			t.Unplaced = plus(t.Unplaced, sent)
 		}
 		for _, l := range way.Links {

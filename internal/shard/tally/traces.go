@@ -68,9 +68,12 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Sta
 	}
 	if flow.Path.Link != before.Link {
 		t.recordPath(id, &before, change, since, at)
-		if t.Grow(); !old && (change == topo.Moved || flow.Recorded && flow.Path.Restless) {
+		switch t.Grow(); {
+		case !old && (change == topo.Moved || flow.Recorded && flow.Path.Restless):
 			t.leave(id, &before, from, stamp.At)
-		} else {
+		case t.m.Fills(&flow.Path, &before) && !t.m.MayHaveMoved(&flow.Path, &before, at):
+			t.fillHole(id, &flow.Path, from, stamp.At) // Its probes crossed the links that were in the hole.
+		default:
 			t.fillHole(id, &before, from, stamp.At)
 		}
 	}
