@@ -10,6 +10,7 @@ On made-up verdicts of that kind, 25 with a silent router and 25 with a hole on 
 
 **Fix.** Nothing is clear unless the far end of each of the verdict's links is on some shard's map. For a verdict with `into_silence`, every way out of that silence counts as a way across the fault.
 A flow that comes out of a hole at one of those ends, or ends in a hole, may cross it too, since the router before may show it another address.
+The link into the hidden router counts too where other traces show that router. Without that, one made-up verdict in another draw had 23 wrongly clear; only `TestAnEgressIsNotClearOfItsOwnUplinkIntoAHole` shows this mended.
 
 **Tests.** `TestNoAlternativeIsClearOfASegmentThatEndsAtAHost` and `TestNoAlternativeIsClearThatMayPassTheSilentRouterBehindAFault` fail without it. The run at 20d336f2 now calls none of the 318 clear, and the made-up verdicts none of 52,588.
 

@@ -66,3 +66,17 @@ func TestNoAlternativeIsClearThatMayPassTheSilentRouterBehindAFault(t *testing.T
 		}
 	}
 }
+
+// Egress b leaves by router 14, which only a few of its traces lack.
+func TestAnEgressIsNotClearOfItsOwnUplinkIntoAHole(t *testing.T) {
+	var s sketch
+	s.flows(12, 1, "", 2, 0, 10, 0, 12, 13)
+	s.flows(12, 1, "a", 2, 0, 10, 0, 12, 13)
+	s.flows(12, 1, "b", 2, 1, 10, 14, 15, 16, 13)
+	s.flows(3, 1, "b", 1, 1, 10, 0, 11)
+	s.flows(12, 1, "b", 1, 1, 10, 14, 11)
+	v := behindSilence(false, 1)
+	if v.Evidence = (&verdict.Evidence{IntoSilence: true}); s.callsClear(t, v, 2) {
+		t.Error("it is called clear")
+	}
+}

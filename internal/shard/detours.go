@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard/topo"
 )
 
@@ -103,7 +104,30 @@ func (r *courses) mayHold(index placeIndex, q *Question) map[topo.LinkID][]int {
 			links[id] = []int{0}
 		}
 	}
+	for _, p := range q.Places {
+		for _, named := range p.Links {
+			for _, id := range r.waysIntoHole(named) {
+				links[id] = []int{0}
+			}
+		}
+	}
 	return links
+}
+
+// waysIntoHole returns the links from a link's near end to its first hidden router, where other traces show that router.
+func (s *Shard) waysIntoHole(named verdict.Link) (ids []topo.LinkID) {
+	for _, last := range s.topo.In(s.topo.FindAddr(named.Far)) {
+		l := &s.topo.Links[last]
+		if l.Near == 0 || int(l.Hidden)+1 != named.HiddenHops {
+			continue
+		}
+		for _, id := range s.topo.In(l.Near) {
+			if s.chart.Router(s.topo.Addr(s.topo.Links[id].Near)) == s.chart.Router(named.Near) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
 }
 
 // ManyFlows all miss one branch in 16 once in 500 times.
