@@ -89,12 +89,13 @@ func logOf(cmd *exec.Cmd) string { return string(must(os.ReadFile(cmd.Stderr.(*o
 func (r *rig) start(start func(*exec.Cmd) error, args ...string) *exec.Cmd {
 	cmd, log := exec.Command(program, args...), must(os.CreateTemp(r.t.TempDir(), ""))
 	defer log.Close()
-	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(0, start(cmd))
 	r.t.Cleanup(func() {
 		if stop(cmd); r.t.Failed() {
 			text := must(os.ReadFile(log.Name()))
-			r.t.Logf("%s ends its log with:\n%s", args[0], text[max(0, len(text)-600):])
+			// This comes out before what the test has logged, so that its failure is last.
+			fmt.Printf("In %s, %s ends its log with:\n%s\n", r.t.Name(), args[0], text[max(0, len(text)-600):])
 		}
 	})
 	return cmd
