@@ -75,9 +75,21 @@ func (g Guesses) Outdone(v *verdict.Verdict, now clock.Time) *verdict.Verdict {
 	return &verdict.Verdict{State: verdict.Undetermined, Since: v.Began(), Candidates: places}
 }
 
-// Narrowed is Updates for a named record whose new name has replaced other places, given a survey of those too.
+// Updates is the package's, for one who knows which places gave the record its rows. outdone is a survey of those that
+// Outdone returns, or nil. Only that drops a name's rows: traffic that has been steered away is in no new survey.
+func (g Guesses) Updates(old *Record, v *verdict.Verdict, found, outdone *Set, now clock.Time) []Update {
+	switch {
+	case g == nil || old == nil || !old.Named:
+		return Updates(old, v, found, now)
+	case outdone == nil:
+		return updates(old, v, found, now, false)
+	}
+	return narrowed(old, v, found, outdone, now)
+}
+
+// narrowed is Updates for a named record whose new name has replaced other places, given a survey of those too.
 // It drops only the rows that still cross them, so traffic that has been steered away stays listed. It uses up both sets.
-func Narrowed(old *Record, v *verdict.Verdict, found, outdone *Set, now clock.Time) []Update {
+func narrowed(old *Record, v *verdict.Verdict, found, outdone *Set, now clock.Time) []Update {
 	// The two share their numbering of the sites.
 	kept := Set{names: outdone.names, bits: outdone.bits, cells: map[netip.Prefix]cell{}}
 	old.addTo(&kept)

@@ -31,11 +31,11 @@ func TestANarrowerNameDropsHealthyRowsAndKeepsSteeredOnes(t *testing.T) {
 			guesses = guesses.After(v, epoch)
 		}
 		now := epoch.Add(c.after)
-		steps := Updates(record, link, setOf(stayed), now)
+		var outdone *Set
 		if guesses.Outdone(link, now) != nil {
-			steps = Narrowed(record, link, setOf(stayed), setOf(healthy, stayed), now)
+			outdone = setOf(healthy, stayed)
 		}
-		for _, u := range steps {
+		for _, u := range guesses.Updates(record, link, setOf(stayed), outdone, now) {
 			record = u.Apply(record)
 		}
 		if got, _ := record.Set().Table().Page("", netip.Prefix{}, 0, 10); !slices.Equal(got, c.want) || !record.Covers(link) {
@@ -44,5 +44,25 @@ func TestANarrowerNameDropsHealthyRowsAndKeepsSteeredOnes(t *testing.T) {
 		if guesses.After(link, now).Outdone(link, now) != nil {
 			t.Errorf("%s: it narrows again", name)
 		}
+	}
+}
+
+// A segment's rows come only from its links that hurt, so a name that narrows to those replaces no place.
+func TestANameThatNarrowsToItsSurveyedLinkKeepsSteeredRows(t *testing.T) {
+	steered := Row{Site: "ams", Prefix: netip.MustParsePrefix("10.1.0.0/24"), Measured: true}
+	link, segment := onLink(verdict.Named, "10.0.0.1"), onLink(verdict.Named, "10.0.0.2")
+	segment.Scope, segment.Links = verdict.ScopeSegment, append(segment.Links, link.Links...)
+	hurting := *segment
+	hurting.Links = link.Links
+	record, _ := grown(nil, segment, setOf(steered), epoch)
+	guesses, now := Guesses{}.After(&hurting, epoch), epoch.Add(20*time.Second)
+	if guesses.Outdone(link, now) != nil {
+		t.Fatal("a place is replaced")
+	}
+	for _, u := range guesses.Updates(record, link, setOf(), nil, now) {
+		record = u.Apply(record)
+	}
+	if got, _ := record.Set().Table().Page("", netip.Prefix{}, 0, 10); !slices.Equal(got, []Row{steered}) || !record.Covers(link) {
+		t.Errorf("got %v", got)
 	}
 }

@@ -228,11 +228,7 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 	}
 	var updates []affected.Update
 	for i, v := range verdicts {
-		if outdone[i] != nil {
-			updates = append(updates, affected.Narrowed(records[v.ID], v, found[i], outdone[i], latest.Time)...)
-		} else {
-			updates = append(updates, affected.Updates(records[v.ID], v, found[i], latest.Time)...)
-		}
+		updates = append(updates, last[v.ID].guesses.Updates(records[v.ID], v, found[i], outdone[i], latest.Time)...)
 	}
 	took, perEntry := time.Since(began), 1
 	if len(verdicts) > 1 {
