@@ -10,7 +10,8 @@ import (
 
 // Hurting returns the verdict without those links of its segment whose other traffic plainly does not lose as the fault's does.
 // A name must allow for every way of reading the routers' addresses, but a list of traffic need not.
-func (l Lookup) Hurting(v *verdict.Verdict) *verdict.Verdict {
+// The links that it gave before for this name stand while none plainly suffers, as when traffic has been steered away.
+func (l Lookup) Hurting(v *verdict.Verdict, before ...verdict.Link) *verdict.Verdict {
 	const fewestFlows, nats, mostLinks, usualLoss = 16, 5, 64, 0.02
 	bothWays := slices.ContainsFunc(v.Links, func(l verdict.Link) bool {
 		return slices.Contains(v.Links, verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops})
@@ -39,10 +40,13 @@ func (l Lookup) Hurting(v *verdict.Verdict) *verdict.Verdict {
 			worst, most = i, evidence
 		}
 	}
-	if worst < 0 {
-		return v
-	}
 	hurting := *v
+	if worst < 0 {
+		if before != nil {
+			hurting.Links = before
+		}
+		return &hurting
+	}
 	hurting.Links = nil
 	for i, link := range v.Links {
 		// A parallel link may be listed for a fault of its own, which is too new for these counts.

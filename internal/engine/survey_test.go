@@ -90,6 +90,35 @@ func TestASegmentListsNoTrafficOnALinkThatIsPlainlyWell(t *testing.T) {
 	}
 }
 
+func TestALinkThatWasPlainlyWellStaysUnlistedOnceTheHurtTrafficHasLeft(t *testing.T) {
+	survey := func(s *sketch, g affected.Guesses, old *affected.Record) (affected.Guesses, *affected.Record) {
+		e, v := s.engine(), lossAlong(10, 11, 12)
+		hurting := e.Hurting(v, g.Links(old, v)...)
+		var outdone *affected.Set
+		if wider := g.Outdone(hurting, sketchTime); wider != nil {
+			outdone = e.Affected(wider)
+		}
+		for _, u := range g.Updates(old, v, e.Affected(hurting), outdone, sketchTime) {
+			old = u.Apply(old)
+		}
+		return g.After(hurting, sketchTime), old
+	}
+	for _, c := range []struct {
+		lost int
+		want []string
+	}{{0, []string{"s1"}}, {1, []string{"s1", "s2"}}} {
+		var before, after sketch
+		before.flows(40, 1, "", 1, 1, 1, 10, 11, 12, 13)
+		before.flows(40, 2, "", 1, 0, 2, 20, 21, 12, 13)
+		after.flows(40, 1, "", 1, 0, 1, 30, 31, 32, 13)
+		after.flows(40, 2, "", 1, c.lost, 2, 20, 21, 12, 13)
+		guesses, record := survey(&before, nil, nil)
+		if _, record = survey(&after, guesses, record); !slices.Equal(record.Sites, c.want) {
+			t.Errorf("%+v: got %v", c, record.Sites)
+		}
+	}
+}
+
 func TestAnEgressThatGoesRoundAFaultToManyPrefixesNeedsFewFlowsToEach(t *testing.T) {
 	for _, c := range []struct {
 		prefixes       byte

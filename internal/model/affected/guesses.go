@@ -61,6 +61,14 @@ func (g Guesses) After(v *verdict.Verdict, now clock.Time) Guesses {
 	return g
 }
 
+// Links returns those that gave the record its rows, if the verdict has had its name and its spell since that survey.
+func (g Guesses) Links(r *Record, v *verdict.Verdict) []verdict.Link {
+	if len(g) != 1 || !g[0].named || g[0].spell != v.Recurrences || !r.Covers(v) {
+		return nil
+	}
+	return g[0].Links
+}
+
 // Outdone returns a verdict that suspects the places which v's name has replaced, or nil if there are none.
 func (g Guesses) Outdone(v *verdict.Verdict, now clock.Time) *verdict.Verdict {
 	var places []verdict.Place

@@ -212,7 +212,7 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 	defer cancel()
 	err := n.host.Look(ctx, latest.Time, true, func(e engine.Lookup) {
 		for i, v := range verdicts {
-			hurting[i] = e.Hurting(v)
+			hurting[i] = e.Hurting(v, last[v.ID].guesses.Links(records[v.ID], v)...)
 			found[i] = e.Affected(hurting[i])
 			if cut := last[v.ID].cut; cut != 0 && min(found[i].Joined, found[i].Left) > cut {
 				found[i].Partial = true // A route may have come and gone since the last survey.
