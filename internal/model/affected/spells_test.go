@@ -2,6 +2,7 @@ package affected
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 
 	"hopscope/internal/model/verdict"
@@ -28,5 +29,18 @@ func TestOnlyAPlaceWithinTheOldOneDropsRowsAfterAClear(t *testing.T) {
 	}
 	if len(record.Sites) != 2 {
 		t.Errorf("after both faults the list has %v", record.Sites)
+	}
+}
+
+func TestAFirstNameKeepsTheRowsOfAnEarlierSpell(t *testing.T) {
+	prefix := netip.MustParsePrefix("192.0.2.0/24")
+	for spell, want := range [][]string{{"lon"}, {"ams", "lon"}} {
+		sample, named := setOf(Row{Site: "ams", Prefix: prefix, Measured: true}), onLink(verdict.Named, "10.0.0.1")
+		sample.Partial, named.Recurrences = true, spell
+		record, _ := grown(nil, onLink(verdict.Undetermined, "10.0.0.1"), sample, epoch)
+		record, _ = grown(record, named, setOf(Row{Site: "lon", Prefix: prefix}), epoch)
+		if !slices.Equal(record.Sites, want) || record.Whole() != (spell == 0) {
+			t.Errorf("after %d recurrences it has %v, and is whole: %v", spell, record.Sites, record.Whole())
+		}
 	}
 }

@@ -89,7 +89,8 @@ func (r *Record) Revision() uint64 {
 
 // Updates returns the steps that bring a record up to a survey of the verdict, or none if that shows nothing new. It uses up found.
 func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) []Update {
-	afresh := old == nil || v.State == verdict.Named && (!old.Named || !old.Covers(v) && v.Recurrences == 0 && now.Sub(old.Began) < narrowsFor)
+	// A name says nothing of whom an earlier spell hurt.
+	afresh := old == nil || v.State == verdict.Named && v.Recurrences == 0 && (!old.Named || !old.Covers(v) && now.Sub(old.Began) < narrowsFor)
 	return updates(old, v, found, now, afresh)
 }
 
@@ -100,11 +101,10 @@ func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh
 		// Routes may have left it before anyone looked.
 		old, next.Partial = nil, next.Partial || !AtHosts(v) && (v.OutOfSight() || !v.Open() || found.Left > v.Began())
 	} else {
-		// What a name has shown outweighs the doubts from before it, and from a time without it.
-		switch {
-		case old.Named && !next.Named:
+		// What a name has shown outweighs the doubts from a time without it.
+		if old.Named && !next.Named {
 			next.Partial = old.Partial || found.Partial && v.KeepsPlace()
-		case old.Named == next.Named:
+		} else {
 			next.Partial = next.Partial || old.Partial
 		}
 		next.Named, next.Began = next.Named || old.Named, old.Began
