@@ -761,6 +761,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Holes at rationed routers held up a name for a minute or more](bug-rationed-routers-held-up-a-name.md)
 - [A branch had no name where its siblings passed for one router](bug-siblings-joined-as-one-router.md)
 - [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
+- [A segment's list went wrong once its traffic had been moved](bug-moved-traffic-left-a-list.md)
+- [A first name erased what an unnamed spell had hurt](bug-first-name-erased-an-unnamed-spell.md)
 - [A firewall passed for the host once its way back changed](bug-firewall-with-a-new-way-back.md)
 - [Two agents under one name took the plan from each other](bug-two-agents-under-one-name.md)
 - [The agent's open bugs, and why they are open](what-the-agent-cannot-tell.md)
