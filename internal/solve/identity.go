@@ -290,13 +290,20 @@ func (s *Solver) leave(own, by *problem, t *trial) {
 		own.life.Former = own.Ended
 		own.life.Retract(s.Now)
 	case !others && !t.hides(own) && own.Anchor != nil && own.life.First(onPath) && own.Anchor.asLargeAs(t),
-		own.unplaced() && own.Began.meets(t.Began) && alikeInSize(own, t) && !onTop:
+		own.unplaced() && own.Began.meets(t.Began) && alikeInSize(own, t) && !onTop && s.mayHaveMisplaced(own, &t.Finding):
 		// Its witnesses suffer no more than the new place explains.
 		s.revert(own, t)
 		own.life.Merge(by.life, s.Now)
 	case !others:
 		s.revert(own, t)
 	}
+}
+
+// mayHaveMisplaced reports whether a problem's refuted name may have been a wrong guess at a finding's fault.
+// Flows that were shown to suffer on a way out, and go nowhere near the finding, have a fault of their own.
+func (s *Solver) mayHaveMisplaced(p *problem, f *finding) bool {
+	return p.TwoWay || len(p.Links) == 0 || anyPair(p.Links, f.Links, s.meet) ||
+		p.life.Mostly(func(flow *seam.Flow) bool { return s.acrossAny(flow, f.Holds) })
 }
 
 // hides reports whether a finding only hides a problem's harm: it began later, and is far worse or far wider.

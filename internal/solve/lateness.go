@@ -115,9 +115,18 @@ func (t *trial) inherited(f *seam.Flow, rtt time.Duration) []time.Duration {
 	if marked == 0 || marked < past {
 		return t.stepped(f, rtt)
 	}
-	traced := f.Hops[last-1].RTT
-	usual[0] = max(rtt, traced) - (f.Hops[marked-1].RTT - usual[marked])
+	usual[0] = t.without(f.Hops[marked-1].RTT-usual[marked], f, rtt, f.Hops[last-1].RTT)
 	return usual
+}
+
+// without takes the delay that a flow's trace held off a round trip that it has now. The trace's own was at least traced.
+// It returns 0 if the hops may have been timed just before the onset, and the reply has room for a delay that they lack.
+func (t *trial) without(held time.Duration, f *seam.Flow, rtt, traced time.Duration) time.Duration {
+	const traceTakes = 10 * time.Second // A path is dated by the end of its trace, which waits for silent routers.
+	if held <= t.Excess/3 && rtt-traced > t.Excess/2 && f.Since < t.Began.To.Add(traceTakes) {
+		return 0
+	}
+	return max(rtt, traced) - held
 }
 
 // stepped does the same for a flow that comes to the finding by a new way. Its trace holds as much delay as the finding's steps exceed their marks by.
@@ -141,7 +150,7 @@ func (t *trial) stepped(f *seam.Flow, rtt time.Duration) []time.Duration {
 	if traced == 0 {
 		return nil
 	}
-	usual[0] = max(rtt, traced) - held
+	usual[0] = t.without(held, f, rtt, traced)
 	return usual
 }
 

@@ -64,6 +64,7 @@ func TestMendedClaims(t *testing.T) {
 		"the link before a dead one, in a tunnel": sweptCase("internet", 24105, "link:l98:r58", "black-hole"),
 		"a dead link in a mesh":                   sweptCase("mesh", 24101, "link:l104:r35", "black-hole"),
 		"a dead way back beside chance losses":    sweptCase("internet", 91305, "link:l178:r95", "black-hole"),
+		"the link after a slow one":               generatedDay(6200159),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -78,7 +79,6 @@ func TestMendedClaims(t *testing.T) {
 func TestKnownClaims(t *testing.T) {
 	t.Parallel()
 	const (
-		link         = `FALSE BLAME \S+ at \S+ s named link `
 		segment      = `FALSE BLAME \S+ at \S+ s named segment `
 		contradicted = `CONTRADICTED .* probes across it suffered`
 	)
@@ -88,7 +88,6 @@ func TestKnownClaims(t *testing.T) {
 	}{
 		"a hole hides a limited router":          {played("reroutes-2"), segment},
 		"a gap that no path has":                 {benched("loop", "plain", "mesh", 109136), segment},
-		"the link after a slow one":              {generatedDay(6200159), link},
 		"a segment beside light loss":            {generatedDay(6200218), segment},
 		"a step that hurts fewer than it claims": {benchedTiny("clos", 9450012), contradicted},
 		"a step that hurts hardly any":           {benchedTiny("clos", 9450027), contradicted},
@@ -100,13 +99,27 @@ func TestKnownClaims(t *testing.T) {
 	}
 }
 
+// TestMendedAllClear replays the runs that first showed a cause of false all-clears.
+func TestMendedAllClear(t *testing.T) {
+	t.Parallel()
+	for cause, run := range map[string]replay{
+		"the link before a slow one is drained": generatedDay(6200039),
+		"a refuted name is merged":              benchedTiny("mesh", 9450006),
+		"a link is merged into a router":        benchedTiny("chain", 9450023),
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			if err := matching(falseAllClear, run(t)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 // TestKnownAllClear replays verdicts that end while their faults last.
 func TestKnownAllClear(t *testing.T) {
 	t.Parallel()
-	const (
-		cleared = `FALSE ALL-CLEAR .* was cleared`
-		merged  = `FALSE ALL-CLEAR .* which is about another fault`
-	)
+	const cleared = `FALSE ALL-CLEAR .* was cleared`
 	for cause, c := range map[string]struct {
 		run   replay
 		shows string
@@ -114,9 +127,6 @@ func TestKnownAllClear(t *testing.T) {
 		"a way back that no trace shows":         {swept("clos", 62002, "link:l154:r53"), `FALSE ALL-CLEAR link_loss l154\(`},
 		"a dead link goes on to drop some flows": {generatedDay(6200029), cleared},
 		"loss on a way back changes its kind":    {generatedDay(6200341), cleared},
-		"the link before a slow one is drained":  {generatedDay(6200039), cleared},
-		"light loss is merged in a mesh":         {benchedTiny("mesh", 9450006), merged},
-		"light loss is merged in a chain":        {benchedTiny("chain", 9450023), merged},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()

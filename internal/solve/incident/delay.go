@@ -159,13 +159,29 @@ func (g *group) timed(ws []*witness, now clock.Time) []*witness {
 		return some
 	}
 	// A repair is a fall on all flows across the place. On a few, it is a quicker way back.
+	// A stand-in that came after the fall may have been timed without the delay, and is then late for good.
+	some := keep(ws, fallen)
+	fell := timelySince(some)
 	late := keep(ws, func(w *witness) bool {
-		return g.Placed && w.Suffered && g.reports(w, now) && !fallen(w)
+		return g.Placed && (w.Suffered || w.Pinned <= fell && w.LateMs > g.AddedMs/2) && g.reports(w, now) && !fallen(w)
 	})
-	if some := keep(ws, fallen); g.represented(some) && float64(len(some)) > g.Share*float64(len(late)) {
+	if g.represented(some) && float64(len(some)) > g.Share*float64(len(late)) {
 		return some
 	}
 	return ws
+}
+
+// timelySince returns when half of some witnesses, which all have counts, had begun their present run of timely replies.
+func timelySince(ws []*witness) clock.Time {
+	var starts []clock.Time
+	for _, w := range ws {
+		i := len(w.Counts) - 1
+		for i > 0 && w.Counts[i-1].Count.Bad == 0 {
+			i--
+		}
+		starts = append(starts, w.Counts[i].At)
+	}
+	return median(starts)
 }
 
 // OnOldWays reports whether a delay has been seen on flows that kept their ways as it began, or is still on one, or none was seen to leave.

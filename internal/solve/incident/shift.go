@@ -85,7 +85,7 @@ func (g *group) endShift(hurt clock.Time) (changed bool) {
 }
 
 // median sorts the values, and returns the middle one or 0.
-func median(values []float64) float64 {
+func median[T float64 | clock.Time](values []T) T {
 	if slices.Sort(values); len(values) == 0 {
 		return 0
 	}
