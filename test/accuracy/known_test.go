@@ -65,6 +65,7 @@ func TestMendedClaims(t *testing.T) {
 		"a dead link in a mesh":                   sweptCase("mesh", 24101, "link:l104:r35", "black-hole"),
 		"a dead way back beside chance losses":    sweptCase("internet", 91305, "link:l178:r95", "black-hole"),
 		"the link after a slow one":               generatedDay(6200159),
+		"a policer before a dead link":            generatedDay(6200218),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -88,7 +89,6 @@ func TestKnownClaims(t *testing.T) {
 	}{
 		"a hole hides a limited router":          {played("reroutes-2"), segment},
 		"a gap that no path has":                 {benched("loop", "plain", "mesh", 109136), segment},
-		"a segment beside light loss":            {generatedDay(6200218), segment},
 		"a step that hurts fewer than it claims": {benchedTiny("clos", 9450012), contradicted},
 		"a step that hurts hardly any":           {benchedTiny("clos", 9450027), contradicted},
 	} {
