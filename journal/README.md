@@ -653,6 +653,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Losses that came before a flow's answers vanished](bug-losses-before-the-first-answer.md)
 - [A second fault's verdict was merged into one that did not cover it](bug-merged-into-another-fault.md)
 - [A verdict on several faults was merged into a name that listed none of them](bug-merged-into-a-claim-beside-it.md)
+- [Two more merges ended a verdict whose fault went on](bug-merged-by-a-guess.md)
+- [A few timely stand-ins cleared a delay](bug-timely-stand-ins-cleared-a-delay.md)
+- [A trace from just before a delay cleared the slow link](bug-trace-from-before-a-delay.md)
+- [A dead link vouched for a policer's loss](bug-dead-link-vouched-for-a-policer.md)
 - [A dead member was cleared if lighter loss had ended before its verdict opened](bug-dead-member-beside-paused-loss.md)
 - [A delay that came back took the date of its last spell, and got no verdict](bug-returning-delay-took-its-old-date.md)
 - [Light loss that passed to other flows was cleared on even odds](bug-passing-loss-cleared-on-even-odds.md)

@@ -1,6 +1,6 @@
 # Two suspected regressions were old bugs
 
-Both are open. Each looked new because an older build had passed on a few runs.
+Both were open then, and the first [has since been fixed](bug-timely-stand-ins-cleared-a-delay.md). Each looked new because an older build had passed on a few runs.
 
 ## A named delay clears while the link before it is drained
 
@@ -14,7 +14,7 @@ That rule is the same in 5606a592. Taking out `endShift`, the nearest change sin
 An estimate can be too low, so this may hold repaired delays open. Of 32 tests of delays and days, it changes a reading in only `TestADelayEndsWithItsRepairWhateverWayItsFlowsTake`, which still passes.
 It was left out because it moves that run, and has had neither the other long tests nor a sweep of fresh days.
 
-**Test:** `TestKnownAllClear`, an expected failure.
+**Test:** `TestMendedAllClear`.
 
 ## Senders that take no plans get no name for 30% loss
 

@@ -102,5 +102,8 @@ Another 94, from 6100000 and without that rule, had no false all-clear and 9 hid
 The first two, and both false blames (6200159 and 6200218), also show without these changes. Day 6200039 does not, [by chance](bug-two-suspected-regressions.md).
 Those five days are in `TestKnownAllClear` and `TestKnownClaims`, with four runs of `lab bench --size tiny` that have not been traced. Three of the days show nothing without their twists.
 
+Days [6200039](bug-timely-stand-ins-cleared-a-delay.md), [6200159](bug-trace-from-before-a-delay.md) and [6200218](bug-dead-link-vouched-for-a-policer.md) were fixed later, and [two of those runs](bug-merged-by-a-guess.md). The first two days stay open, and no fix was tried.
+On day 6200341 the new kind takes only packets of over 1,400 bytes, and the small ones that were watched did recover. On day 6200029 four flows all miss a quarter 1 time in 3. Only new flows before each clear would show either.
+
 Of the first 7 hidden faults that I read, 3 were bursts of 20 to 100 ms. Probes that leave together are lost together, which the tests take for separate evidence.
 On day 6100020 three trials in a row ended as clean after a few calm seconds, and on day 6100048 the dose test took the clumps for a limit. Weighing a clump as one probe should mend both, and was not tried.

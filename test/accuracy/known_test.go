@@ -87,10 +87,11 @@ func TestKnownClaims(t *testing.T) {
 		run   replay
 		shows string
 	}{
-		"a hole hides a limited router":          {played("reroutes-2"), segment},
-		"a gap that no path has":                 {benched("loop", "plain", "mesh", 109136), segment},
-		"a step that hurts fewer than it claims": {benchedTiny("clos", 9450012), contradicted},
-		"a step that hurts hardly any":           {benchedTiny("clos", 9450027), contradicted},
+		"a hole hides a limited router":                {played("reroutes-2"), segment},
+		"the link after a short delay, after reroutes": {generatedDay(7300160), `FALSE BLAME \S+ at \S+ s named link `},
+		"a gap that no path has":                       {benched("loop", "plain", "mesh", 109136), segment},
+		"a step that hurts fewer than it claims":       {benchedTiny("clos", 9450012), contradicted},
+		"a step that hurts hardly any":                 {benchedTiny("clos", 9450027), contradicted},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
