@@ -21,8 +21,8 @@ func (s *Solver) listing(in *problem, t *trial) ([]verdict.Link, bool) {
 	}
 	if len(in.Routers)+len(f.Routers) > 0 {
 		// Other routers lead to a shared address too, and a router's verdict would not list their links.
-		alias := func(a, b verdict.Link) bool { return sameEnd(a, b) && !s.isShared(a.Far) }
-		if s.atRouter(f.Links, in.Routers) || s.atRouter(in.Links, f.Routers) || s.oneRouter(in, t) || len(in.Routers) > 0 && anyPair(f.forward(), in.Links, alias) {
+		own := slices.DeleteFunc(slices.Clone(f.forward()), s.endsShared)
+		if s.atRouter(f.Links, in.Routers) || s.atRouter(in.Links, f.Routers) || s.oneRouter(in, t) || len(in.Routers) > 0 && anyPair(own, in.Links, sameEnd) {
 			return both, true
 		}
 		return in.Links, anyPair(f.Links, in.Links, s.oneLink)
@@ -124,9 +124,9 @@ func (s *Solver) fan(links []verdict.Link) bool {
 
 func (s *Solver) kin(a, b netip.Addr) bool { return s.atlas.router(a).Kin == s.atlas.router(b).Kin }
 
-// isShared reports whether an address is known to answer for several links into its router.
-func (s *Solver) isShared(addr netip.Addr) bool {
-	answers := s.atlas.router(addr).Answers
+// endsShared reports whether a link's far address is known to answer for several links into its router.
+func (s *Solver) endsShared(l verdict.Link) bool {
+	answers := s.atlas.router(l.Far).Answers
 	return answers == seam.ByOneAddress || answers == seam.ByLinkOut
 }
 
