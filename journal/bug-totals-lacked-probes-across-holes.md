@@ -9,7 +9,7 @@ When the hole was filled, they stayed there. The path passed for whole, so nothi
 
 **Tests.** `TestProbesAcrossAHoleAreUnplacedUntilItIsFilled`, and `TestAnUplinkBehindASlowGatewayLacksNoMoreThanIsUnplaced` with `-totals-runs 20`. Before, the uplink had 6 to 7% of the probes on each seed, and none was unplaced. After, the two add up on all.
 
-I also held every listed link to the emulator's true paths, on 20 `tiny` networks with four faults and a restart during an outage.
+I also held the listed links into routers that answer from the link in to the emulator's true paths, on 20 `tiny` networks with four faults and a restart during an outage.
 
 | | before | after |
 | --- | --- | --- |
