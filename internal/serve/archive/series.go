@@ -35,6 +35,8 @@ type Present struct {
 	Verdicts [][]verdict.Verdict
 	// Watermark is the last cut that all shards have made.
 	Watermark clock.Time
+	// Outages are the last times in which it stood, oldest first.
+	Outages []verdict.Spell
 }
 
 // subject picks the rows that a series sums. With no wants, it is all in the span.
@@ -85,7 +87,7 @@ func (a *Archive) Series(ctx context.Context, now Present, q api.Query, asked ap
 	if err != nil {
 		return nil, err
 	}
-	err = a.read(ctx, func(t tx) error {
+	err = a.readUpTo(ctx, asked.To, func(t tx) error {
 		g, err := t.grid(asked)
 		if err != nil {
 			return err

@@ -59,18 +59,20 @@ func (s surveyed) logged(v, hurting *verdict.Verdict, cut clock.Time) surveyed {
 // surveyIncidents has the leader keep the log's records of what each incident hurts. It reads the shards as a look-up
 // does, so inference does not depend on it. A new leader goes on from the records.
 func (n *Node) surveyIncidents(ctx context.Context) {
-	last := map[string]surveyed{}
+	last, reviewed := map[string]surveyed{}, map[string]clock.Time{}
 	for wait.Sleep(ctx, surveyPoll) {
 		if !n.IsLeader() {
 			clear(last)
+			clear(reviewed)
 			continue
 		}
 		for due := true; due && ctx.Err() == nil; {
-			var latest state.Solved
-			var changes []verdict.Verdict
-			n.inspect(func(s *state.State) { latest, changes = s.Latest(), s.Record().Changes })
+			v := n.ownView()
 			var took time.Duration
-			if took, due = n.surveyNext(ctx, &latest, changes, last, time.Now()); due {
+			if took, due = n.surveyNext(ctx, &v.Solved, v.Changes, last, time.Now()); !due {
+				took, due = n.reviewNext(ctx, n.ownView(), reviewed)
+			}
+			if due {
 				wait.Sleep(ctx, min(took, maxRest))
 				n.admission.yieldToEvidence(ctx, took)
 			}
@@ -212,7 +214,7 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 	defer cancel()
 	err := n.host.Look(ctx, latest.Time, true, func(e engine.Lookup) {
 		for i, v := range verdicts {
-			hurting[i] = e.Hurting(v)
+			hurting[i] = e.Hurting(v, last[v.ID].guesses.Links(records[v.ID], v)...)
 			found[i] = e.Affected(hurting[i])
 			if cut := last[v.ID].cut; cut != 0 && min(found[i].Joined, found[i].Left) > cut {
 				found[i].Partial = true // A route may have come and gone since the last survey.
@@ -228,11 +230,7 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 	}
 	var updates []affected.Update
 	for i, v := range verdicts {
-		if outdone[i] != nil {
-			updates = append(updates, affected.Narrowed(records[v.ID], v, found[i], outdone[i], latest.Time)...)
-		} else {
-			updates = append(updates, affected.Updates(records[v.ID], v, found[i], latest.Time)...)
-		}
+		updates = append(updates, last[v.ID].guesses.Updates(records[v.ID], v, found[i], outdone[i], latest.Time)...)
 	}
 	took, perEntry := time.Since(began), 1
 	if len(verdicts) > 1 {
@@ -266,9 +264,10 @@ func (v *View) Reach(found *verdict.Verdict) *api.Reach {
 	if record == nil {
 		return nil
 	}
-	current := !record.Pending
+	current := v.isFinal(found.ID, nil)
 	if found.Open() {
-		current = record.Covers(found) && !affected.Untraceable(found)
+		// A silent site leaves it as old as an overdue survey does.
+		current = record.Covers(found) && !affected.Untraceable(found) && (affected.AtHosts(found) || v.heardSince(v.Now.Add(-surveyEvery-lateAfter), nil))
 	}
 	reach := &api.Reach{Summary: record.Summary, Whole: record.Whole() && current}
 	reach.Sites = append([]string{}, reach.Sites...)
