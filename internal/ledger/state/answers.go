@@ -150,7 +150,7 @@ func (s *State) applyAnswer(body []byte) Outcome {
 	if a.Disputed || a.SameUnlisted {
 		a.Unlisted = s.Committed.Unlisted
 	}
-	s.noteOutage()
+	s.noteOutage(&a.Cut)
 	s.Committed = Solved{a.Cut, s.follow(a.Verdicts), a.Unlisted}
 	return Outcome{Took: true}
 }

@@ -64,3 +64,16 @@ func TestEachOutageIsNotedOnceAndOutlivesACheckpoint(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestATimeInWhichTheAgentsWereCutOffIsAnOutage(t *testing.T) {
+	l := &timeline{State: New()}
+	for now := 1.0; now < 120; now++ {
+		if now <= 30 || now >= 100 {
+			l.report("ams", now, 0, 0)
+		}
+		l.solve(now)
+	}
+	if got := l.RecentOutages(); len(got) == 0 || got[len(got)-1] != (verdict.Spell{From: at(30), To: at(100)}) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -13,14 +13,20 @@ const (
 	maxOutages = 64
 )
 
-// noteOutage comes just before the watermark moves.
-func (s *State) noteOutage() {
+// noteOutage comes just before the watermark moves to a cut. A leap in the evidence ends a time in which most sites were cut off.
+func (s *State) noteOutage(next *Cut) {
 	stood := s.Committed.Time
-	known := len(s.Outages) > 0 && stood < s.Outages[len(s.Outages)-1].To
-	if stood != 0 && s.LastCut.Sub(stood) > outageAfter && !known && !s.earlier() {
+	if before := s.Committed.EvidenceThrough(); before != 0 && next.EvidenceThrough().Sub(before) > outageAfter {
+		stood = min(stood, before)
+	}
+	if stood == 0 || s.LastCut.Sub(stood) <= outageAfter || s.earlier() {
+		return
+	}
+	// What is left of one that is known is no new one, unless that is long too.
+	if n := len(s.Outages); n == 0 || s.LastCut.Sub(s.Outages[n-1].To) > outageAfter {
 		s.Outages = appendBounded(s.Outages, verdict.Spell{From: stood, To: s.LastCut}, maxOutages)
 	}
 }
 
-// RecentOutages returns the last times in which the watermark stood, oldest first.
+// RecentOutages returns the last times in which the watermark or the evidence stood, oldest first.
 func (s *State) RecentOutages() []verdict.Spell { return s.Outages }

@@ -74,7 +74,9 @@ func (a *Archive) ripe(ctx context.Context, now Present, minute clock.Time) bool
 	if now.Watermark.Sub(minute) < time.Minute+remoteDelay {
 		return false
 	}
-	a.Flush(ctx)
+	if a.Flush(ctx); !a.hasFrom(minute) {
+		return false // Its results may be in the spools of agents that are cut off, and to wait holds nothing up.
+	}
 	// The outages that matter are those that begin while it waits.
 	var first, resumed clock.Time
 	for _, outage := range now.Outages {
@@ -83,6 +85,18 @@ func (a *Archive) ripe(ctx context.Context, now Present, minute clock.Time) bool
 		}
 	}
 	return resumed == 0 || now.Watermark.Sub(first) > longestWait || a.settled(ctx, resumed, now.Watermark)
+}
+
+// hasFrom reports whether anything is stored of that minute or a later one.
+func (a *Archive) hasFrom(minute clock.Time) (has bool) {
+	_ = a.view(func(t tx) error { // A closed file has nothing.
+		for range t.each(minutes, minute, never) {
+			has = true
+			break
+		}
+		return nil
+	})
+	return has
 }
 
 // settled reports whether shards have given out what they and the agents held when inference resumed.
@@ -115,11 +129,17 @@ func (a *Archive) exported(ctx context.Context) (clock.Time, error) {
 	}
 	done := own
 	_, others := a.Cluster.Members()
-	for _, m := range slices.DeleteFunc(others, func(m Member) bool { return !m.Voter }) {
+	voters, silent := slices.DeleteFunc(others, func(m Member) bool { return !m.Voter }), 0
+	for _, m := range voters {
 		asking, cancel := context.WithTimeout(ctx, time.Second)
-		got, _ := a.ask(asking, m.Addr, order{Need: never}) // At worst some minutes are sent again.
-		cancel()
+		got, err := a.ask(asking, m.Addr, order{Need: never})
+		if cancel(); err != nil {
+			silent++ // At worst some minutes are sent again.
+		}
 		done = max(done, got.Exported)
+	}
+	if done == 0 && 2*silent > len(voters) {
+		return never, nil // To start from now would make the others skip what they owe.
 	}
 	if done = floor(min(max(cmp.Or(done, now), now.Add(-briefly[minutes])), now), time.Minute); done == own {
 		return done, nil

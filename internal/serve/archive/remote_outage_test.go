@@ -54,6 +54,8 @@ func TestALeaderThatHasJustStartedWaitsOnlyForAnOutage(t *testing.T) {
 			c.count(epoch, true, series.Cell{}, series.Watched.Of(0))
 			c.settle()
 			must(c.nodes[0].exported(t.Context()))
+			c.count(minute(9), true, series.Cell{}, series.Watched.Of(0))
+			c.settle()
 			c.now, now.Watermark, now.Outages = minute(10), minute(10), want.outages
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
@@ -68,5 +70,27 @@ func TestALeaderThatHasJustStartedWaitsOnlyForAnOutage(t *testing.T) {
 				t.Errorf("it has sent up to %v", got.Std())
 			}
 		})
+	}
+}
+
+func TestRemoteWriteSkipsNoMinuteWhileNothingComes(t *testing.T) {
+	c, now := newCluster(t, 1), present
+	c.count(epoch, true, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	c.settle()
+	if now.Watermark = minute(30); !c.nodes[0].ripe(c.hasty, now, epoch) || c.nodes[0].ripe(c.hasty, now, minute(1)) {
+		t.Error("it holds the last minute back, or passes one that a backlog may fill")
+	}
+}
+
+func TestANewVoterThatHearsNobodyMakesRemoteWriteSkipNothing(t *testing.T) {
+	c := newCluster(t, 3)
+	c.count(epoch, true, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	c.settle()
+	must(c.nodes[0].exported(t.Context()))
+	c.now, c.nodes[0].down, c.nodes[1].down = minute(5), true, true
+	must(c.nodes[2].exported(t.Context()))
+	c.nodes[0].down = false
+	if got := must(c.nodes[0].exported(t.Context())); got != epoch {
+		t.Errorf("the leader goes on from %v", got.Std())
 	}
 }
