@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -63,6 +64,12 @@ func agree(some, others []sighting) bool {
 
 func (p *problem) inIPv6() bool {
 	return slices.ContainsFunc(p.suspectedLinks(), func(l verdict.Link) bool { return l.Far.Is6() })
+}
+
+// inOtherVersion reports whether a flow's version of IP keeps it off a place. An agent or a site has flows of both.
+func (p place) inOtherVersion(f *seam.Flow) bool {
+	addr := cmp.Or(p.Far, p.Near)
+	return !p.isEnd() && addr.IsValid() && addr.Is6() != f.Tuple.Dst.Is6()
 }
 
 // mayBeCounterpart reports whether a harm is in the other version of IP than a problem, and its trial may yet find it on a way out.

@@ -264,7 +264,7 @@ func (v *view) rerouted() bool {
 	since, traced, moved := v.Onset.Add(-20*time.Second), 0, 0
 	for _, m := range v.Members {
 		drawnAcross := m.Seed || slices.ContainsFunc(m.Calls, func(i int) bool { return i < len(v.Calls) && v.Calls[i].Purpose == forPanel })
-		if drawnAcross && m.Flow.Traced > since {
+		if drawnAcross && m.Flow.Traced > since && !v.Suspect.inOtherVersion(m.Flow) {
 			if traced++; m.Flow.Moved && m.Flow.Since > since {
 				moved++
 			}
