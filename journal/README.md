@@ -766,6 +766,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A branch had no name where its siblings passed for one router](bug-siblings-joined-as-one-router.md)
 - [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
 - [A segment's list went wrong once its traffic had been moved](bug-moved-traffic-left-a-list.md)
+- [Steering IPv4 held up the name of the same link in IPv6](bug-other-versions-move-held-up-a-name.md)
 - [A first name erased what an unnamed spell had hurt](bug-first-name-erased-an-unnamed-spell.md)
 - [A firewall passed for the host once its way back changed](bug-firewall-with-a-new-way-back.md)
 - [Two agents under one name took the plan from each other](bug-two-agents-under-one-name.md)

@@ -1,7 +1,7 @@
 # A segment's list went wrong once its traffic had been moved
 
-**Found by** CI, in `TestTheExampleControllerSteersAwayAndBack`. Only the end of its output was kept, so which of these it met is not known. The run's length fits the first best.
-Both were then seen on Linux routers, with 32 runs at once on an overloaded machine. In each, the IPv6 uplink was first named as a segment of two links.
+**Found by** CI, in `TestTheExampleControllerSteersAwayAndBack`. Only the end of its output was kept, so whether it met one of these is not known.
+Both were seen on Linux routers, with 32 runs at once on an overloaded machine. In each, the IPv6 uplink was first named as a segment of two links.
 
 **A wrong guess** was CI's short disk. With 400 or 900 MB free the test passes, and the server warns of its history. With 100 or 200 MB it refuses the settings. CI's log had the settings and no warning.
 
