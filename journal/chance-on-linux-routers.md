@@ -1,22 +1,25 @@
 # What may fail by chance on Linux routers
 
-The controller's failure has since been [reproduced and mended](bug-ipv6-moved-on-an-ipv4-list.md), as has [one of `asker-limits`](bug-rationed-routers-held-up-a-name.md).
+[One failure of `asker-limits`](bug-rationed-routers-held-up-a-name.md) has been mended.
 
 ## The controller's test
 
-`TestTheExampleControllerSteersAwayAndBack` failed one whole run of CI in five, at b90a3b4c. After 30 s:
+`TestTheExampleControllerSteersAwayAndBack` has failed two whole runs of CI. [The first](bug-ipv6-moved-on-an-ipv4-list.md) was reproduced and mended.
+Of the second only the server's log is known, since the programs' logs came last. The failure comes last now.
 
-- The IPv4 verdict named the uplink. Its list held all 8 IPv4 prefixes, and 7 of the 8 IPv6 ones. Those 15 had been moved.
-- The IPv6 verdict, shown at about 9 s, was `undetermined` (`unlike_a_limit`). Its candidates were the uplink and one link after it.
-- That verdict listed all 8 IPv6 prefixes with `crosses_fault` null. `canSteerRound` gives that for a verdict with no place, so it takes no hole in a trace to explain it.
+It was then run 24 to 64 at once, at load averages of 100 to 700 on 32 cores, and each failing server's log was replayed with the solver's reasons.
+That found [two bugs in a segment's list](bug-moved-traffic-left-a-list.md) and [one that held up a name](bug-other-versions-move-held-up-a-name.md). These remain:
 
-**Not reproduced.** The same network and fault (`dualStack` in test/steering, with links of 0.01 ms) were played in virtual time on seeds 0 to 199, with no traffic moved.
-Both versions were named, in one direction, on every seed: half within about 9 s, 199 within 15 s, and seed 22 at 21.8 s. No verdict changed its version of IP.
-That sweep read verdicts, not their lists, and each run ended once both were named.
+| failure | how often | cause |
+| --- | --- | --- |
+| The IPv6 uplink had no verdict for 55 s | 1 of about 450 runs, and none of 800 seeds in virtual time | The known issue of heavy loss that is capped as a limit. The IPv4 trial had most of the agent's probes, so the swing hardly moved the load. A clean slot at the onset and one with 18 of 61 lost then spoke for a limit. |
+| An egress that was in use had `crosses_fault` null | 1 run, with agents that stalled most of the time | During the move, traces joined the new provider's first hop to the old one's second. They were right again in about 6 s, but that link stayed on the map and led into the segment. It takes a name that is still a segment after 40 s, as about 1 in 8 are. |
+| A site was behind in the calm, or the moves took over 30 s | Only at load averages of 350 to 700 | Agents stalled for most of the time, and said so. |
 
-**An untested guess.** The controller moved seven IPv6 prefixes on the IPv4 verdict's list, before the IPv6 trial had a name. That took most of the trial's flows off the link.
-Why an IPv4 link's list held IPv6 prefixes is not known. Look first at whether a third verdict was merged into it, with its rows.
-To try the guess, move traffic as soon as the first name appears. A `link_cost` event moves every prefix, so leaving one behind needs more.
+The IPv6 name takes about 9.5 s, and over 20 s in about 1 run of 100 where agents are not starved. One agent's orders serve both trials, and the one that first shows a direction is served first.
+Sharing them otherwise, or guessing a limit later, would move every run of the solver, and was not tried.
+
+Checking the move under both verdicts, and not only the first, found one of the bugs in the list. It is not kept, since it meets the second failure above more often.
 
 ## The other tests
 
@@ -31,10 +34,13 @@ One run at 70457d24, on 7 cores with `-parallel 10`, passed in 252 s. It left ou
 | Borrowing switched off | 63 and 64 s | 100 s |
 | A dead gateway shown | 14 and 15 s | 100 s |
 
-These come from reading the tests, and were not reproduced:
+These were suspected from reading the tests, and then tried on overloaded cores:
 
-- `listeners` reads two live counters, and allows a gap of 2 + 0.1%. Its one failure had a gap of 36 in 8,078. A stall that brings two SYNs of a flow together would give that, since Linux answers the second with a bare ACK.
-- `TestAnEgressWhoseRuleIsLostIsReported` reads the stray egresses once, at 20 s.
-- `showsTheMove` takes the first open verdict, whichever it is, and wants `probed` on every row at one reading.
-- `requireBorrowedProof` wants borrowed flows in the proof as soon as the uplink is named.
-- `TestLinkLossHasADirectionAndCanBeMended` allows 5.5 standard deviations, and `TestProbesLeaveByBothOnlinkGatewaysOfOneDevice` allows 7. Those bounds are safe.
+| suspect | runs | result |
+| --- | --- | --- |
+| `listeners` allows a gap of 2 + 0.1% between SYNs and SYN-ACKs, and once had 36 in 8,078. | 22, and 3 with paused agents | No gap at all. Pausing the lab's slow links for 0.2 to 1.4 s gave gaps of 24 to 107 in 4 runs of 4, with resets in place of SYN-ACKs. Those links run as real-time processes, so it takes a stall of the machine. |
+| `TestAnEgressWhoseRuleIsLostIsReported` reads the stray egresses once, at 20 s. | 24 | All passed. |
+| `requireBorrowedProof` wants borrowed flows in the proof as soon as the uplink is named. | 48 | All passed. The name took 6 to 31 s, of 60. |
+
+`TestHabitsOnLinux/linux-defaults` was not tried again.
+`TestLinkLossHasADirectionAndCanBeMended` allows 5.5 standard deviations, and `TestProbesLeaveByBothOnlinkGatewaysOfOneDevice` allows 7. Those bounds are safe.
