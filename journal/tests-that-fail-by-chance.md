@@ -60,4 +60,4 @@ A second reader (a model) agreed about the share, and had the delays judged seed
 
 `TestTheExampleControllerSteersAwayAndBack` failed in one whole run of CI of three, at b90a3b4c. The uplink was named, but its list lacked `2001:db8:9::/64` after 30 s.
 That prefix was listed only under a second verdict, whose alternatives had `crosses_fault` null. The cause is not known, and nothing was changed for it.
-That verdict was the IPv6 one, and had no name, which explains the null. [200 seeds in virtual time](chance-on-linux-routers.md) did not show it. [Its cause](bug-ipv6-moved-on-an-ipv4-list.md) was found later.
+That verdict was the IPv6 one, and had no name, which explains the null. 200 seeds in virtual time, which read names and not lists, did not show it. [Its cause](bug-ipv6-moved-on-an-ipv4-list.md) was found later.
