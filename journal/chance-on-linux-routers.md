@@ -12,9 +12,9 @@ That found [two bugs in a segment's list](bug-moved-traffic-left-a-list.md) and 
 
 | failure | how often | cause |
 | --- | --- | --- |
-| The IPv6 uplink had no verdict for 55 s | 1 of about 450 runs, and none of 800 seeds in virtual time | The known issue of heavy loss that is capped as a limit. The IPv4 trial had most of the agent's probes, so the swing hardly moved the load. A clean slot at the onset and one with 18 of 61 lost then spoke for a limit. |
+| The IPv6 uplink had no verdict for 55 s | 1 of about 470 runs, and none of 800 seeds in virtual time | The known issue of heavy loss that is capped as a limit. The IPv4 trial had most of the agent's probes, so the swing hardly moved the load. A clean slot at the onset and one with 18 of 61 lost then spoke for a limit. |
 | An egress that was in use had `crosses_fault` null | 1 run, with agents that stalled most of the time | During the move, traces joined the new provider's first hop to the old one's second. They were right again in about 6 s, but that link stayed on the map and led into the segment. It takes a name that is still a segment after 40 s, as about 1 in 8 are. |
-| A site was behind in the calm, or the moves took over 30 s | Only at load averages of 350 to 700 | Agents stalled for most of the time, and said so. |
+| A site was behind in the calm, or the moves took over 30 s | 44 runs and 1, all at load averages of about 300 to 700 | Starvation. In each of the 44, agents logged that they were stalled for most of the time. |
 
 The IPv6 name takes about 9.5 s, and over 20 s in about 1 run of 100 where agents are not starved. One agent's orders serve both trials, and the one that first shows a direction is served first.
 Sharing them otherwise, or guessing a limit later, would move every run of the solver, and was not tried.
