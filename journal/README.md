@@ -227,6 +227,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Forbidding an address, or freeing a router's links, stopped the watermark](bug-two-stalls-of-a-shard.md)
 - [A network's series lacked some of its loss, and a report some spells](bug-series-lacked-a-networks-loss.md)
 - [A voter that began empty did not wait for one that was added again](bug-wiped-voter-forgave-a-returning-one.md)
+- [A voter that is added again does not guard against old disks](bug-voter-added-again-is-no-guard.md)
+- [Two histories that reach one term are mixed](bug-two-histories-in-one-term.md)
 - [One fast clock blocked `cluster recover`](bug-fast-clock-blocked-a-recovery.md)
 - [What a shard's crash dropped was not counted as unplaced](bug-crash-dropped-probes-uncounted.md)
 - [Four quick moves hid a flow's hops for good](bug-quick-moves-hid-hops-for-good.md)

@@ -38,4 +38,4 @@ So it waits, as b632c0dd itself does, and says which peer to take out. This is f
 ## The gap is a known issue
 
 The guarantees had gained a caveat for the first gap. That is gone, and `TestKnownAVoterAddedTwiceBetweenTwoStartsDoesNotGuardAgainstOldDisks` shows the bug.
-No rule at the start can close it. `cluster add` could refuse a former voter until the others have restarted, but the leader does not know when they did. That was not tried.
+No rule at the start can close it. Nor can `cluster add`: see [what was tried](bug-voter-added-again-is-no-guard.md).

@@ -53,39 +53,56 @@ func TestAVoterThatIsAddedAgainGuardsAgainstOldDisks(t *testing.T) {
 	}
 }
 
-// The disks and flags are those of a cluster that left a removed voter in --peers, which must serve.
-func TestKnownAVoterAddedTwiceBetweenTwoStartsDoesNotGuardAgainstOldDisks(t *testing.T) {
-	var wrong error
+// afterAVoterCameAndWent copies the disks once a voter has been added and removed since the others' last start. They list it for their next.
+func afterAVoterCameAndWent(t *testing.T, goOn func(o *turnover, gone *node)) {
+	t.Helper()
 	if err := NewWorld(1, 3, 0, nil).Play(func(w *World) {
 		o := newTurnover(w)
-		again := o.voters[2]
+		gone := o.voters[2]
 		o.voters = o.voters[:2]
 		remove := func() {
-			o.change(again, replica.Outside)
-			again.kill()
+			o.change(gone, replica.Outside)
+			gone.kill()
 			o.expectService()
-		}
-		add := func() {
-			again.start()
-			o.change(again, replica.Voter)
 		}
 		remove()
 		for _, n := range o.voters {
 			n.kill()
-			n.peers = again.peers[:2]
+			n.peers = gone.peers[:2]
 			n.start()
 			o.expectService()
 		}
-		add()
+		gone.start()
+		o.change(gone, replica.Voter)
 		remove()
 		for _, n := range o.voters {
-			n.peers, n.backup = again.peers, n.disk.copy()
+			n.peers, n.backup = gone.peers, n.disk.copy()
 		}
-		add()
-		wrong = o.rollBack(again)
+		goOn(o, gone)
 	}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAVoterThatCameAndWentHoldsUpNoRestart(t *testing.T) {
+	afterAVoterCameAndWent(t, func(o *turnover, _ *node) {
+		for _, n := range o.voters {
+			n.kill()
+			n.disk = n.backup
+			o.after(time.Second, n.start)
+		}
+		o.expectService()
+	})
+}
+
+// The nodes start from the very disks and flags of the test above, and hear as little.
+func TestKnownAVoterAddedTwiceBetweenTwoStartsDoesNotGuardAgainstOldDisks(t *testing.T) {
+	var wrong error
+	afterAVoterCameAndWent(t, func(o *turnover, again *node) {
+		again.start()
+		o.change(again, replica.Voter)
+		wrong = o.rollBack(again)
+	})
 	knownbug.Shows(t, `old disks elected a leader without n2`, wrong)
 }
 
