@@ -56,9 +56,9 @@ type cluster struct {
 
 type node struct {
 	*Archive
-	c                    *cluster
-	addr                 string
-	down, short, drained bool
+	c                            *cluster
+	addr                         string
+	down, short, drained, worker bool
 }
 
 func newCluster(t testing.TB, nodes int) *cluster {
@@ -78,11 +78,12 @@ func (n *node) Now() (clock.Time, bool) { return n.c.now, true }
 func (n *node) ShortOfDisk() bool       { return n.short }
 
 func (n *node) Leaving() bool { return n.drained }
+func (n *node) Voter() bool   { return !n.worker }
 
 func (n *node) Members() (self string, others []Member) {
 	for _, other := range n.c.nodes {
 		if other != n {
-			others = append(others, Member{other.addr, true})
+			others = append(others, Member{other.addr, other.Voter()})
 		}
 	}
 	return n.addr, others

@@ -24,8 +24,9 @@ type order struct {
 	Keep          time.Duration
 	EvenShortened bool
 	// EvenBehind asks a node whose disk is short for whatever it has beyond the orderer's file, which is at Stamp, and may be Mixed.
-	EvenBehind, Mixed bool
-	Stamp             clock.Time
+	// With AcrossGap, the queued additions need not follow that.
+	EvenBehind, Mixed, AcrossGap bool
+	Stamp                        clock.Time
 	// Digest asks for that of the inherited periods, and OnlyInherited for no others.
 	Digest, OnlyInherited bool
 }
@@ -47,8 +48,9 @@ type parcel struct {
 	Expired   clock.Time
 	Shortened bool
 	Standing  standing
-	// Holds is how far a short node's file and queue reach.
-	Holds   clock.Time
+	Holds     holding
+	// Trouble is why the sender's last step failed.
+	Trouble string
 	Leaving bool
 	Digest  uint64
 }

@@ -22,6 +22,7 @@ type Cluster interface {
 	ShortOfDisk() bool
 	// Leaving reports whether the node is being drained, or has been.
 	Leaving() bool
+	Voter() bool
 	// Members lists the other nodes, those that are best asked first.
 	Members() (self string, others []Member)
 	// Ask calls ServePeer on one of them, and Reply sends the answer.
@@ -62,12 +63,15 @@ func (a *Archive) catchUp(ctx context.Context, stamp, need clock.Time) error {
 		return err
 	}
 	var waiting error
-	var longest string
+	var longest, earliest string
 	var shorts []Member
-	expired := never
+	expired, resumes := never, need
 	self, others := a.Cluster.Members()
 	for _, m := range others {
 		got, err := a.ask(ctx, m.Addr, o)
+		if from := got.Holds.resumes(stamp); err == nil && from < resumes {
+			earliest, resumes = m.Addr, from
+		}
 		switch {
 		case err == nil && got.filled():
 			return a.store.update(func(t tx) error { return t.unpack(got) })
@@ -100,6 +104,12 @@ func (a *Archive) catchUp(ctx context.Context, stamp, need clock.Time) error {
 	} else if waiting != nil {
 		return waiting
 	}
+	// The gap ends where the first of the queues begins.
+	if o.AcrossGap = true; earliest != "" && !o.Mixed {
+		if took, err := a.takeFromShort(ctx, earliest, o); took || err != nil {
+			return err
+		}
+	}
 	need = max(need, min(mixed, now))
 	if need < stamp {
 		return a.store.update(func(t tx) error {
@@ -110,9 +120,13 @@ func (a *Archive) catchUp(ctx context.Context, stamp, need clock.Time) error {
 			return err
 		})
 	} else if need > stamp {
-		a.Log.Error("no node has all of the history, so it has a gap", "from", stamp.Std(), "to", need.Std())
+		a.logGap(stamp, need)
 	}
 	return a.store.update(func(t tx) error { return t.settle(need) })
+}
+
+func (a *Archive) logGap(from, to clock.Time) {
+	a.Log.Error("no node has all of the history, so it has a gap", "from", from.Std(), "to", to.Std())
 }
 
 // ServePeer answers another node's order.
@@ -141,9 +155,11 @@ func (a *Archive) ServePeer(w http.ResponseWriter, r *http.Request) error {
 		}
 		return err
 	})
-	// A node that started with a short disk may not have opened its file, or have none, and can still say so.
+	// A node that started with a short disk may not have opened its file, or have none, and can still say so and give its queue.
 	if errors.Is(err, errClosed) && (o.Need == never || out.Standing == short && a.Bytes() == 0) {
-		err = nil
+		if err = nil; o.EvenBehind {
+			out.Additions = a.offerQueued(o)
+		}
 	}
 	if err != nil {
 		return err

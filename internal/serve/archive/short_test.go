@@ -1,11 +1,33 @@
 package archive
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"hopscope/internal/model/series"
 )
+
+func TestAGapEndsWhereTheFirstQueueBegins(t *testing.T) {
+	for _, roomy := range []int{1, 3} {
+		c := newCluster(t, 3)
+		c.tick()
+		for _, n := range c.nodes {
+			n.short = true
+		}
+		for _, n := range slices.Backward(c.nodes) {
+			c.tick()
+			n.restart(len(c.log))
+		}
+		for _, n := range c.nodes[:roomy] {
+			n.short = false
+		}
+		c.settle()
+		if got := sent(must(c.nodes[0].series(ams, 0, time.Hour, time.Hour))); got != 3 {
+			t.Errorf("with room on %d disks it has %d probes of the 3 that were left", roomy, got)
+		}
+	}
+}
 
 func TestDisksThatAreAllShortCanBeSwappedInTurn(t *testing.T) {
 	// A node that restarts while it is short has lost its queue.

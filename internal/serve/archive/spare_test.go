@@ -2,8 +2,12 @@ package archive
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"hopscope/internal/model/series"
@@ -86,5 +90,103 @@ func TestTheLastShortVoterThatHoldsTheHistoryIsNotLetGo(t *testing.T) {
 		if got := sent(must(c.nodes[0].series(ams, 0, time.Hour, time.Hour))); got != 4 {
 			t.Errorf("%s, it has %d probes", name, got)
 		}
+	}
+}
+
+func TestAWorkerIsNoSpare(t *testing.T) {
+	c := newCluster(t, 3)
+	c.settle()
+	c.nodes[1].short, c.nodes[2].worker = true, true
+	c.tick()
+	for _, asked := range c.nodes {
+		if asked.AwaitSpare(t.Context(), "node0") == nil {
+			t.Errorf("%s lets the only voter that has it all go", asked.addr)
+		}
+	}
+}
+
+// tick counts one probe, a minute after the last.
+func (c *cluster) tick() {
+	c.now = c.now.Add(time.Minute)
+	c.count(c.now, false, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	for range 10 {
+		for _, n := range c.nodes {
+			n.work()
+		}
+	}
+}
+
+func TestTheWaitForACopyThatKeepsFailingEndsWithItsCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.tick()
+		for _, n := range c.nodes {
+			n.short = true
+		}
+		c.tick()
+		// The gap cannot be agreed on while a voter is down.
+		c.nodes[0].restart(len(c.log))
+		c.tick()
+		c.nodes[1].restart(len(c.log))
+		c.nodes[1].short, c.nodes[2].down = false, true
+		c.tick()
+		patient, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if err := c.nodes[0].AwaitSpare(patient, "node0"); err == nil || !strings.Contains(err.Error(), "node1 is held up: it cannot copy the history: it is down") {
+			t.Error(err)
+		}
+	})
+}
+
+// Crashes and full queues lose additions. A stop that was allowed must lose none that some node still had.
+func TestShortVotersThatAreLetGoLoseNothing(t *testing.T) {
+	for seed := range uint64(60) {
+		synctest.Test(t, func(t *testing.T) {
+			c, random := newCluster(t, 3), rand.New(rand.NewPCG(seed, 0))
+			c.tick()
+			for _, i := range random.Perm(3) {
+				c.nodes[i].short = true
+				c.tick()
+			}
+			held := func() (probes uint64) {
+				for _, more := range c.log {
+					if slices.ContainsFunc(c.nodes, func(n *node) (has bool) {
+						_ = n.view(func(t tx) error { has = t.number(numStamp) >= more.Stamp; return nil }) // It may have no file.
+						return has || slices.Contains(n.queue, more)
+					}) {
+						probes++
+					}
+				}
+				return probes
+			}
+			for range 8 {
+				n, before := c.nodes[random.IntN(3)], held()
+				switch act := random.IntN(6); {
+				case act == 0:
+					n.restart(len(c.log))
+				case act == 1 && len(n.queue) > 1:
+					n.missed = n.queue[0].Stamp
+					n.dequeue()
+				case c.nodes[random.IntN(3)].AwaitSpare(t.Context(), n.addr) == nil:
+					if act == 2 && n.Bytes() > 0 {
+						n.wipe()
+					}
+					n.restart(len(c.log))
+					if n.work(); held() < before {
+						t.Fatalf("seed %d: %s was let go, and %d probes of %d are left", seed, n.addr, held(), before)
+					}
+				}
+				c.tick()
+			}
+			want := held()
+			for _, i := range random.Perm(3) {
+				if c.nodes[i].short = false; seed%2 == 0 {
+					c.tick()
+					want++
+				}
+			}
+			c.settle()
+			c.wantSent(fmt.Sprint("seed ", seed), time.Hour, want, time.Minute, time.Hour)
+		})
 	}
 }

@@ -162,6 +162,10 @@ func (n archivist) Leaving() bool {
 	return slices.ContainsFunc(n.ledger.Status().Members, func(m ledger.Member) bool { return m.Addr == n.Addr() && m.Leaving })
 }
 
+func (n archivist) Voter() bool {
+	return slices.ContainsFunc(n.ledger.Status().Members, func(m ledger.Member) bool { return m.Addr == n.Addr() && m.Voter })
+}
+
 // Members puts the leader last, since its link carries the log to every node.
 func (n archivist) Members() (self string, others []archive.Member) {
 	status := n.ledger.Status()

@@ -117,7 +117,11 @@ func (n *Node) drain(w http.ResponseWriter, r *http.Request, caller auth.Princip
 // leave asks whether it is still allowed once the shards have moved.
 func (n *Node) leave(ctx context.Context, allowed func() error) error {
 	err := n.ledger.Leave(ctx, func() error {
-		if err := cmp.Or(n.archive.AwaitSpare(ctx, n.Addr()), n.host.Drain(ctx), allowed()); err != nil {
+		// A refusal must not wait for the shards to move.
+		if err := n.archive.AwaitSpare(ctx, n.Addr()); err != nil {
+			return err
+		}
+		if err := cmp.Or(n.host.Drain(ctx), allowed()); err != nil {
 			return err
 		}
 		return n.ledger.Drain(ctx)
