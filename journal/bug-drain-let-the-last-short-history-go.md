@@ -3,7 +3,7 @@
 - **Found by** a tester (a model), on real processes. A rolling restart lost the 110 s that the nodes had queued, and a rolling wipe lost all of the history.
 - **Cause.** Only a whole node was held back. A short one counted as holding nothing, though its file and its queue can fill a new disk.
 - **Fix.** Each node says which stretches its file and its queue hold. It is let go only if the voters that stay hold all of them between them, or one is whole.
-- **Tests:** `TestTheLastShortVoterThatHoldsTheHistoryIsNotLetGo`, and `TestShortVotersThatAreLetGoLoseNothing`, which mixes crashes, full queues, restarts and wipes on 60 seeds.
+- **Tests:** `TestTheLastShortVoterThatHoldsTheHistoryIsNotLetGo`, `TestTheOnlyFileIsNotLetGoForCopiesInMemory`, and `TestShortVotersThatAreLetGoLoseNothing`, which mixes crashes, full queues, restarts and wipes on 60 seeds.
 - **A first try** compared one stamp: how far the file and the queue reach with no break. After a crash or a full queue there is a break, and what followed it was let go.
 - **Cost.** That node cannot be drained, removed or replaced until a voter has room. A stop with no drain still loses its queue.
 - **Not compared:** inherited periods, and what one node has expired and another has not. Two `remove`s at once can each count on the other's node.

@@ -110,7 +110,11 @@ func (a *Archive) catchUp(ctx context.Context, stamp, need clock.Time) error {
 			return err
 		}
 	}
-	need = max(need, min(mixed, now))
+	return a.giveUp(stamp, max(need, min(mixed, now)))
+}
+
+// giveUp takes the file from one stamp to another with no node's help.
+func (a *Archive) giveUp(stamp, need clock.Time) error {
 	if need < stamp {
 		return a.store.update(func(t tx) error {
 			err := t.rewind(need)

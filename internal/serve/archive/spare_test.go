@@ -138,6 +138,19 @@ func TestTheWaitForACopyThatKeepsFailingEndsWithItsCause(t *testing.T) {
 	})
 }
 
+// held counts the additions that some node has.
+func (c *cluster) held() (probes uint64) {
+	for _, more := range c.log {
+		if slices.ContainsFunc(c.nodes, func(n *node) (has bool) {
+			_ = n.view(func(t tx) error { has = t.number(numStamp) >= more.Stamp; return nil }) // It may have no file.
+			return has || slices.Contains(n.queue, more)
+		}) {
+			probes++
+		}
+	}
+	return probes
+}
+
 // Crashes and full queues lose additions. A stop that was allowed must lose none that some node still had.
 func TestShortVotersThatAreLetGoLoseNothing(t *testing.T) {
 	for seed := range uint64(60) {
@@ -148,19 +161,8 @@ func TestShortVotersThatAreLetGoLoseNothing(t *testing.T) {
 				c.nodes[i].short = true
 				c.tick()
 			}
-			held := func() (probes uint64) {
-				for _, more := range c.log {
-					if slices.ContainsFunc(c.nodes, func(n *node) (has bool) {
-						_ = n.view(func(t tx) error { has = t.number(numStamp) >= more.Stamp; return nil }) // It may have no file.
-						return has || slices.Contains(n.queue, more)
-					}) {
-						probes++
-					}
-				}
-				return probes
-			}
 			for range 8 {
-				n, before := c.nodes[random.IntN(3)], held()
+				n, before := c.nodes[random.IntN(3)], c.held()
 				switch act := random.IntN(6); {
 				case act == 0:
 					n.restart(len(c.log))
@@ -172,13 +174,13 @@ func TestShortVotersThatAreLetGoLoseNothing(t *testing.T) {
 						n.wipe()
 					}
 					n.restart(len(c.log))
-					if n.work(); held() < before {
-						t.Fatalf("seed %d: %s was let go, and %d probes of %d are left", seed, n.addr, held(), before)
+					if n.work(); c.held() < before {
+						t.Fatalf("seed %d: %s was let go, and %d probes of %d are left", seed, n.addr, c.held(), before)
 					}
 				}
 				c.tick()
 			}
-			want := held()
+			want := c.held()
 			for _, i := range random.Perm(3) {
 				if c.nodes[i].short = false; seed%2 == 0 {
 					c.tick()
@@ -189,4 +191,15 @@ func TestShortVotersThatAreLetGoLoseNothing(t *testing.T) {
 			c.wantSent(fmt.Sprint("seed ", seed), time.Hour, want, time.Minute, time.Hour)
 		})
 	}
+}
+
+func TestTheOnlyFileIsNotLetGoForCopiesInMemory(t *testing.T) {
+	c := newCluster(t, 3)
+	c.nodes[1].short, c.nodes[2].short = true, true
+	c.tick()
+	c.nodes[0].short = true
+	if c.tick(); c.nodes[0].AwaitSpare(t.Context(), "node0") == nil {
+		t.Error("it was let go")
+	}
+	must(0, c.nodes[0].AwaitSpare(t.Context(), "node1"))
 }
