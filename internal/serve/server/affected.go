@@ -214,7 +214,7 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 	defer cancel()
 	err := n.host.Look(ctx, latest.Time, true, func(e engine.Lookup) {
 		for i, v := range verdicts {
-			hurting[i] = e.Hurting(v)
+			hurting[i] = e.Hurting(v, last[v.ID].guesses.Links(records[v.ID], v)...)
 			found[i] = e.Affected(hurting[i])
 			if cut := last[v.ID].cut; cut != 0 && min(found[i].Joined, found[i].Left) > cut {
 				found[i].Partial = true // A route may have come and gone since the last survey.
@@ -230,11 +230,7 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 	}
 	var updates []affected.Update
 	for i, v := range verdicts {
-		if outdone[i] != nil {
-			updates = append(updates, affected.Narrowed(records[v.ID], v, found[i], outdone[i], latest.Time)...)
-		} else {
-			updates = append(updates, affected.Updates(records[v.ID], v, found[i], latest.Time)...)
-		}
+		updates = append(updates, last[v.ID].guesses.Updates(records[v.ID], v, found[i], outdone[i], latest.Time)...)
 	}
 	took, perEntry := time.Since(began), 1
 	if len(verdicts) > 1 {
