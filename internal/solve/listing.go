@@ -20,9 +20,7 @@ func (s *Solver) listing(in *problem, t *trial) ([]verdict.Link, bool) {
 		return a.Far == b.Far && a.HiddenHops == b.HiddenHops && in.Began.meets(t.Began)
 	}
 	if len(in.Routers)+len(f.Routers) > 0 {
-		// Other routers lead to a shared address too, and a router's verdict would not list their links.
-		alias := func(a, b verdict.Link) bool { return sameEnd(a, b) && !s.isShared(a.Far) }
-		if s.atRouter(f.Links, in.Routers) || s.atRouter(in.Links, f.Routers) || s.oneRouter(in, t) || len(in.Routers) > 0 && anyPair(f.forward(), in.Links, alias) {
+		if s.atRouter(f.Links, in.Routers) || s.atRouter(in.Links, f.Routers) || s.oneRouter(in, t) || len(in.Routers) > 0 && anyPair(s.toOwnAddress(f.forward()), in.Links, sameEnd) {
 			return both, true
 		}
 		return in.Links, anyPair(f.Links, in.Links, s.oneLink)
@@ -124,10 +122,13 @@ func (s *Solver) fan(links []verdict.Link) bool {
 
 func (s *Solver) kin(a, b netip.Addr) bool { return s.atlas.router(a).Kin == s.atlas.router(b).Kin }
 
-// isShared reports whether an address is known to answer for several links into its router.
-func (s *Solver) isShared(addr netip.Addr) bool {
-	answers := s.atlas.router(addr).Answers
-	return answers == seam.ByOneAddress || answers == seam.ByLinkOut
+// toOwnAddress leaves out the links whose far address is known to answer for several. Other routers lead there too,
+// and a router's verdict would not list their links.
+func (s *Solver) toOwnAddress(links []verdict.Link) []verdict.Link {
+	return slices.DeleteFunc(slices.Clone(links), func(l verdict.Link) bool {
+		answers := s.atlas.router(l.Far).Answers
+		return answers == seam.ByOneAddress || answers == seam.ByLinkOut
+	})
 }
 
 // alike reports whether two links join the same routers, perhaps by other addresses.
