@@ -24,6 +24,11 @@
 
 **Cost.** A router whose addresses are not joined can get a second id, where only such a neighbour tied them.
 
+## Figures
+
+Of 200 fresh runs from seed 7400000, 6 had a false all-clear before. Four were merges of a refuted name, and their replays now have none.
+Two stay, in `TestKnownAllClear`, and no fix was tried. In mesh 7400191 an unplaced verdict is merged into a name on another link out of the same router, which lists its link only 16 s later. In scatter 7400089 the second of two names for one fault clears.
+
 ## Tests
 
 `TestARefutedNameIsNotMergedIntoAFaultThatItsFlowsAvoid` and `TestARouterTakesInNoOtherRoutersLinkToASharedAddress` set up the solver's state. `TestMendedAllClear` replays both runs.

@@ -125,9 +125,11 @@ func TestKnownAllClear(t *testing.T) {
 		run   replay
 		shows string
 	}{
-		"a way back that no trace shows":         {swept("clos", 62002, "link:l154:r53"), `FALSE ALL-CLEAR link_loss l154\(`},
-		"a dead link goes on to drop some flows": {generatedDay(6200029), cleared},
-		"loss on a way back changes its kind":    {generatedDay(6200341), cleared},
+		"a way back that no trace shows":               {swept("clos", 62002, "link:l154:r53"), `FALSE ALL-CLEAR link_loss l154\(`},
+		"a dead link goes on to drop some flows":       {generatedDay(6200029), cleared},
+		"loss on a way back changes its kind":          {generatedDay(6200341), cleared},
+		"light loss is merged into the link beside it": {benchedTiny("mesh", 7400191), `FALSE ALL-CLEAR .* which is about another fault`},
+		"one of two names for light loss clears":       {benchedTiny("scatter", 7400089), cleared},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
