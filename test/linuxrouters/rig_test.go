@@ -89,7 +89,7 @@ func logOf(cmd *exec.Cmd) string { return string(must(os.ReadFile(cmd.Stderr.(*o
 func (r *rig) start(start func(*exec.Cmd) error, args ...string) *exec.Cmd {
 	cmd, log := exec.Command(program, args...), must(os.CreateTemp(r.t.TempDir(), ""))
 	defer log.Close()
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(0, start(cmd))
 	r.t.Cleanup(func() {
 		if stop(cmd); r.t.Failed() {
