@@ -227,6 +227,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Forbidding an address, or freeing a router's links, stopped the watermark](bug-two-stalls-of-a-shard.md)
 - [A network's series lacked some of its loss, and a report some spells](bug-series-lacked-a-networks-loss.md)
 - [A voter that began empty did not wait for one that was added again](bug-wiped-voter-forgave-a-returning-one.md)
+- [A voter that is added again does not guard against old disks](bug-voter-added-again-is-no-guard.md)
+- [Two histories that reach one term are mixed](bug-two-histories-in-one-term.md)
 - [One fast clock blocked `cluster recover`](bug-fast-clock-blocked-a-recovery.md)
 - [What a shard's crash dropped was not counted as unplaced](bug-crash-dropped-probes-uncounted.md)
 - [Four quick moves hid a flow's hops for good](bug-quick-moves-hid-hops-for-good.md)
@@ -653,6 +655,10 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Losses that came before a flow's answers vanished](bug-losses-before-the-first-answer.md)
 - [A second fault's verdict was merged into one that did not cover it](bug-merged-into-another-fault.md)
 - [A verdict on several faults was merged into a name that listed none of them](bug-merged-into-a-claim-beside-it.md)
+- [Two more merges ended a verdict whose fault went on](bug-merged-by-a-guess.md)
+- [A few timely stand-ins cleared a delay](bug-timely-stand-ins-cleared-a-delay.md)
+- [A trace from just before a delay cleared the slow link](bug-trace-from-before-a-delay.md)
+- [A dead link vouched for a policer's loss](bug-dead-link-vouched-for-a-policer.md)
 - [A dead member was cleared if lighter loss had ended before its verdict opened](bug-dead-member-beside-paused-loss.md)
 - [A delay that came back took the date of its last spell, and got no verdict](bug-returning-delay-took-its-old-date.md)
 - [Light loss that passed to other flows was cleared on even odds](bug-passing-loss-cleared-on-even-odds.md)
@@ -761,6 +767,9 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Holes at rationed routers held up a name for a minute or more](bug-rationed-routers-held-up-a-name.md)
 - [A branch had no name where its siblings passed for one router](bug-siblings-joined-as-one-router.md)
 - [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
+- [A segment's list went wrong once its traffic had been moved](bug-moved-traffic-left-a-list.md)
+- [Steering IPv4 held up the name of the same link in IPv6](bug-other-versions-move-held-up-a-name.md)
+- [A first name erased what an unnamed spell had hurt](bug-first-name-erased-an-unnamed-spell.md)
 - [A firewall passed for the host once its way back changed](bug-firewall-with-a-new-way-back.md)
 - [Two agents under one name took the plan from each other](bug-two-agents-under-one-name.md)
 - [The agent's open bugs, and why they are open](what-the-agent-cannot-tell.md)
@@ -797,3 +806,5 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A host that only refuses died with no verdict](bug-refusing-host-died-unseen.md)
 - [Hosts that refuse ten probes a second show loss](bug-hosts-that-refuse-ten-a-second.md)
 - [The last outside record](last-outside-record.md)
+- [Probes across a hole were missing from links' totals, and not unplaced](bug-totals-lacked-probes-across-holes.md)
+- [Alternatives through a silent router were called clear](bug-advice-through-a-silent-router.md)

@@ -94,7 +94,8 @@ func (r *rig) start(start func(*exec.Cmd) error, args ...string) *exec.Cmd {
 	r.t.Cleanup(func() {
 		if stop(cmd); r.t.Failed() {
 			text := must(os.ReadFile(log.Name()))
-			r.t.Logf("%s ends its log with:\n%s", args[0], text[max(0, len(text)-600):])
+			// This comes out before what the test has logged, so that its failure is last.
+			fmt.Printf("In %s, %s ends its log with:\n%s\n", r.t.Name(), args[0], text[max(0, len(text)-600):])
 		}
 	})
 	return cmd

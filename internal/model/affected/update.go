@@ -89,22 +89,22 @@ func (r *Record) Revision() uint64 {
 
 // Updates returns the steps that bring a record up to a survey of the verdict, or none if that shows nothing new. It uses up found.
 func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) []Update {
-	afresh := old == nil || v.State == verdict.Named && (!old.Named || !old.Covers(v) && v.Recurrences == 0 && now.Sub(old.Began) < narrowsFor)
+	// A name says nothing of whom an earlier spell hurt.
+	afresh := old == nil || v.State == verdict.Named && v.Recurrences == 0 && (!old.Named || !old.Covers(v) && now.Sub(old.Began) < narrowsFor)
 	return updates(old, v, found, now, afresh)
 }
 
-func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh bool) (steps []Update) {
+func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh bool) []Update {
 	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: found.Partial || Untraceable(v)}}
 	next.Pending = Grows(v)
 	if next.Afresh = afresh; afresh {
 		// Routes may have left it before anyone looked.
 		old, next.Partial = nil, next.Partial || !AtHosts(v) && (v.OutOfSight() || !v.Open() || found.Left > v.Began())
 	} else {
-		// What a name has shown outweighs the doubts from before it, and from a time without it.
-		switch {
-		case old.Named && !next.Named:
+		// What a name has shown outweighs the doubts from a time without it.
+		if old.Named && !next.Named {
 			next.Partial = old.Partial || found.Partial && v.KeepsPlace()
-		case old.Named == next.Named:
+		} else {
 			next.Partial = next.Partial || old.Partial
 		}
 		next.Named, next.Began = next.Named || old.Named, old.Began
@@ -114,6 +114,12 @@ func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh
 		return nil
 	}
 	next.Summary = found.Summary()
+	return next.carrying(blocks)
+}
+
+// carrying spreads some blocks over as many steps as they need.
+func (u *Update) carrying(blocks []Block) (steps []Update) {
+	next := *u
 	for size := 0; len(blocks) > 0; blocks = blocks[1:] {
 		if size += len(blocks[0].Data); size > updateBytes && next.Blocks != nil {
 			// Until the last step the record covers no place, so nobody takes it for whole.
@@ -148,7 +154,7 @@ func (u *Update) Apply(old *Record) *Record {
 	}
 	next := u.Record
 	if next.Updates = u.After + 1; old != nil && !u.Afresh {
-		next.Blocks = slices.Concat(old.Blocks, u.Blocks)
+		next.Blocks, next.Reviewed = slices.Concat(old.Blocks, u.Blocks), max(old.Reviewed, u.Reviewed)
 	}
 	return &next
 }
