@@ -18,4 +18,6 @@ With three sites, 0 of 20 seeds had a verdict before. Now all have, after 25 to 
 The tester's script still got no verdict. Such a host's flows are made anew, and the traces of 16 used up its ration: it gave one result in 20 s, and no trial opened.
 It now gets two flows. Of 20 seeds, 3 had a verdict before. Now all have, within 35 s: `TestAHostThatStartsToRefuseAndThenDiesGetsAVerdict`.
 
+On Linux the host is named in 27 to 38 s, in 4 runs of 4, whether it began to refuse or always did.
+
 **Cost.** Fewer branches to that host are watched. Hosts that have always refused keep their flows, since the change was not measured for them.
