@@ -5,6 +5,7 @@
 - **Fix.** A list is not whole while a site owes evidence of its time. At each cut the state notes which lists late evidence may have outdated, and those are not whole until the leader has reviewed them.
   A review asks the shards which flows crossed the place during the fault, by their earlier paths. New rows are added, and the list then stays not whole, since the branches beside a past route cannot be inferred.
 - **The same mistake elsewhere.** A backlog can show an open verdict a route that came and went, so those are reviewed too. Searches of the history cleared a site by a list whose last survey never came; they now use the same rule.
+- **Two bugs in the first fix,** found by a reader (a model). A review took all links of a segment, since after the repair no probe tells which had suffered; the record now keeps those that were surveyed (`TestAReviewTakesOnlyTheLinksOfASegmentThatGaveRows`). And old evidence made every later list owe a review; it must now reach to within 15 minutes of the onset.
 - **Not taken.** A plain second survey lists traffic that came after the repair, and misses a route that came and went. To mark every list that late evidence touches would leave none whole in a large fleet.
 - **A lead that is dismissed.** A list stays pending if its verdict leaves the answer before any leader has made the last survey. Such a survey would be late, so the list is rightly not whole either way.
 - **Tests:** `TestEvidenceThatComesAfterTheLastSurveyGetsItsRows`, `TestAListIsNotWholeWhileASiteOwesEvidenceOfItsTime` and `TestOnlyEvidenceOfAVerdictsTimeMakesItsListOweAReview`.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
 )
 
 // Past either bound, the records of the incidents that were first surveyed longest ago go, unless they are still listed.
@@ -17,8 +19,12 @@ const (
 	maxAffectedRecords = maxChanges
 )
 
-// batchSpan is more than the time that one batch's results cover.
-const batchSpan = 3 * time.Second
+const (
+	// batchSpan is more than the time that one batch's results cover.
+	batchSpan = 3 * time.Second
+	// Past maxBrought separate times in one cut, each joins the nearest.
+	maxBrought = 16
+)
 
 // AffectedEntry offers updates to the records of what incidents have hurt.
 func AffectedEntry(ticket Ticket, updates []affected.Update) ([]byte, error) {
@@ -80,9 +86,21 @@ func (s *State) noteEvidence(newest, before clock.Time) {
 	if before != 0 && before <= newest {
 		oldest = max(before, newest.Add(-recordedSiteLife))
 	}
-	if !s.earlier() {
-		s.Oldest = min(cmp.Or(s.Oldest, oldest), oldest)
+	if s.earlier() {
+		return
 	}
+	nearest, gap := 0, time.Duration(math.MaxInt64)
+	for i, t := range s.Brought {
+		if apart := max(t.From.Sub(newest), oldest.Sub(t.To)); apart < gap {
+			nearest, gap = i, apart
+		}
+	}
+	if gap > batchSpan && len(s.Brought) < maxBrought {
+		s.Brought = append(s.Brought, verdict.Spell{From: oldest, To: newest})
+		return
+	}
+	t := &s.Brought[nearest]
+	t.From, t.To = min(t.From, oldest), max(t.To, newest)
 }
 
 // HasSite reports whether a site of that name is active.

@@ -16,14 +16,16 @@ func TestOnlyEvidenceOfAVerdictsTimeMakesItsListOweAReview(t *testing.T) {
 		late  func(*timeline)
 		owes  bool
 	}{
-		"all came in order":     {98, func(l *timeline) { l.report("lon", 99, 1, 0) }, false},
-		"a silence ends":        {45, func(l *timeline) { l.report("lon", 99, 1, 0) }, true},
-		"a later silence ends":  {60, func(l *timeline) { l.report("lon", 99, 1, 0) }, false},
-		"a file of its time":    {98, func(l *timeline) { l.load("fra", 55) }, true},
-		"a backlog of its time": {98, func(l *timeline) { backlog(l, 48) }, true},
-		"a later backlog":       {98, func(l *timeline) { backlog(l, 70) }, false},
+		"all came in order":                          {98, func(l *timeline) { l.report("lon", 99, 1, 0) }, false},
+		"a silence ends":                             {45, func(l *timeline) { l.report("lon", 99, 1, 0) }, true},
+		"a later silence ends":                       {60, func(l *timeline) { l.report("lon", 99, 1, 0) }, false},
+		"a file of its time":                         {98, func(l *timeline) { l.load("fra", 55) }, true},
+		"a backlog of its time":                      {98, func(l *timeline) { backlog(l, 48) }, true},
+		"a backlog from long before it, beside news": {98, func(l *timeline) { backlog(l, -3000); l.report("lon", 99, 1, 0) }, false},
+		"a later backlog":                            {98, func(l *timeline) { backlog(l, 70) }, false},
 	} {
 		l, v := &timeline{State: New()}, linkVerdict(verdict.Named, "100.64.0.2", 0)
+		v.Since = at(1)
 		for now := 1.0; now < 99; now++ {
 			if now <= c.until {
 				l.report("lon", now, 1, 0)

@@ -115,8 +115,8 @@ func (s *State) applyCut(body []byte) Outcome {
 		return Outcome{Err: in.Err()}
 	}
 	s.LastCut = now
-	if s.Oldest != 0 {
-		s.Arrears, s.Oldest = s.Arrears.After(now, s.Oldest), 0
+	if len(s.Brought) > 0 {
+		s.Arrears, s.Brought = s.Arrears.After(now, s.Brought), nil
 	}
 	s.TargetsProbed = min(s.TargetsProbed, now)
 	cut := &Cut{Time: now, Results: s.Totals.Results, Fingerprint: s.Fingerprint, TargetsProbed: s.TargetsProbed, Blind: s.blindSites(now), Closed: s.closedByHand()}

@@ -59,8 +59,8 @@ type data struct {
 	// Affected holds what each incident has hurt, by id. It is replaced, never changed.
 	Affected map[string]*affected.Record
 	Arrears  affected.Arrears
-	// Oldest is how far back the evidence since the last cut goes, or 0.
-	Oldest clock.Time
+	// Brought holds the times of the evidence since the last cut.
+	Brought []verdict.Spell
 
 	Settings map[api.Setting]Setting
 	// Windows is the maintenance setting, parsed.

@@ -2,6 +2,7 @@ package affected
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
@@ -10,8 +11,12 @@ import (
 
 // A survey sees the paths of its own time. Evidence that comes late may show others, so it makes a record owe a review of the past.
 
-// Evidence is late for an open verdict if it is over lateBy old. Surveys see the rest.
-const lateBy = 5 * time.Second
+const (
+	// Evidence is late for an open verdict if it is over lateBy old. Surveys see the rest.
+	lateBy = 5 * time.Second
+	// A trace from up to tracedBefore a fault may show the path that met it.
+	tracedBefore = 15 * time.Minute
+)
 
 // Arrears says when evidence last came too late for surveys. It never changes once it is stored.
 type Arrears struct {
@@ -20,21 +25,21 @@ type Arrears struct {
 	Ends map[string]End
 }
 
-// End is an ended verdict's part of Arrears. Until is when it stopped hurting.
-type End struct{ Until, Late clock.Time }
+// End is an ended verdict's part of Arrears. It hurt between Since and Until.
+type End struct{ Since, Until, Late clock.Time }
 
-// After returns the arrears once a cut has brought evidence from as early as oldest.
-func (a Arrears) After(cut, oldest clock.Time) Arrears {
-	if cut.Sub(oldest) > lateBy {
+// After returns the arrears once a cut has brought evidence of some times.
+func (a Arrears) After(cut clock.Time, times []verdict.Spell) Arrears {
+	if slices.ContainsFunc(times, func(t verdict.Spell) bool { return cut.Sub(t.From) > lateBy }) {
 		a.Late = cut
 	}
 	shared := true
 	for id, end := range a.Ends {
-		if oldest <= end.Until {
+		if slices.ContainsFunc(times, func(t verdict.Spell) bool { return t.From <= end.Until && end.Since.Sub(t.To) <= tracedBefore }) {
 			if shared {
 				a.Ends, shared = maps.Clone(a.Ends), false
 			}
-			a.Ends[id] = End{end.Until, cut}
+			a.Ends[id] = End{end.Since, end.Until, cut}
 		}
 	}
 	return a
@@ -63,11 +68,11 @@ func (a Arrears) Following(old, v *verdict.Verdict, records map[string]*Record) 
 	case v.Open():
 		a.Late = max(a.Late, a.Ends[v.ID].Late)
 	case v.Ended != 0:
-		ends[v.ID] = End{v.Ended, a.LateFor(old)}
+		ends[v.ID] = End{old.Began(), v.Ended, a.LateFor(old)}
 	case old.OutOfSight():
-		ends[v.ID] = End{old.Measured, a.LateFor(old)}
+		ends[v.ID] = End{old.Began(), old.Measured, a.LateFor(old)}
 	default:
-		ends[v.ID] = End{v.Watermark, a.LateFor(old)}
+		ends[v.ID] = End{old.Began(), v.Watermark, a.LateFor(old)}
 	}
 	a.Ends = ends
 	return a
@@ -75,6 +80,15 @@ func (a Arrears) Following(old, v *verdict.Verdict, records map[string]*Record) 
 
 // Owes reports whether the record has not been reviewed since evidence came late at that cut.
 func (r *Record) Owes(late clock.Time) bool { return r != nil && late > r.Reviewed }
+
+// AsSurveyed returns the verdict with only the links that gave rows. Once it is repaired, no probe tells which those were.
+func (r *Record) AsSurveyed(v *verdict.Verdict) *verdict.Verdict {
+	surveyed := *v
+	if r.Links != nil && r.Covers(v) {
+		surveyed.Links = r.Links
+	}
+	return &surveyed
+}
 
 // Review returns the steps that give a record the traffic that crossed its places, by the evidence up to a cut.
 // Any new row ends its claim to be whole, since the branches beside a past route cannot be inferred.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/verdict"
 )
 
 // Record is all that one incident is known to have hurt. It never changes once it is stored. A nil Record is empty.
@@ -13,6 +14,8 @@ type Record struct {
 	// Places is the digest of the places that were last surveyed, and Named is set once any were the verdict's name.
 	Places uint64
 	Named  bool
+	// Links are those of a segment that the last survey took, if it left some out.
+	Links []verdict.Link
 	// Began is when the first survey that it still holds was made.
 	Began clock.Time
 	// Partial is set if more may have been hurt than the map can show, as on a way back.

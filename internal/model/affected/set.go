@@ -15,6 +15,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/verdict"
 )
 
 // Row is one site's traffic to one prefix. The zero Prefix stands for other sites' agents.
@@ -84,6 +85,8 @@ type Set struct {
 	Partial bool
 	// Joined and Left are when a route last moved onto the places that it surveyed, and off them.
 	Joined, Left clock.Time
+	// Links is as in a Record.
+	Links []verdict.Link
 
 	names []string
 	bits  map[string]Sites

@@ -96,7 +96,7 @@ func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) []Upda
 
 func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh bool) []Update {
 	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: found.Partial || Untraceable(v)}}
-	next.Pending = Grows(v)
+	next.Pending, next.Links = Grows(v), found.Links
 	if next.Afresh = afresh; afresh {
 		// Routes may have left it before anyone looked.
 		old, next.Partial = nil, next.Partial || !AtHosts(v) && (v.OutOfSight() || !v.Open() || found.Left > v.Began())
@@ -110,7 +110,8 @@ func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh
 		next.Named, next.Began = next.Named || old.Named, old.Began
 	}
 	blocks := found.absorb(old)
-	if old != nil && blocks == nil && old.Places == next.Places && old.Partial == next.Partial && old.Named == next.Named && old.Pending == next.Pending {
+	if old != nil && blocks == nil && old.Places == next.Places && old.Partial == next.Partial && old.Named == next.Named && old.Pending == next.Pending &&
+		slices.Equal(old.Links, next.Links) {
 		return nil
 	}
 	next.Summary = found.Summary()

@@ -215,7 +215,9 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 	err := n.host.Look(ctx, latest.Time, true, func(e engine.Lookup) {
 		for i, v := range verdicts {
 			hurting[i] = e.Hurting(v, last[v.ID].guesses.Links(records[v.ID], v)...)
-			found[i] = e.Affected(hurting[i])
+			if found[i] = e.Affected(hurting[i]); len(hurting[i].Links) < len(v.Links) {
+				found[i].Links = hurting[i].Links
+			}
 			if cut := last[v.ID].cut; cut != 0 && min(found[i].Joined, found[i].Left) > cut {
 				found[i].Partial = true // A route may have come and gone since the last survey.
 			}

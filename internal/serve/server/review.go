@@ -40,7 +40,7 @@ func (n *Node) reviewNext(ctx context.Context, v *View, tried map[string]clock.T
 		}
 		looking, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
-		if err := n.host.Look(looking, v.Time, true, func(e engine.Lookup) { crossed = e.Crossed(e.Hurting(open), until) }); err != nil {
+		if err := n.host.Look(looking, v.Time, true, func(e engine.Lookup) { crossed = e.Crossed(v.Affected[next.id].AsSurveyed(open), until) }); err != nil {
 			n.log.Debug("could not review what an incident hurt", "verdict", next.id, "cause", err)
 			return 0, true
 		}

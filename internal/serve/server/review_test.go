@@ -87,3 +87,28 @@ func TestAListIsNotWholeWhileASiteOwesEvidenceOfItsTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAReviewTakesOnlyTheLinksOfASegmentThatGaveRows(t *testing.T) {
+	m, v := diamond(t), lossy()
+	hurting := v.Links
+	// lon crosses only the second link.
+	m.paths["lon"][0] = "0.5 8.1 9.1 5"
+	v.Scope, v.Symptom, v.Links = verdict.ScopeSegment, verdict.Loss, []verdict.Link{hurting[0], {Near: hopAt("8.1"), Far: hopAt("9.1")}}
+	node, view, narrowed := m.cluster[0], m.view(), v
+	narrowed.Links = hurting
+	node.logAffected(t.Context(), affected.Updates(nil, &v, new(affected.Set), view.Time), 1)
+	last := map[string]surveyed{v.ID: surveyed{}.logged(&v, &narrowed, view.Time)}
+	node.survey(t.Context(), &view.Solved, []*verdict.Verdict{&v}, node.affectedRecords(), last)
+	ended, late := v, view.Time
+	ended.State = verdict.Cleared
+	eventually(t, "the review", func() bool {
+		view = m.view()
+		view.Verdicts, view.Changes = []verdict.Verdict{ended}, []verdict.Verdict{v, ended}
+		view.Arrears.Ends = map[string]affected.End{v.ID: {Until: late, Late: late}}
+		node.reviewNext(t.Context(), view, map[string]clock.Time{})
+		return !view.Affected[v.ID].Owes(late)
+	})
+	if got := view.Affected[v.ID]; !slices.Equal(got.Sites, []string{"ams"}) || !got.Whole() {
+		t.Errorf("it lists %v, and whole is %v", got.Sites, got.Whole())
+	}
+}
