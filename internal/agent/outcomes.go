@@ -169,7 +169,11 @@ func (c *Core) record(b *evidence.Batch, p *probe) bool {
 		p.fate = lost
 	}
 	if p.ttl == 0 && f.rationed() && !f.dead() {
-		f.target.host.Ration.Weigh(c.now, p.sent, p.fate == answered)
+		ration := &f.target.host.Ration
+		excused := p.fate == lost && f.mayMeetLooseLimit() && ration.Excuse(c.now, p.sent)
+		if ration.Weigh(c.now, p.sent, p.fate == answered); excused {
+			return false
+		}
 	}
 	switch {
 	case p.ttl == 0 && (p.purpose == sounding || p.balked()), p.excusedByMTU(), f.oneWay != nil && f.target.absence.excuses(p):

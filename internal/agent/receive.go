@@ -206,7 +206,7 @@ func (c *Core) settle(p *probe, r *reply) {
 		c.hearPeer(p, r)
 	}
 	if t := p.flow.target; r.byError && t.role == watched && p.fate == awaited {
-		t.host.Ration.Answered(p.sent)
+		t.host.Ration.Refused(p.sent)
 		c.noteRefusal(p, r)
 	} else if r.arrived && !r.byError && (t.rationed || t.refusing != 0) && p.purpose == endToEnd {
 		t.notePlainAnswer(p.flow)

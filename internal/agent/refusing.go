@@ -9,6 +9,12 @@ func (f *flow) refused() bool {
 	return f.target.refusing != 0 && methodOf(f.key) >= 0 && f.target.refusing>>methodOf(f.key)&1 != 0
 }
 
+// mayMeetLooseLimit reports whether f's host is watched by its errors in IPv6, where Linux by default gives several a second.
+// In IPv4 that takes a setting, and excusing misses would change what every refusing host shows of true loss.
+func (f *flow) mayMeetLooseLimit() bool {
+	return f.key.Dst.Is6() && (f.target.rationed || f.refused())
+}
+
 // noteRefusal puts a method under the host's ration at its first error, and looks for one that is not rationed.
 // Pinned flows go on, as a verdict rests on them, and start no search: one may have been taken over for a host that always refused.
 // An error from nearer than the host is for a challenge to judge.

@@ -62,13 +62,9 @@ func TestKnownSomeFirewallsThatRefuseOnlyTCPAreBelieved(t *testing.T) {
 	}
 }
 
-func TestKnownHostsThatRefuseTenProbesASecondShowLoss(t *testing.T) {
+func TestKnownIPv4HostsThatRefuseTenProbesASecondShowLoss(t *testing.T) {
 	t.Parallel()
-	sc, _, _, _ := line(1)
-	for i := range sc.Prefixes {
-		sc.Prefixes[i].Answers, sc.Prefixes[i].AskerRate = scenario.Prohibited, 10
-	}
-	_, a := watch(t, sc, 120)
+	_, a := watch(t, refusers(1, 10), 120)
 	var wrong error
 	if sent, lost := a.tally(0, 120); lost > 0 {
 		wrong = fmt.Errorf("%d of %d probes are lost", lost, sent)

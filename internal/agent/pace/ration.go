@@ -28,6 +28,8 @@ const (
 type Ration struct {
 	own  bucket
 	pool *pool
+	// errors is kept only for a host that has answered with errors.
+	errors *ledger
 }
 
 // pool is shared by the addresses that may be one router's.
@@ -146,6 +148,28 @@ func (r *Ration) Answered(sent clock.Time) {
 	}
 }
 
+// Refused is Answered for a host's own error, where a miss would pass for loss on the whole path.
+func (r *Ration) Refused(sent clock.Time) {
+	if r.errors == nil {
+		r.errors = &ledger{}
+	}
+	r.errors.answered(sent)
+	r.Answered(sent)
+}
+
+// Excuse records a miss at a host, and reports whether a limit that is looser than Linux's default explains it.
+// A run of such misses sets that limit, since loss cannot be seen while the host is asked for more.
+func (r *Ration) Excuse(now, sent clock.Time) bool {
+	l, b := r.errors, r.strictest()
+	if l == nil || !r.own.generous || !l.missed(sent) {
+		return false
+	}
+	if l.run >= byChance && !b.isFirm(now) {
+		b.keepTo(now, l.most*9/8)
+	}
+	return true
+}
+
 func (b *bucket) answered(sent clock.Time) {
 	if b.interval() != 0 {
 		b.given = max(b.given, sent).Add(b.interval())
@@ -176,19 +200,30 @@ func (r *Ration) Weigh(now, sent clock.Time, answered bool) {
 		return
 	}
 	t.misses++
-	firm := min(max(2*t.firm, leastFirm), mostFirm)
 	switch span := sent.Sub(t.since); {
 	case b.isFirm(now):
 		if t.misses >= 6 {
 			*t = trouble{met: now}
 		}
 	case t.misses >= 3 && b.drained(sent):
-		*t = trouble{interval: t.interval, met: now, firm: firm}
+		*t = trouble{interval: t.interval, met: now, firm: b.nextFirm()}
 		b.asked = now.Add((burst - 1) * b.interval())
 	case t.misses >= 8 && t.answers >= 4 && span >= time.Second:
-		*t = trouble{interval: min(span*9/8/time.Duration(t.answers), 2*linuxInterval), met: now, firm: firm}
-		b.asked, b.given = now.Add(burst*t.interval), now
+		b.keepTo(now, span*9/8/time.Duration(t.answers))
 	}
+}
+
+// keepTo sets a limit that has just been met.
+func (b *bucket) keepTo(now clock.Time, interval time.Duration) {
+	b.trouble = &trouble{interval: min(interval, 2*linuxInterval), met: now, firm: b.nextFirm()}
+	b.asked, b.given = now.Add(burst*b.interval()), now
+}
+
+func (b *bucket) nextFirm() time.Duration {
+	if b.trouble == nil {
+		return leastFirm
+	}
+	return min(max(2*b.trouble.firm, leastFirm), mostFirm)
 }
 
 // interval is the time between the answers that are owed, or 0 if all are.
