@@ -227,6 +227,8 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Forbidding an address, or freeing a router's links, stopped the watermark](bug-two-stalls-of-a-shard.md)
 - [A network's series lacked some of its loss, and a report some spells](bug-series-lacked-a-networks-loss.md)
 - [A voter that began empty did not wait for one that was added again](bug-wiped-voter-forgave-a-returning-one.md)
+- [A voter that is added again does not guard against old disks](bug-voter-added-again-is-no-guard.md)
+- [Two histories that reach one term are mixed](bug-two-histories-in-one-term.md)
 - [One fast clock blocked `cluster recover`](bug-fast-clock-blocked-a-recovery.md)
 - [What a shard's crash dropped was not counted as unplaced](bug-crash-dropped-probes-uncounted.md)
 - [Four quick moves hid a flow's hops for good](bug-quick-moves-hid-hops-for-good.md)
@@ -766,6 +768,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A branch had no name where its siblings passed for one router](bug-siblings-joined-as-one-router.md)
 - [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
 - [A segment's list went wrong once its traffic had been moved](bug-moved-traffic-left-a-list.md)
+- [Steering IPv4 held up the name of the same link in IPv6](bug-other-versions-move-held-up-a-name.md)
 - [A first name erased what an unnamed spell had hurt](bug-first-name-erased-an-unnamed-spell.md)
 - [A firewall passed for the host once its way back changed](bug-firewall-with-a-new-way-back.md)
 - [Two agents under one name took the plan from each other](bug-two-agents-under-one-name.md)
