@@ -21,6 +21,7 @@ Three agents and 16 IPv6 hosts, 20 seeds each. Times are medians.
 | A host dies | 18 named, in 13 s | 20, in 8 s |
 | A host loses 10% | none named | 18, in 22 s |
 
+On the tester's Linux hosts, three runs lost none of about 33,000 probes each, and had no verdict.
 With no limit, a lossy branch and a dead host are named as often and as soon as before. So is a dead host that gives one a second.
 
 **Tests.** `TestHostsThatRefuseSeveralProbesASecondShowNoLoss`, `TestHostsThatStartToRefuseSeveralProbesASecondGetNoVerdict` and `TestTrueLossShowsAtHostsThatRefuseTenProbesASecond`.
