@@ -116,5 +116,6 @@ func (c *Core) mayAlwaysHaveStood(j *job) bool {
 	if c.surveying || !j.refusedEarly(c.now) || f.vouchedRTT != 0 || f.dead() || c.isPinned(f) || j.realPortPassed() {
 		return false
 	}
-	return (j.sparesOthers(c.now) || j.kind == retrace) && c.now.Sub(t.vouchedAt) < lately && c.now.Sub(t.overtakenAt) > wallLasts
+	foundOut := j.kind == retrace && distance(j.answerTTL()) <= distance(t.vouched)
+	return (j.sparesOthers(c.now) || foundOut) && c.now.Sub(t.vouchedAt) < lately && c.now.Sub(t.overtakenAt) > wallLasts
 }
