@@ -24,6 +24,8 @@ const (
 	restPerWork, leastRest, mostRest = 10, time.Second, 10 * time.Second
 	// A read waits readWait for the additions before it. It is then served unless they are over mostLag ahead of the file.
 	readWait, mostLag = 500 * time.Millisecond, 30 * time.Second
+	// freshWait is how much longer a question about a period waits for them. It is then refused, in time for a client to ask elsewhere.
+	freshWait = 3 * time.Second
 	// flushWait keeps a hung file from stopping checkpoints.
 	flushWait     = 10 * time.Second
 	complainEvery = time.Minute
@@ -330,17 +332,41 @@ func (a *Archive) Behind() error {
 	return api.Errorf(api.NoQuorum, "%s", why)
 }
 
-// read is view for a reader who has seen the log's end.
+// read is view for a reader who needs nothing newer than mostLag.
 func (a *Archive) read(ctx context.Context, read func(tx) error) error {
-	return a.readUpTo(ctx, never, read)
-}
-
-// readUpTo is read for one who asks about nothing after a time.
-func (a *Archive) readUpTo(ctx context.Context, to clock.Time, read func(tx) error) error {
 	a.await(ctx, readWait, false)
-	if err := a.Behind(); err != nil && !a.wholeThoughShort(to) {
+	if err := a.Behind(); err != nil {
 		return err
 	}
+	return a.viewUnmixed(read)
+}
+
+// readUpTo is view for a reader who has seen the log's end, and asks about nothing after a time.
+// Another node may have shown that reader every addition so far.
+func (a *Archive) readUpTo(ctx context.Context, to clock.Time, read func(tx) error) error {
+	a.mu.Lock()
+	want := a.given
+	a.mu.Unlock()
+	a.await(ctx, readWait, false)
+	err := a.Behind()
+	if err == nil && !a.hasSaved(want) {
+		if a.await(ctx, freshWait, true); !a.hasSaved(want) {
+			err = api.Errorf(api.NoQuorum, "this node's history is behind: its disk is slow")
+		}
+	}
+	if err != nil && !a.wholeThoughShort(to) {
+		return err
+	}
+	return a.viewUnmixed(read)
+}
+
+func (a *Archive) hasSaved(stamp clock.Time) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.follows() && a.saved >= stamp
+}
+
+func (a *Archive) viewUnmixed(read func(tx) error) error {
 	return a.view(func(t tx) error {
 		if t.number(numMixed) != 0 {
 			return errors.New("this node's history is being repaired")
