@@ -27,6 +27,8 @@ const (
 type Period struct {
 	From, To clock.Time
 	Step     time.Duration
+	// MayLag is for a reader who would rather lack the last seconds than wait for a slow disk.
+	MayLag bool
 }
 
 // ParsePeriod reads the parameters from, to and step. By default it is so long, and ends now.

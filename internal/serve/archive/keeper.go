@@ -341,20 +341,19 @@ func (a *Archive) read(ctx context.Context, read func(tx) error) error {
 	return a.viewUnmixed(read)
 }
 
-// readUpTo is view for a reader who has seen the log's end, and asks about nothing after a time.
-// Another node may have shown that reader every addition so far.
-func (a *Archive) readUpTo(ctx context.Context, to clock.Time, read func(tx) error) error {
+// readPeriod is view for a reader who has seen the log's end. Another node may have shown that reader every addition so far.
+func (a *Archive) readPeriod(ctx context.Context, p api.Period, read func(tx) error) error {
 	a.mu.Lock()
 	want := a.given
 	a.mu.Unlock()
 	a.await(ctx, readWait, false)
 	err := a.Behind()
-	if err == nil && !a.hasSaved(want) {
+	if err == nil && !p.MayLag && !a.hasSaved(want) {
 		if a.await(ctx, freshWait, true); !a.hasSaved(want) {
 			err = api.Errorf(api.NoQuorum, "this node's history is behind: its disk is slow")
 		}
 	}
-	if err != nil && !a.wholeThoughShort(to) {
+	if err != nil && !a.wholeThoughShort(p.To) {
 		return err
 	}
 	return a.viewUnmixed(read)

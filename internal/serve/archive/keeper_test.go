@@ -23,6 +23,9 @@ func TestASlowDiskAnswersWithAllThatCameBeforeTheReadOrNotAtAll(t *testing.T) {
 					n.moved.Fire()
 				}
 			}()
+			if _, err := n.Series(t.Context(), present, ams, api.Period{From: epoch, To: epoch.Add(time.Hour), MayLag: true}); err != nil {
+				t.Errorf("with writes of %v a chart is refused: %v", write, err)
+			}
 			got, err := n.Series(t.Context(), present, ams, api.Period{From: epoch, To: epoch.Add(time.Hour)})
 			if codeOf(err) != want || err == nil && sent(got) != 2 {
 				t.Errorf("with writes of %v it gives %+v, %v", write, got, err)

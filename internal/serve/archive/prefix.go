@@ -12,7 +12,7 @@ import (
 // Lists change, so today, under which they would be stored now, counts only if it lies elsewhere.
 func (a *Archive) StoredAs(ctx context.Context, asked, today netip.Prefix, during api.Period) (netip.Prefix, error) {
 	found := asked
-	err := a.readUpTo(ctx, during.To, func(t tx) error {
+	err := a.readPeriod(ctx, during, func(t tx) error {
 		if stored, err := t.holds(within(asked), during); stored || err != nil {
 			return err
 		}

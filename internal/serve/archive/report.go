@@ -17,7 +17,7 @@ import (
 func (a *Archive) Report(ctx context.Context, now Present, asn uint32, p api.Period) (*api.Report, error) {
 	r := &api.Report{ASN: asn, From: p.From, To: p.To}
 	var watched, all, inside, unplanned []verdict.Spell
-	err := a.readUpTo(ctx, p.To, func(t tx) (err error) {
+	err := a.readPeriod(ctx, p, func(t tx) (err error) {
 		if r.Incidents, err = t.incidents(now, asn, p); err == nil {
 			watched, err = t.watched(asn, p)
 		}

@@ -25,7 +25,7 @@ func (a *Archive) RouteChanges(ctx context.Context, q api.Query, during api.Peri
 			found = append(found, c)
 		}
 	}
-	err := a.readUpTo(ctx, during.To, func(t tx) error {
+	err := a.readPeriod(ctx, during, func(t tx) error {
 		var periods []period
 		for p := range t.each(routes, during.From, during.To) {
 			periods = append(periods, p)

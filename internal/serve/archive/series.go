@@ -87,7 +87,7 @@ func (a *Archive) Series(ctx context.Context, now Present, q api.Query, asked ap
 	if err != nil {
 		return nil, err
 	}
-	err = a.readUpTo(ctx, asked.To, func(t tx) error {
+	err = a.readPeriod(ctx, asked, func(t tx) error {
 		g, err := t.grid(asked)
 		if err != nil {
 			return err

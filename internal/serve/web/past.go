@@ -115,6 +115,7 @@ func lookBack(r *http.Request, v *server.View, usual api.Period, subjects ...api
 	ctx, cancel := context.WithTimeout(r.Context(), pastWait)
 	defer cancel()
 	period, err := pick(r, v.Now, usual, "1h", "6h", "1d", "7d", "35d")
+	period.MayLag = true
 	p, tries := &past{Picker: period, Subject: subjects[0]}, subjects
 	if at := slices.IndexFunc(subjects, func(q api.Query) bool { return q.Encode() == r.FormValue("chart") }); at >= 0 {
 		tries = subjects[at : at+1]
