@@ -7,7 +7,8 @@
 **Cause.** The `#` cut the first line short, and what was left passed for a title. The other shapes were not known as tickets, and so were comments.
 
 **Fix.** A new list is refused if a `#` cuts a line that is no header off from all its addresses (`losesItsAddress`). The patterns for tickets take the other shapes.
-The tester's wider rule, to refuse every comment with an address and no space after its `#`, was not taken: `#10.0.0.0/8` and `#RFC1918 10.0.0.0/8` are how people disable and annotate rows. So a ticket of yet another shape that starts its line can still pass for a comment.
+The tester's wider rule, to refuse every comment with an address and no space after its `#`, was not taken: `#10.0.0.0/8` and `#RFC1918 10.0.0.0/8` are how people disable and annotate rows. So a ticket of yet another shape that starts its line can still pass for a comment, as `#Jira 4411` and `#INC4411/A` do.
+A second tester found that `Subnet #1:` still passed for a header, and that the first fix had made `#AS 64500,` a comment. Both are mended.
 
 **Test.** `TestNoShapeOfTicketDropsARowOfANewDoNotProbeList`.
 

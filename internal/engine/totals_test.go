@@ -70,13 +70,14 @@ func across(e *engine.Engine, near, far byte) (sent, lost uint64) {
 	return sent, lost
 }
 
-func TestProbesAcrossAHoleAreUnplacedUntilItIsFilled(t *testing.T) {
+// A trace that fills a hole may show a new way, so the links there get none of the earlier probes or losses.
+func TestProbesAcrossAHoleAreUnplaced(t *testing.T) {
 	whole := []byte{1, 10, 11, 12}
 	for _, holes := range [][]byte{{0, 10, 11, 12}, {1, 0, 11, 12}, {0, 0, 11, 12}, {0, 10, 0, 12}} {
 		for name, c := range map[string]struct {
 			next           []byte
 			sent, unplaced uint64
-		}{"stays": {holes, 10, 10}, "is filled": {whole, 20, 0}, "is left": {[]byte{2, 20, 21, 22}, 10, 10}} {
+		}{"stays": {holes, 10, 10}, "is filled": {whole, 10, 10}, "is left": {[]byte{2, 20, 21, 22}, 10, 10}} {
 			var s, later sketch
 			s.flows(1, 1, "", 1, 1, holes...)
 			s.flows(1, 1, "", 1, 1, whole...)

@@ -19,7 +19,7 @@ var (
 	// parted matches what is no sentence running into the address after it: it has no words, or ends in a mark.
 	parted = regexp.MustCompile(`^\PL*$|[-–—:=>→]$`)
 	// term matches the words of a network's comments that have a ticket's shape.
-	term = regexp.MustCompile(`^#(?i:rfc|bcp|ipv|v|asn?|vlan|vrf)[-_ ]?\d`)
+	term = regexp.MustCompile(`^#(?i:rfc|bcp|ipv|v|asn?|vlan|vrf)([-_]?\d| \d+ )`)
 	// clause matches several words and their punctuation.
 	clause = regexp.MustCompile(`^[^,;|\t]+ [^,;|\t]+[,;] `)
 )
@@ -57,8 +57,11 @@ func isAddressName(name string) bool { return namesAColumn(name, prefixColumn, a
 // losesItsAddress reports whether a # cuts a line that is no header off from all its addresses, as in "INC#4411,192.0.2.0/24".
 // What is left would pass for a title.
 func losesItsAddress(r row) bool {
-	return len(r.cells) > 0 && strings.Contains(r.text, "#") && addressLike.MatchString(r.text) &&
-		!slices.ContainsFunc(r.cells, func(cell string) bool { return addressLike.MatchString(cell) || isAddressName(cell) })
+	_, rest, cut := strings.Cut(r.text, "#")
+	if !cut || len(r.cells) == 0 || !addressLike.MatchString(rest) || slices.ContainsFunc(r.cells, addressLike.MatchString) {
+		return false
+	}
+	return !slices.ContainsFunc(r.cells, isAddressName) || !spacedRemark.MatchString("#"+rest)
 }
 
 // namesAbove splits a row's header. If that starts with a column called #, it has passed for a comment too.

@@ -34,8 +34,9 @@ type Way struct {
 func wayOf(path *topo.Path) Way { return Way{path.Links(), path.Restless} }
 
 // whole reports whether a way has all the links that its probes crossed, as far as traces can show them.
-func (t *Tally) whole(w Way) bool {
-	return !w.Partial && len(w.Links) > 0 && !slices.ContainsFunc(w.Links, t.m.Skips)
+// A debit goes by the way alone, since its hole's router may not have been known at the credit.
+func (t *Tally) whole(w Way, sent int64) bool {
+	return !w.Partial && len(w.Links) > 0 && (sent < 0 || !slices.ContainsFunc(w.Links, t.m.Skips))
 }
 
 // or returns what is sure of probes that took either way.
@@ -75,7 +76,7 @@ func (t *Tally) book(id topo.FlowID, way Way, sent, lost int64) {
 		t.withhold(id, way, sent, lost)
 	default:
 		// The probes of a reverse path are another flow's replies.
-		if !t.whole(way) && !f.Echo {
+		if !t.whole(way, sent) && !f.Echo {
 			t.Unplaced = plus(t.Unplaced, sent)
 		}
 		for _, l := range way.Links {

@@ -255,7 +255,7 @@ func (t *Tally) leave(id topo.FlowID, path *topo.Path, since, until clock.Time) 
 	t.trimPast(id, until)
 }
 
-// fillHole is leave for a path that is only better known now. The given one serves for all that has been counted.
+// fillHole is leave for a path that is only better known now. The one that was known serves for all that has been counted.
 func (t *Tally) fillHole(id topo.FlowID, path *topo.Path, since, at clock.Time) {
 	if !t.Flows[id].Journaled {
 		t.pay(id, path)

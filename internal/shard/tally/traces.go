@@ -68,12 +68,9 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Sta
 	}
 	if flow.Path.Link != before.Link {
 		t.recordPath(id, &before, change, since, at)
-		switch t.Grow(); {
-		case !old && (change == topo.Moved || flow.Recorded && flow.Path.Restless):
+		if t.Grow(); !old && (change == topo.Moved || flow.Recorded && flow.Path.Restless) {
 			t.leave(id, &before, from, stamp.At)
-		case t.m.Fills(&flow.Path, &before) && !t.m.MayHaveMoved(&flow.Path, &before, at):
-			t.fillHole(id, &flow.Path, from, stamp.At) // Its probes crossed the links that were in the hole.
-		default:
+		} else {
 			t.fillHole(id, &before, from, stamp.At)
 		}
 	}

@@ -31,7 +31,7 @@ type Due struct {
 // withhold is book for a flow that has had no answer.
 func (t *Tally) withhold(id topo.FlowID, way Way, sent, lost int64) {
 	w := t.Withheld[id]
-	whole := t.whole(way)
+	whole := t.whole(way, sent)
 	for _, l := range way.Links {
 		i := slices.IndexFunc(w.Links, func(d Due) bool { return d.ID == l })
 		if i < 0 && len(w.Links) == mostWithheld {

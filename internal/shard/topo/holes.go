@@ -2,16 +2,6 @@ package topo
 
 // A router that limits its replies leaves holes in traces, which can take minutes to fill.
 
-// Fills reports whether a path is an earlier one with fewer holes.
-func (m *Map) Fills(path, before *Path) bool {
-	if path.Len <= before.Len || path.Hops() != before.Hops() || path.Restless || before.Restless {
-		return false
-	}
-	was, is := m.routeOf(before), m.routeOf(path)
-	differs, _ := was.compare(&is)
-	return differs == 0 && was.addressed()&^is.addressed() == 0
-}
-
 // Skips reports whether a link hides a router that other traces show: one of those comes to its far end across fewer hidden hops.
 func (m *Map) Skips(id LinkID) bool {
 	l := &m.Links[id]
