@@ -61,3 +61,11 @@ A second reader (a model) agreed about the share, and had the delays judged seed
 `TestTheExampleControllerSteersAwayAndBack` failed in one whole run of CI of three, at b90a3b4c. The uplink was named, but its list lacked `2001:db8:9::/64` after 30 s.
 That prefix was listed only under a second verdict, whose alternatives had `crosses_fault` null. The cause is not known, and nothing was changed for it.
 That verdict was the IPv6 one, and had no name, which explains the null. 200 seeds in virtual time, which read names and not lists, did not show it. [Its cause](bug-ipv6-moved-on-an-ipv4-list.md) was found later.
+
+## Two failures of one whole run, at 79cdf567
+
+**`TestEveryQuickFault`** had one `no_quorum` after 2.19 s, where 2 s are promised. That node's log says that the process stood still for 0.83 s during the read, and the refusal itself waits 1.25 s. Other work held the machine's load near 200, so nothing was changed.
+
+**`TestOverlappingFaults/13`** had a right name outlast its repair by a minute, beside a later fault on its flows' way back. That is the known issue which seed 106 shows, and it is not fixed.
+Two fixes had each dealt the run's dice, and it passed with either alone. The agent's acted twice there, with no firewall about: it dropped a flow whose refusal came from two hops *further* than its host.
+That rule was meant for a firewall on a branch, which is nearer, so it now leaves such flows as they were before. The seed then passes, but by luck as before: this narrowing was chosen because it restores that run.
