@@ -808,3 +808,14 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [The last outside record](last-outside-record.md)
 - [Probes across a hole were missing from links' totals, and not unplaced](bug-totals-lacked-probes-across-holes.md)
 - [Alternatives through a silent router were called clear](bug-advice-through-a-silent-router.md)
+- [With all disks short, `drain` let the last holder of the history go](bug-drain-let-the-last-short-history-go.md)
+- [A do-not-probe row was dropped if its ticket had a # inside](bug-forbidden-row-cut-off-by-its-ticket.md)
+- [Another site's agent with the same private address hid a witness's heir](bug-heir-hidden-by-another-site.md)
+- [A whole list lacked a site whose evidence came after the last survey](bug-late-evidence-missed-a-whole-list.md)
+- [Remote write sent nothing while leaders kept restarting](bug-remote-write-waited-for-each-leader.md)
+- [A report took a window's edges from when its verdict changed](bug-report-ignored-a-windows-edges.md)
+- [Rescues could move a stuck shard for ever](bug-rescues-outran-a-slow-copy.md)
+- [A node with a short disk served no history, even of times that it had whole](bug-short-disk-served-no-past.md)
+- [A slow disk served series that went back](bug-slow-disk-served-series-that-went-back.md)
+- [Thirteen tests failed on a nearly full disk](bug-tests-on-a-nearly-full-disk.md)
+- [A window that was added after its verdict had ended excused no minutes](bug-window-after-the-end-excused-nothing.md)
