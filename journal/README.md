@@ -616,6 +616,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A host that failed over paged as total loss](bug-failover-probed-from-the-dead-address.md)
 - [A filter on the probe port paged as total loss for good](bug-filter-on-the-probe-port.md)
 - [A probe port that was closed during a fault kept its verdict up](bug-port-closed-during-a-fault.md)
+- [A closed probe port cleared a dead bundle member](bug-closed-port-cleared-a-dead-member.md)
 - [A filtered probe port paged for minutes where routers ration their replies](bug-filter-among-rationed-routers.md)
 - [A SYN proxy kept a dead host healthy](bug-syn-proxy-hid-a-dead-host.md)
 - [A site behind a source filter said that it could borrow](bug-filtered-site-said-it-could-borrow.md)

@@ -65,3 +65,51 @@ func TestASmallerFlowStandsInForNoWitness(t *testing.T) {
 		}
 	}
 }
+
+// A change of port ends the dead flows, and puts flows that work in their place at once.
+func TestSurvivorsDoNotClearDeadFlowsThatHaveOnlyJustEnded(t *testing.T) {
+	const newPorts = 1000
+	for seed := range uint64(20) {
+		b := newBench(seed, 1, 0, func(_ float64, flow int) float64 { return float64(1 - flow/newPorts%2) })
+		in, g, ended := b.Incidents[0], b.first(), float64(60+seed)
+		g.Placed, g.Members = false, g.Members[:MostWitnesses/2]
+		for _, w := range g.Members {
+			w.From = w.To
+		}
+		dead := slices.Clone(g.Members)
+		like := func(ports uint16) (flows []*seam.Flow) {
+			for i, w := range dead {
+				f := *w.Flow
+				f.ID, f.Tuple.SrcPort = seam.FlowID(int(ports)+i), ports+uint16(i)
+				b.flows[f.Key()], flows = &f, append(flows, &f)
+			}
+			return flows
+		}
+		b.bend = func(second float64, flow int, c *seam.Count) {
+			if second > ended && flow < newPorts {
+				c.Sent = 0
+			}
+		}
+		b.until(ended)
+		in.Offer(like(newPorts), &b.world, b.Now)
+		if v := b.until(ended + 30); !v.Open() {
+			t.Errorf("seed %d: survivors cleared it", seed)
+			continue
+		}
+		// New flows that get through are traced sooner than those that die.
+		in.Sample(like(3*newPorts), &b.world, b.Now)
+		b.mustBeOpenAt(t, ended+40)
+		repaired := seed%2 == 0
+		if !repaired {
+			died := like(2 * newPorts)[:8]
+			for _, f := range died {
+				f.Reached = false
+			}
+			in.Sample(died, &b.world, b.Now)
+		}
+		in.Sample(slices.Concat(like(5*newPorts), like(7*newPorts)), &b.world, b.Now)
+		if v := b.until(ended + 70); v.Open() == repaired {
+			t.Errorf("seed %d: repaired is %v, and it is %s", seed, repaired, v.State)
+		}
+	}
+}

@@ -24,14 +24,18 @@ func (g *group) lacksSample(now clock.Time) bool {
 		return false
 	}
 	watched := keep(g.Members, func(w *witness) bool { return w.crosses() && g.reports(w, now) })
-	died := func(w *witness) bool { return w.Suffered && (w.Worse || !g.Kills) }
-	return slices.ContainsFunc(watched, (*witness).traceable) && !slices.ContainsFunc(watched, died) &&
+	// One that its agent has ended still reports for a while, so it must have been answered.
+	revived := func(w *witness) bool {
+		return w.Suffered && (w.Worse || !g.Kills) && w.Counts[len(w.Counts)-1].Count.rate() < 1
+	}
+	return slices.ContainsFunc(watched, (*witness).traceable) && !slices.ContainsFunc(watched, revived) &&
 		float64(len(g.Sampled)) < min(expectedDead/g.deadShare(), mostSampled)
 }
 
-// deadShare is the part of the flows that would die. Nothing has measured it if the group is about a lesser loss.
+// deadShare is the part of the flows that would die. Nothing has measured it if the group is about a lesser loss,
+// or is of flows that were picked because they end at a router.
 func (g *group) deadShare() float64 {
-	if g.Kills {
+	if g.Kills || !g.Placed && slices.ContainsFunc(g.Members, (*witness).atDeadEnd) {
 		return float64(expectedDead) / mostSampled
 	}
 	return g.Rate * g.Share
@@ -58,6 +62,9 @@ func (in *Incident) ToSample(now clock.Time) (flows []*seam.Flow) {
 
 // mayEndInStretch reports whether a flow's trace stops in a witness's stretch, or that goes on to the target and the way back.
 func (w *witness) mayEndInStretch(f *seam.Flow, world *World) bool {
+	if shift, ok := w.find(f, world); ok && w.atDeadEnd() {
+		return lastAnswer(f) == w.To+shift
+	}
 	at := w.locate(f, world)
 	return w.To > 0 && (at == stopsShort || at == onStretch && w.To > len(w.Path))
 }
