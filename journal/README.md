@@ -819,3 +819,5 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A slow disk served series that went back](bug-slow-disk-served-series-that-went-back.md)
 - [Thirteen tests failed on a nearly full disk](bug-tests-on-a-nearly-full-disk.md)
 - [A window that was added after its verdict had ended excused no minutes](bug-window-after-the-end-excused-nothing.md)
+- [Remote write sent an outage's minutes as soon as one site was heard](bug-remote-write-sent-before-most-sites-were-back.md)
+- [A mistyped window, removed at once, excused past faults for good](bug-removed-window-excused-for-good.md)

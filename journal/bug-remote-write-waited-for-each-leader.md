@@ -4,7 +4,7 @@
 - **Cause.** Each node kept the [wait for backlogs](bug-remote-write-omitted-a-backlog.md) in memory, and knew an outage only as a leap of the watermark that it had seen. Its own start looked like one.
 - **The same cause,** found by a tester (a model): a follower's wait ran out in its 10th minute, so it sent at once after the next outage, and one minute had 15,563 of 49,518 probes. An outage of over 10 minutes also used up the wait by itself.
 - **Fix.** The log's state keeps the last 64 times in which the watermark fell over 20 s behind. A minute waits only for the outages that began before it was due, and for at most 10 minutes after the first of them.
-- **Two leads of that tester's,** both shown by tests. With the agents cut off and the cluster well, their minutes were passed as empty. Now no minute is passed while nothing later is stored, and a leap in the evidence is an outage too; the minute in which the cut begins still goes short if it lasts over 90 s.
+- **Two leads of that tester's,** both shown by tests. With the agents cut off and the cluster well, their minutes were passed as empty. Now no minute is passed while nothing later is stored, and a leap in the evidence is an outage too; the minute in which the cut begins needed [another fix](bug-remote-write-sent-before-most-sites-were-back.md).
   A new voter that heard no other started from the present, and the leader took that over. It now needs to hear half of them.
 - **Tests:** `TestRemoteWriteSkipsNoMinuteWhileNothingComes`, `TestATimeInWhichTheAgentsWereCutOffIsAnOutage`, `TestANewVoterThatHearsNobodyMakesRemoteWriteSkipNothing`, `TestALeaderThatHasJustStartedWaitsOnlyForAnOutage` and `TestEachOutageIsNotedOnceAndOutlivesACheckpoint`. `TestOneOutageAfterAnotherHoldsRemoteWriteUpForTenMinutesAtMost` tested the node's memory, which is gone, and now asks the same of the new rule.
 - **On real processes,** three nodes whose leader was killed every 27 s sent their first minutes at 99, 159 and 220 s, as they do with no fault. Before, nothing came until 163 s.

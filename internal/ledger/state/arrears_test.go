@@ -79,3 +79,17 @@ func TestATimeInWhichTheAgentsWereCutOffIsAnOutage(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAnOutageOfMostSitesShowsWhileItLasts(t *testing.T) {
+	l := &timeline{State: New()}
+	for now := 1.0; now < 120; now++ {
+		if l.report("ams", now, 0, 0); now <= 30 || now >= 100 {
+			l.report("fra", now, 0, 0)
+			l.report("lon", now, 0, 0)
+		}
+		l.solve(now)
+		if got, out := l.Committed.CutOff(), now > 50 && now < 100; out && got != at(30) || !out && got != 0 {
+			t.Fatalf("at %v s it is %v", now, got)
+		}
+	}
+}

@@ -85,3 +85,43 @@ func TestTheHistoryHearsOfAnOpenNamesWindowsBeforeTheirTime(t *testing.T) {
 		}
 	}
 }
+
+func TestALateWindowThatIsRemovedSoonIsRetracted(t *testing.T) {
+	late := maintenance.Window{ID: "m", From: at(5), Until: at(2000), ASN: 1}
+	twin, short, timely := late, late, late
+	twin.ID, short.Until, timely.From = "twin", at(60), at(30)
+	for name, c := range map[string]struct {
+		windows   []maintenance.Window
+		removed   float64
+		retracted bool
+	}{
+		"a slip":                       {[]maintenance.Window{late}, 100, true},
+		"work that ends early":         {[]maintenance.Window{late}, 631, false},
+		"one that was added in time":   {[]maintenance.Window{timely}, 100, false},
+		"one that has ended by itself": {[]maintenance.Window{short}, 100, false},
+		"another has the same times":   {[]maintenance.Window{late, twin}, 100, false},
+	} {
+		for _, state := range []verdict.State{verdict.Named, verdict.Cleared} {
+			l, v, uploads := &timeline{State: New()}, linkVerdict(verdict.Named, "100.64.0.2", 0), uint64(0)
+			list := func(now float64, windows []maintenance.Window) []verdict.Verdict {
+				var text bytes.Buffer
+				must(0, maintenance.Write(&text, windows))
+				v.Watermark, uploads = at(now), uploads+1
+				l.solve(now, v)
+				return l.Apply(NewUpload(uploads, api.Maintenance, text.Bytes()).Entry(1, 0)).Work.Versions
+			}
+			v.ASNs, v.Watermark = []uint32{1}, at(10)
+			l.solve(10, v)
+			v.State = state
+			list(30, c.windows)
+			l.State = restored(l.State)
+			more := append(slices.Clone(c.windows), maintenance.Window{ID: "other", From: at(5), Until: at(2000), ASN: 2})
+			list(40, more)
+			told := list(c.removed, more[1:])
+			if got := len(told) == 1 && told[0].Retracted != nil; got != c.retracted || got &&
+				(!slices.Equal(told[0].Retracted, []verdict.Spell{late.Times()}) || !slices.Equal(told[0].Planned, []verdict.Spell{{From: at(30), To: at(100)}})) {
+				t.Errorf("%s, %s: it tells of %+v", name, state, told)
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
 
@@ -26,6 +27,14 @@ func (s *State) noteOutage(next *Cut) {
 	if n := len(s.Outages); n == 0 || s.LastCut.Sub(s.Outages[n-1].To) > outageAfter {
 		s.Outages = appendBounded(s.Outages, verdict.Spell{From: stood, To: s.LastCut}, maxOutages)
 	}
+}
+
+// CutOff is EvidenceThrough while that is far enough behind to mark an outage, and otherwise 0. Outages has it only once it is over.
+func (c *Cut) CutOff() clock.Time {
+	if through := c.EvidenceThrough(); c.Time.Sub(through) > outageAfter {
+		return through
+	}
+	return 0
 }
 
 // RecentOutages returns the last times in which the watermark or the evidence stood, oldest first.

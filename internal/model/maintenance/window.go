@@ -31,7 +31,12 @@ type Window struct {
 	Mapped Mapped `json:"mapped,omitzero"`
 	Note   string `json:"note,omitempty"`
 	By     string `json:"by,omitempty"`
+	// Added is when the log first listed it.
+	Added clock.Time `json:"-"`
 }
+
+// Times are its start and end.
+func (w *Window) Times() verdict.Spell { return verdict.Spell{From: w.From, To: w.Until} }
 
 // Validate says what is wrong with a window, if anything.
 func (w *Window) Validate() error {
@@ -94,7 +99,7 @@ func Planned(windows []Window, v *verdict.Verdict) (times []verdict.Spell) {
 	claim, _ := claimOf(v)
 	for i := range windows {
 		if w := &windows[i]; w.Until > v.Began() && (w.ID == v.Maintenance || w.holds(windows, &claim)) {
-			times = append(times, verdict.Spell{From: w.From, To: w.Until})
+			times = append(times, w.Times())
 		}
 	}
 	return times

@@ -149,6 +149,8 @@ type Verdict struct {
 	Maintenance string `json:"maintenance,omitempty"`
 	// Planned has the times of all windows that hold its name, past or to come. Only the history's versions have it.
 	Planned []Spell `json:"planned,omitempty"`
+	// Retracted has those of earlier versions that were a mistake.
+	Retracted []Spell `json:"retracted,omitempty"`
 	// Recurrences counts the times that it came back after clearing. Spells then has the first spell, and the latest.
 	Recurrences int     `json:"recurrences,omitempty"`
 	Spells      []Spell `json:"spells,omitempty"`

@@ -77,6 +77,10 @@ func (a *Archive) ripe(ctx context.Context, now Present, minute clock.Time) bool
 	if a.Flush(ctx); !a.hasFrom(minute) {
 		return false // Its results may be in the spools of agents that are cut off, and to wait holds nothing up.
 	}
+	// Sites may be gone for good, or always late, so both the outage and the minute bound the wait for them.
+	if now.CutOff != 0 && now.Watermark.Sub(min(now.CutOff, minute.Add(time.Minute))) <= longestWait {
+		return false
+	}
 	// The outages that matter are those that begin while it waits.
 	var first, resumed clock.Time
 	for _, outage := range now.Outages {

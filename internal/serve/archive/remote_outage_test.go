@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/series"
 	"hopscope/internal/model/verdict"
@@ -35,6 +37,37 @@ func TestOneOutageAfterAnotherHoldsRemoteWriteUpForTenMinutesAtMost(t *testing.T
 			t.Fatalf("it is wrong after %d minutes", i)
 		}
 	}
+}
+
+func TestRemoteWriteWaitsForMostSitesForTenMinutesAtMost(t *testing.T) {
+	c, now := newCluster(t, 1), present
+	c.count(minute(30), true, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	c.settle()
+	for name, want := range map[string]struct {
+		cutOff, minute, watermark int
+		ripe                      bool
+	}{
+		"they are away":         {5, 6, 15, false},
+		"they went during it":   {5, 5, 8, false},
+		"they are gone":         {5, 13, 16, true},
+		"they are always late":  {15, 4, 16, true},
+		"late, but not so long": {15, 5, 16, false},
+	} {
+		if now.CutOff, now.Watermark = minute(want.cutOff), minute(want.watermark); c.nodes[0].ripe(c.hasty, now, minute(want.minute)) != want.ripe {
+			t.Errorf("it is wrong when %s", name)
+		}
+	}
+}
+
+func TestKnownTheFirstSiteBackFromALongOutageSetsRemoteWriteOff(t *testing.T) {
+	c, now := newCluster(t, 1), present
+	c.count(minute(14), true, series.Cell{Sent: 1}, series.SiteKey("ams"))
+	c.settle()
+	var early error
+	if now.CutOff, now.Watermark = minute(1), minute(15); c.nodes[0].ripe(c.hasty, now, minute(12)) {
+		early = errors.New("a minute is sent before most sites are back")
+	}
+	knownbug.Shows(t, `a minute is sent before most sites are back`, early)
 }
 
 // Each Export is a leader that has just started. It has one look at the cluster.

@@ -181,6 +181,11 @@ func (t tx) raiseToWorst(in *verdict.Verdict, spell []verdict.Verdict) error {
 func outsideWindows(versions []verdict.Verdict, harm verdict.Spell) (parts []verdict.Spell) {
 	var names []verdict.Verdict
 	for _, v := range versions {
+		for _, slip := range v.Retracted {
+			for i := range names {
+				names[i].Planned = slices.DeleteFunc(slices.Clone(names[i].Planned), func(w verdict.Spell) bool { return w == slip })
+			}
+		}
 		if n := len(names); v.State == verdict.Named || v.KeepsPlace() {
 			names = append(names, v)
 		} else if n > 0 {

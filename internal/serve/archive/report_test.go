@@ -222,6 +222,31 @@ func TestAWindowThatIsAddedAfterTheEndExcusesTheMinutesSinceItsStart(t *testing.
 	}
 }
 
+// The harm lasts from minute 10 to 30.
+func TestARetractedWindowExcusesOnlyTheTimeInWhichItWasListed(t *testing.T) {
+	slip := planned(0, 100)
+	open := changed(newCluster(t, 1), func(v *verdict.Verdict) { v.Maintenance, v.Planned = "m-1", slip },
+		func(v *verdict.Verdict) { v.Retracted, v.Planned = slip, planned(22, 25) })
+	if open.UnplannedMinutes != 17 {
+		t.Errorf("%v minutes of an open verdict are unplanned", open.UnplannedMinutes)
+	}
+	c, versions, now := newCluster(t, 1), life("v-1", 10, 30, []uint32{1}, repaired), present
+	c.commit(nil, versions...)
+	now.Verdicts = [][]verdict.Verdict{versions}
+	for i, step := range []struct {
+		planned, retracted []verdict.Spell
+		unplanned          float64
+	}{{planned(0, 15), nil, 15}, {slip, nil, 0}, {planned(40, 41), slip, 15}, {slip, nil, 0}} {
+		again := versions[1]
+		again.Planned, again.Retracted = step.planned, step.retracted
+		c.commit(nil, again)
+		c.settle()
+		if r := must(c.nodes[0].Report(c.hasty, now, 1, api.Period{From: epoch, To: epoch.Add(day)})); r.UnplannedMinutes != step.unplanned {
+			t.Errorf("after step %d, %v minutes are unplanned", i, r.UnplannedMinutes)
+		}
+	}
+}
+
 func planned(from, to int) []verdict.Spell {
 	return []verdict.Spell{{From: minute(from), To: minute(to)}}
 }

@@ -37,6 +37,8 @@ type Present struct {
 	Watermark clock.Time
 	// Outages are the last times in which it stood, oldest first.
 	Outages []verdict.Spell
+	// CutOff is when half of the sites last measured, if that is an outage which still lasts. Otherwise it is 0.
+	CutOff clock.Time
 }
 
 // subject picks the rows that a series sums. With no wants, it is all in the span.

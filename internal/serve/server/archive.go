@@ -62,7 +62,7 @@ func pastRead[T any](usual time.Duration, read func(*View, context.Context, api.
 // present knows routers only if it needs them, since the solver must answer for that.
 func (v *View) present(ctx context.Context, q api.Query) (archive.Present, error) {
 	m, err := v.Matcher(ctx, q)
-	return archive.Present{Router: m.router(), Verdicts: [][]verdict.Verdict{v.Changes, v.Past, v.Verdicts}, Watermark: v.Time, Outages: v.outages}, err
+	return archive.Present{Router: m.router(), Verdicts: [][]verdict.Verdict{v.Changes, v.Past, v.Verdicts}, Watermark: v.Time, Outages: v.outages, CutOff: v.CutOff()}, err
 }
 
 // watchedPrefix makes an address stand for the prefix around it that was watched in a period.
