@@ -78,13 +78,14 @@ func (a *Archive) ripe(ctx context.Context, now Present, minute clock.Time) bool
 		return false // Its results may be in the spools of agents that are cut off, and to wait holds nothing up.
 	}
 	// Sites may be gone for good, or always late, so both the outage and the minute bound the wait for them.
-	if now.CutOff != 0 && now.Watermark.Sub(min(now.CutOff, minute.Add(time.Minute))) <= longestWait {
+	end := minute.Add(time.Minute)
+	if now.CutOff != 0 && now.CutOff.Sub(end) < remoteDelay && now.Watermark.Sub(min(now.CutOff, end)) <= longestWait {
 		return false
 	}
 	// The outages that matter are those that begin while it waits.
 	var first, resumed clock.Time
 	for _, outage := range now.Outages {
-		if outage.To > minute && outage.From.Sub(max(minute.Add(time.Minute), resumed)) < remoteDelay {
+		if outage.To > minute && outage.From.Sub(max(end, resumed)) < remoteDelay {
 			first, resumed = cmp.Or(first, outage.To), outage.To
 		}
 	}

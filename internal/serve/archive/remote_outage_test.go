@@ -47,11 +47,12 @@ func TestRemoteWriteWaitsForMostSitesForTenMinutesAtMost(t *testing.T) {
 		cutOff, minute, watermark int
 		ripe                      bool
 	}{
-		"they are away":         {5, 6, 15, false},
-		"they went during it":   {5, 5, 8, false},
-		"they are gone":         {5, 13, 16, true},
-		"they are always late":  {15, 4, 16, true},
-		"late, but not so long": {15, 5, 16, false},
+		"they are away":               {5, 6, 15, false},
+		"they went during it":         {5, 5, 8, false},
+		"they are gone":               {5, 13, 16, true},
+		"they are always late":        {6, 4, 16, true},
+		"they went before it was due": {7, 5, 10, false},
+		"they went after it was due":  {8, 5, 10, true},
 	} {
 		if now.CutOff, now.Watermark = minute(want.cutOff), minute(want.watermark); c.nodes[0].ripe(c.hasty, now, minute(want.minute)) != want.ripe {
 			t.Errorf("it is wrong when %s", name)
