@@ -176,13 +176,9 @@ func (h *Host) fetchSnapshotFrom(ctx context.Context, p priority, addr string, i
 	var body progress
 	go func() {
 		defer cancel()
-		for seen, since := int64(0), time.Now(); time.Since(since) < stallAfter && wait.Sleep(ctx, 100*time.Millisecond); {
-			if now := body.bytes.Load(); now > seen {
-				seen, since = now, time.Now()
-			} else if !slices.Contains(h.others(id), addr) || time.Since(since) > quietAfter && h.isStuck(id) {
-				return
-			}
-		}
+		body.watch(ctx, func(quiet time.Duration) bool {
+			return quiet >= stallAfter || !slices.Contains(h.others(id), addr) || quiet >= quietAfter && h.isStuck(id)
+		})
 	}()
 	s := new(snapshot)
 	return s, h.call(ctx, addr, fmt.Sprintf("%v/snapshot?index=%d&priority=%s", id, index, p), nil, func(r *http.Response) (err error) {
@@ -219,6 +215,19 @@ func (y *yielding) Read(into []byte) (int, error) {
 type progress struct {
 	io.Reader
 	bytes atomic.Int64
+}
+
+// watch returns once hopeless says so of the time since the last byte. It counts its own steps,
+// so that a stall of this process is not taken for the sender's.
+func (p *progress) watch(ctx context.Context, hopeless func(quiet time.Duration) bool) {
+	const step = 100 * time.Millisecond
+	for seen, quiet := int64(0), time.Duration(0); wait.Sleep(ctx, step); {
+		if now := p.bytes.Load(); now > seen {
+			seen, quiet = now, 0
+		} else if quiet += step; hopeless(quiet) {
+			return
+		}
+	}
 }
 
 func (p *progress) Read(into []byte) (int, error) {
