@@ -7,7 +7,7 @@
 - **On real processes** the third `drain` is now refused at once. The restarts lose 0 s of series (100 s before), and the wipes none of the probes (all before). Disks that are swapped for larger ones still drain in turn.
 - **A first try** compared one stamp: how far the file and the queue reach with no break. After a crash or a full queue there is a break, and what followed it was let go.
 - **Cost.** That node cannot be drained, removed or replaced until a voter has room. A stop with no drain still loses its queue.
-- **Not compared:** inherited periods, and what one node has expired and another has not. Two `remove`s at once can each count on the other's node.
+- **Not compared:** inherited periods, and what one node has expired and another has not. Two `remove`s at once can each count on the other's node. These are [still open](bug-gaps-in-drain.md).
 
 ## Found by reading the code
 

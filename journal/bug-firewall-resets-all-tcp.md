@@ -27,7 +27,7 @@ A firewall that drops all TCP, or rejects it in its own name, already got a verd
 **Tests.** `TestAFirewallThatStartsToResetAllTCPMakesLoss`, `TestAFirewallThatHasAlwaysResetAllTCPMakesNoLoss` and `TestAHostIsWatchedOnPort443OnceItsFirewallOpensThat`.
 
 **Cost.** Up to 48 more probes in a challenge. If the firewall then opens only port 443, the verdict takes about two minutes to end, and longer among rationed routers.
-Of 600 routes that got shorter, 31 made false loss before and 34 now. All of those gained a way of one link in place of six.
+Of 600 routes that got shorter, 31 made false loss before and 34 now. All of those gained a way of one link in place of six, which is [still open](bug-ways-of-different-lengths-make-loss.md).
 
 **Still open** (`TestKnownSomeFirewallsThatRefuseOnlyTCPAreBelieved`). A last router that forges ICMP errors is one hop nearer than the host, as a host's own errors can be. Twins were not tried there, since such errors may all take one way back.
 On one branch among rationed routers, traces seldom hear the hop before the firewall: 1 run of 10 had a verdict in 85 s.

@@ -17,3 +17,4 @@ A loop that cuts off a target gets a black hole's verdict, which may name the li
 **What a new tester found.** A loop for one or two hosts, three routers before them, got those hosts named, in 4 runs of 5. It was `undetermined`. A silent drop of the same hosts had that wrong name already.
 So the trace is now cut only if no other target answers through that router. Three such runs then stayed `undetermined`, and three loops of all traffic each kept their verdict until the repair. Two of those opened a second one beside it.
 A loop beside targets that answer is a move, as before, and has the old bug.
+`TestKnownALoopBesideTargetsThatAnswerHasNoSteadyVerdict` turns half of the targets back. On 1 seed of 20, a verdict is open for only 35 s of the last 90.

@@ -14,4 +14,4 @@ Two losses within 5 s bring the results back for 30 s, so heavy loss on the way 
 **Tests.** `TestAnswersThatMayBeASYNProxysCountOnlyBesideLoss`, on 20 seeds, and `TestAHostOnPort443StaysWatchedIfNoProxyExplainsItsDistance`.
 
 **Cost.** Delay and light loss toward such a host go unseen. If every target is one, as in the tester's network, reads answer `stale`.
-While the way there is lossy, a dead host's results count again. A proxy that was there when the agent started is still taken for the host.
+While the way there is lossy, a dead host's results count again. A proxy that was there when the agent started is still taken for the host: `TestKnownASYNProxyThatWasThereAtTheStartHidesDeadHosts` shows that on 20 seeds of 20.
