@@ -23,7 +23,7 @@ On 150 fresh days from seed 7200000, 8 had a second id, 12 a stuck verdict and 7
 
 | left | what was seen |
 | --- | --- |
-| Stuck verdicts | Of 17 on both sets of days, 5 had a policer before the fault and 3 had all agents renumbered. Witnesses with no place are then replaced only by flows on the very same path, and those between agents never. One was a lossy host that had 2 of only 8 witnesses. |
+| Stuck verdicts | Of 17 on both sets of days, 5 had a policer before the fault and 3 had all agents renumbered. Witnesses with no place are then replaced only by flows on the very same path, and those between agents never. One was a lossy host that had 2 of only 8 witnesses. Six runs of four written cases with three renumbered agents all cleared, so that has no test. |
 | A neighbour reopens a repaired link | 1 of 20 seeds, for 3 s. Waiting longer for its claim to narrow would page a true relapse that much later. Not tried. |
 | A named link widens to a segment | It is the rule that widens a claim whose rivals' replies have grown old, 20 to 26 s after the name. The wider claim is true. `TestKnownANamedLinkWidensToASegmentAgain`. |
-| A second fault at one silent router takes the first's id | Not reproduced, on 20 seeds each of three written cases: a link in after a link out, two links in, and two links out. Its row is deleted. With two links in, the second had no name in 40 s on 7 seeds, and on one of those no verdict. |
+| A second fault at one silent router takes the first's id | Not reproduced, on 20 seeds each of three written cases: a link in after a link out, two links in, and two links out. Its row is deleted. With two links in, the second had no name in 40 s on 7 seeds, and on one of those no verdict. `TestKnownTheSecondOfTwoLinksIntoASilentRouterIsNamedLate` shows the late name. |
