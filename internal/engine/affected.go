@@ -47,10 +47,18 @@ func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
 	return s.Set
 }
 
-// Crossed returns the traffic whose own flows met a verdict's places from its onset until a time. With no time, it is only what has left them.
+// Crossed returns the traffic whose flows met a verdict's places, or ran beside them, in its spells until a time. With no time, it is only what has left them.
 func (l Lookup) Crossed(v *verdict.Verdict, until clock.Time) *affected.Set {
 	s := survey{l, new(affected.Set), map[shard.Goal]affected.Sites{}}
-	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutCrossed, Places: affected.Places(v), Since: v.Began(), Until: until}) {
+	around, lulls := shard.NewVicinity(), affected.Lulls(v)
+	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutCrossed, Places: affected.Places(v), Since: v.Began(), Until: until, Lulls: lulls}) {
+		s.add(f, false)
+		around.Add(f.Vicinity)
+	}
+	if len(around.After) == 0 {
+		return s.Set
+	}
+	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutWasBeside, Vicinity: around, Since: v.Began(), Until: until, Lulls: lulls}) {
 		s.add(f, false)
 	}
 	return s.Set

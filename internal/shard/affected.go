@@ -183,15 +183,7 @@ func (s *Shard) crossing(f *Finding, q *Question) {
 // beside finds the flows that a hash could have sent across the fault.
 func (s *Shard) beside(f *Finding, q *Question) {
 	r, from := s.courses(), origins{numbers: map[[2]string]uint32{}}
-	var after [][]topo.FlowID
-	for id := topo.AddrID(1); int(id) < len(s.topo.Addrs); id++ {
-		if _, follows := q.Vicinity.After[r.router(id)]; follows {
-			for _, l := range s.topo.In(id) {
-				after = append(after, s.topo.LinkFlows(l))
-			}
-		}
-	}
-	for id := range flowsIn(s.topo.Union(after...)) {
+	for id := range flowsIn(r.downstream(q.Vicinity)) {
 		flow := &s.topo.Flows[id]
 		if r.egresses.bound(flow) || !s.current(id, q.Since) {
 			continue
@@ -204,6 +196,19 @@ func (s *Shard) beside(f *Finding, q *Question) {
 		}
 	}
 	f.Sites = from.names
+}
+
+// downstream returns the flows that pass a router after the fault.
+func (r *courses) downstream(v *Vicinity) *roaring.Bitmap {
+	var after [][]topo.FlowID
+	for id := topo.AddrID(1); int(id) < len(r.topo.Addrs); id++ {
+		if _, follows := v.After[r.router(id)]; follows {
+			for _, l := range r.topo.In(id) {
+				after = append(after, r.topo.LinkFlows(l))
+			}
+		}
+	}
+	return r.topo.Union(after...)
 }
 
 // endingAt returns the flows whose last router is one of those given.

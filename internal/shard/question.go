@@ -49,8 +49,10 @@ const (
 	AboutExposures
 	// AboutAnswering asks which of Prefixes have ever answered: Answering.
 	AboutAnswering
-	// AboutCrossed asks for the flows that met Places from Since to Until, or with no Until have left them: Ends and Sites.
+	// AboutCrossed asks for the flows that met Places from Since to Until, or with no Until have left them: Ends, Sites and Vicinity.
+	// AboutWasBeside is AboutBeside for that time. Both read Lulls.
 	AboutCrossed
+	AboutWasBeside
 )
 
 // Question is one step of a look-up. Every shard is asked it.
@@ -73,6 +75,8 @@ type Question struct {
 	Lasts    []Node
 	// Since is when a fault began, and Until when it ended.
 	Since, Until clock.Time
+	// Lulls lie between its spells.
+	Lulls []verdict.Spell
 
 	Prefixes []netip.Prefix
 	Sites    []string
@@ -135,6 +139,8 @@ func (s *Shard) Answer(q *Question) *Finding {
 		s.crossing(f, q)
 	case AboutCrossed:
 		s.crossed(f, q)
+	case AboutWasBeside:
+		s.wasBeside(f, q)
 	case AboutBeside:
 		s.beside(f, q)
 	case AboutBehind:

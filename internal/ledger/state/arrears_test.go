@@ -45,6 +45,32 @@ func TestOnlyEvidenceOfAVerdictsTimeMakesItsListOweAReview(t *testing.T) {
 	}
 }
 
+func TestAListThatEndedBeforeAnUpgradeOwesAReviewToo(t *testing.T) {
+	l, v := &timeline{State: New()}, linkVerdict(verdict.Named, "100.64.0.2", 0)
+	earlier := func(entry []byte) Outcome {
+		entry[0] = version4
+		return l.Apply(entry)
+	}
+	answer := func(now float64) {
+		cut := earlier(CutEntry(at(now))).Work.Cut
+		earlier(must(AnswerEntry(Solved{Cut: *cut, Verdicts: []verdict.Verdict{v}}, l.Latest())))
+	}
+	v.Since = at(1)
+	answer(10)
+	earlier(must(AffectedEntry(1, affected.Updates(nil, &v, new(affected.Set), at(10)))))
+	v.State, v.Ended = verdict.Cleared, at(50)
+	answer(60)
+	l.solve(98, v)
+	if got := l.AffectedArrears().Ends[v.ID]; got != (affected.End{Since: at(1), Until: at(50)}) {
+		t.Errorf("after the upgrade: %+v", got)
+	}
+	backlog(l, 48)
+	l.solve(100, v)
+	if !l.AffectedRecords()[v.ID].Owes(l.AffectedArrears().Ends[v.ID].Late) {
+		t.Error("a backlog of its time starts no review")
+	}
+}
+
 func backlog(l *timeline, measured float64) {
 	l.Apply(batchEntry(agentBatch("lon", 1000, 1, at(measured)), api.Sender{Clock: at(99), Backlog: true}, at(99)))
 }

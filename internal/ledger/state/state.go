@@ -160,6 +160,9 @@ func (s *State) Apply(entry []byte) Outcome {
 		heritage = s.Bequeath(0)
 	}
 	upgraded := s.Version > version1 && entry[0] > s.Version
+	if upgraded && entry[0] == entryVersion {
+		s.Arrears = affected.Inherited(s.Changes, s.Affected)
+	}
 	s.Version = entry[0]
 	out := s.applyBody(entry)
 	out.Earlier, out.Work.Upgraded = s.earlier(), upgraded

@@ -16,6 +16,8 @@ const (
 	lateBy = 5 * time.Second
 	// A trace from up to tracedBefore a fault may show the path that met it.
 	tracedBefore = 15 * time.Minute
+	// A later spell may be dated from when it was noticed, up to noticedWithin after it began.
+	noticedWithin = 10 * time.Second
 )
 
 // Arrears says when evidence last came too late for surveys. It never changes once it is stored.
@@ -64,18 +66,52 @@ func (a Arrears) Following(old, v *verdict.Verdict, records map[string]*Record) 
 			ends[id] = end
 		}
 	}
-	switch {
-	case v.Open():
+	if v.Open() {
 		a.Late = max(a.Late, a.Ends[v.ID].Late)
-	case v.Ended != 0:
-		ends[v.ID] = End{old.Began(), v.Ended, a.LateFor(old)}
-	case old.OutOfSight():
-		ends[v.ID] = End{old.Began(), old.Measured, a.LateFor(old)}
-	default:
-		ends[v.ID] = End{old.Began(), v.Watermark, a.LateFor(old)}
+	} else {
+		ends[v.ID] = a.endOf(old, v)
 	}
 	a.Ends = ends
 	return a
+}
+
+func (a Arrears) endOf(open, ended *verdict.Verdict) End {
+	until := ended.Watermark
+	if ended.Ended != 0 {
+		until = ended.Ended
+	} else if open.OutOfSight() {
+		until = open.Measured
+	}
+	return End{open.Began(), until, a.LateFor(open)}
+}
+
+// Inherited returns the arrears of the verdicts that ended under a release which kept none, by their changes.
+func Inherited(changes []verdict.Verdict, records map[string]*Record) Arrears {
+	a, last := Arrears{}, map[string]*verdict.Verdict{}
+	for i := range changes {
+		v := &changes[i]
+		if old := last[v.ID]; v.Open() {
+			delete(a.Ends, v.ID)
+		} else if old != nil && Grows(old) && records[v.ID] != nil {
+			if a.Ends == nil {
+				a.Ends = map[string]End{}
+			}
+			a.Ends[v.ID] = a.endOf(old, v)
+		}
+		last[v.ID] = v
+	}
+	return a
+}
+
+// Lulls returns the times between a verdict's spells in which it surely hurt nothing.
+func Lulls(v *verdict.Verdict) (lulls []verdict.Spell) {
+	for i := 1; i < len(v.Spells); i++ {
+		// The spells that it has forgotten came after the first.
+		if i > 1 || len(v.Spells) > v.Recurrences {
+			lulls = append(lulls, verdict.Spell{From: v.Spells[i-1].To, To: v.Spells[i].From.Add(-noticedWithin)})
+		}
+	}
+	return lulls
 }
 
 // Owes reports whether the record has not been reviewed since evidence came late at that cut.
@@ -91,7 +127,7 @@ func (r *Record) AsSurveyed(v *verdict.Verdict) *verdict.Verdict {
 }
 
 // Review returns the steps that give a record the traffic that crossed its places, by the evidence up to a cut.
-// Any new row ends its claim to be whole, since the branches beside a past route cannot be inferred.
+// Any new row ends its claim to be whole, since the prefixes behind a past route's last router are not inferred.
 func Review(id string, old *Record, crossed *Set, cut clock.Time) []Update {
 	next := Update{ID: id, After: old.Revision(), Record: *old}
 	if next.Blocks, next.Reviewed, next.Partial = nil, cut, old.Partial || crossed.Partial; len(crossed.cells) == 0 {

@@ -24,7 +24,7 @@ import (
 type mesh struct {
 	cluster
 	seq uint64
-	// paths has each site's, as the last two bytes of each hop. The last hop is the destination.
+	// paths has each site's, as the last two bytes of each hop. The last hop is the destination, and a * does not answer.
 	paths map[string][]string
 	// ages and losing say which sites' evidence is old, and which lose all but one probe.
 	ages   map[string]time.Duration
@@ -62,7 +62,9 @@ func (m *mesh) report() {
 			flow := evidence.Flow{Src: netip.AddrFrom4([4]byte{198, 18, byte(i), 1}), Dst: netip.MustParseAddr("10.0." + hops[len(hops)-1] + ".1"), Proto: evidence.UDP}
 			trace := evidence.Trace{Flow: evidence.Ref(ref), Time: at.Add(-time.Second), Reached: true}
 			for ttl, hop := range hops[:len(hops)-1] {
-				trace.Hops = append(trace.Hops, evidence.Hop{TTL: uint8(ttl + 1), Addr: hopAt(hop)})
+				if hop != "*" {
+					trace.Hops = append(trace.Hops, evidence.Hop{TTL: uint8(ttl + 1), Addr: hopAt(hop)})
+				}
 			}
 			trace.Hops = append(trace.Hops, evidence.Hop{TTL: uint8(len(hops)), Addr: flow.Dst})
 			probes.Flow, probes.Time = trace.Flow, at

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/clock"
@@ -13,6 +15,8 @@ import (
 
 func TestEvidenceThatComesAfterTheLastSurveyGetsItsRows(t *testing.T) {
 	const across, around = "0.5 1.1 2.1 9.1 5", "0.5 8.1 5"
+	// These pass routers 1 and 4, as the flow of ams across the link does.
+	const holed, sibling = "0.5 1.1 * 4.1 9.1 5", "0.5 1.1 3.1 4.3 9.1 5"
 	type trace struct {
 		minute time.Duration
 		path   string
@@ -21,18 +25,33 @@ func TestEvidenceThatComesAfterTheLastSurveyGetsItsRows(t *testing.T) {
 	for name, c := range map[string]struct {
 		late       []trace
 		open, hurt bool
+		// A fault that recurs pauses from minute 2.5 to 5. One that forgets has had more spells in that time.
+		recurs, forgets bool
 	}{
-		"it moved onto the link":        {late: []trace{{4, across}}, hurt: true},
-		"it came and went":              {late: []trace{{3, across}, {4, around}}, hurt: true},
-		"its backlog follows its news":  {late: []trace{{9, around}, {3, across}, {4, around}}, hurt: true},
-		"the verdict is still open":     {late: []trace{{9, around}, {3, across}, {4, around}}, open: true, hurt: true},
-		"it came only after the repair": {late: []trace{{8, across}}},
-		"it had left before the fault":  {late: []trace{{0, across}, {1, around}}},
-		"it never came":                 {late: []trace{{4, around}}},
+		"it moved onto the link":             {late: []trace{{4, across}}, hurt: true},
+		"it came and went":                   {late: []trace{{3, across}, {4, around}}, hurt: true},
+		"its backlog follows its news":       {late: []trace{{9, around}, {3, across}, {4, around}}, hurt: true},
+		"the verdict is still open":          {late: []trace{{9, around}, {3, across}, {4, around}}, open: true, hurt: true},
+		"it came only after the repair":      {late: []trace{{8, across}}},
+		"it had left before the fault":       {late: []trace{{0, across}, {1, around}}},
+		"its trace has a hole at the link":   {late: []trace{{3, holed}, {4, around}}, hurt: true},
+		"it stays on a path with a hole":     {late: []trace{{4, holed}}, hurt: true},
+		"it took a branch beside the link":   {late: []trace{{3, sibling}, {4, around}}, open: true, hurt: true},
+		"it came beside it after the repair": {late: []trace{{8, holed}}},
+		"it came only between two spells":    {late: []trace{{3, across}, {4, around}}, recurs: true},
+		"it stayed into the second spell":    {late: []trace{{3, across}, {6, around}}, recurs: true, hurt: true},
+		"it came in a forgotten spell":       {late: []trace{{3, across}, {4, around}}, recurs: true, forgets: true, hurt: true},
+		"it never came":                      {late: []trace{{4, around}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, v, start := diamond(t), lossy(), clock.Now().Add(-10*time.Minute)
 			m.ages["lon"], v.Since = 11*time.Minute, start.Add(2*time.Minute)
+			if c.recurs {
+				v.Recurrences, v.Spells = 1, []verdict.Spell{{From: v.Since, To: start.Add(150 * time.Second)}, {From: start.Add(5 * time.Minute)}}
+			}
+			if c.forgets {
+				v.Recurrences++
+			}
 			node, before, ended := m.cluster[0], m.view(v), v
 			if !c.open {
 				ended.State = verdict.Cleared
@@ -86,6 +105,22 @@ func TestAListIsNotWholeWhileASiteOwesEvidenceOfItsTime(t *testing.T) {
 			t.Errorf("after %v of silence, open and ended are whole: %v", silent, got)
 		}
 	}
+}
+
+func TestKnownAListIsWholeWhileOneOfASitesAgentsIsCutOff(t *testing.T) {
+	m, v := diamond(t), lossy()
+	v.Since = clock.Now().Add(-time.Minute)
+	cutOff := testBatch("lon-2", 1, 2*time.Minute)
+	cutOff.Hello.Site = "lon"
+	m.do(post(cutOff), nil)
+	view := m.view(v)
+	// A slow run must not make a site that reports look silent.
+	view.Lagging = slices.DeleteFunc(slices.Clone(view.Lagging), func(s state.SiteTime) bool { return s.Newest > v.Since })
+	var wrong error
+	if view.Reach(&v).Whole {
+		wrong = errors.New("the list is whole, though an agent has sent nothing since before the fault")
+	}
+	knownbug.Shows(t, "the list is whole", wrong)
 }
 
 func TestAReviewTakesOnlyTheLinksOfASegmentThatGaveRows(t *testing.T) {
