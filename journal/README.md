@@ -822,3 +822,11 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A window that was added after its verdict had ended excused no minutes](bug-window-after-the-end-excused-nothing.md)
 - [Remote write sent an outage's minutes as soon as one site was heard](bug-remote-write-sent-before-most-sites-were-back.md)
 - [A mistyped window, removed at once, excused past faults for good](bug-removed-window-excused-for-good.md)
+- [A verdict outlasts a firewall that drops the probe port and resets other TCP](bug-firewall-drops-one-port-and-resets-the-rest.md)
+- [`drain` and `remove` can still let some history go](bug-gaps-in-drain.md)
+- [An MTU hole's verdict cannot clear after a change of probe port](bug-mtu-hole-outlasts-a-change-of-port.md)
+- [One of several last routers resets all TCP, and its hosts read healthy](bug-one-of-several-last-routers-resets.md)
+- [A node gave up a checkpoint for its own stall](bug-own-stall-ended-a-fetch.md)
+- [A node with a short disk serves no history after a restart](bug-short-disk-serves-no-history-after-a-restart.md)
+- [A verdict outlasts a branch's firewall that opens all but the probe port](bug-verdict-outlasts-a-branchs-firewall.md)
+- [Ways of very different lengths make false loss](bug-ways-of-different-lengths-make-loss.md)
