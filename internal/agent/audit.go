@@ -59,10 +59,10 @@ func (a *audit) turnTo(host netip.Addr) {
 	}
 }
 
-// mayBeLastRouter reports whether f's answers come from no further than any reply of its last router.
-func (f *flow) mayBeLastRouter() bool {
+// mayBeLastRouter reports whether an answer to f comes from no further than any reply of its last router.
+func (f *flow) mayBeLastRouter(replyTTL uint8) bool {
 	last := f.path.At(len(f.path) - 2)
-	return last != nil && last.Host.Nearest != 0 && f.usualReplyTTL != 0 && distance(f.usualReplyTTL) <= distance(last.Host.Nearest)
+	return last != nil && last.Host.Nearest != 0 && replyTTL != 0 && distance(replyTTL) <= distance(last.Host.Nearest)
 }
 
 // reviewIdentity sends t's next round, if it needs one.
@@ -88,7 +88,7 @@ func (c *Core) reviewIdentity(t *target) {
 	case !known && (a.misses >= firstTries || !a.pingless):
 		return
 	case !known:
-	case !a.cut && !f.mayBeLastRouter(), a.misses == 0 && c.now.Sub(a.askedAt) < calmEvery:
+	case !a.cut && !f.mayBeLastRouter(f.usualReplyTTL), a.misses == 0 && c.now.Sub(a.askedAt) < calmEvery:
 		return
 	case a.misses < auditMisses:
 	case a.cut && !t.listens:

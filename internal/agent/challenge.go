@@ -40,6 +40,7 @@ type identity struct {
 	skirted   uint8
 	lookalike lookalike
 	audit     audit
+	probation probation
 	// smallFrom has a bit for each distance from which a small probe was answered. padWall is the reply TTL of a firewall that resets padded ones.
 	smallFrom uint64
 	padWall   uint8
@@ -74,7 +75,7 @@ func (id *identity) isWall(now clock.Time, replyTTL uint8) bool {
 // vouch takes an answer that is known to be the target's.
 func (id *identity) vouch(replyTTL uint8, pings bool) {
 	if id.vouched == 0 || id.isNearer(replyTTL) {
-		id.vouched = replyTTL
+		id.vouched, id.probation = replyTTL, probation{}
 	}
 	if id.pings = id.pings || pings; distance(replyTTL) == distance(id.wall) {
 		id.wall = 0
@@ -111,9 +112,13 @@ func (c *Core) vet(p *probe, r *reply) {
 // trustedRTT lets no refusal shorten f's round trip until it has passed its challenge.
 // The cluster would take a firewall's for the usual one, and then its removal for a longer route.
 func (f *flow) trustedRTT(now clock.Time, r *reply) time.Duration {
-	switch t := f.target; {
-	case f.key.Proto != evidence.TCP:
-	case r.accepted || !t.isNearer(r.ttl):
+	t := f.target
+	if f.key.Proto != evidence.TCP {
+		return r.rtt
+	}
+	t.reviewProbation(f, r.ttl)
+	switch f.undoubted = r.accepted || !t.isNearer(r.ttl); {
+	case f.undoubted:
 		f.vouchedRTT, t.vouchedAt = f.usualRTT, now
 	case f.vouchedRTT != 0:
 		t.overtakenAt = now
@@ -146,7 +151,7 @@ type rival struct {
 	before netip.Addr
 	// These are the TTLs of that router's reply, of another's refusal, and of an answer in the target's name.
 	beforeTTL, refusedTTL, answerTTL uint8
-	echoed                           bool
+	echoed, accepted                 bool
 }
 
 func (j *job) answerTTL() uint8 { return j.hops[j.end].replyTTL }
@@ -192,6 +197,7 @@ func (c *Core) runChallenge(j *job) bool {
 	ch := &j.challenge
 	// Port 443 may spare it the twins, and they may show a need for that.
 	ch.twinsDone = ch.twinsDone || (ch.upheld || c.runRivals(j)) && (ch.twins != nil || c.runRealPort(j)) && c.runTwins(j)
+	ch.realPort.byLastRouter = ch.realPort.byLastRouter || ch.twinsDone && j.asksLastRouters(c.now)
 	return ch.twinsDone && c.runRealPort(j)
 }
 
@@ -279,6 +285,7 @@ func (v *rival) hear(j *job, p *probe, r *reply) {
 		v.refusedTTL = r.ttl
 	case r.arrived:
 		v.answerTTL, v.echoed = r.ttl, v.echoed || v.flow.key.Proto == evidence.ICMP && !r.byError
+		v.accepted = r.accepted
 	case int(p.ttl) < j.end:
 		v.before, v.beforeTTL = r.from, r.ttl
 	case r.from != p.flow.key.Dst:
@@ -390,7 +397,10 @@ func (c *Core) concludeChallenge(j *job) bool {
 		j.flow.lookalike = lookalike{}
 		// A firewall answers at any TTL, so a trace that has not asked the hop before may have passed one.
 		if ping := &j.challenge.rivals[0]; t.vouched == 0 || j.hops[j.end-1].probed() || ping.echoed && distance(ping.answerTTL) <= distance(ttl) {
-			t.vouch(ttl, ping.echoed)
+			before, inDoubt := t.vouched, j.partsAtLastRouter(c.now)
+			if t.vouch(ttl, ping.echoed); inDoubt && t.pings {
+				t.putOnProbation(c.now, before)
+			}
 		} else if ping.echoed && j.refusedEarly(c.now) && t.isNearer(ttl) {
 			// Nor does it show a shorter way back, or that firewall's removal would pass for a longer one.
 			j.hops[j.end].replyTTL = t.vouched

@@ -148,6 +148,8 @@ func (test *filterTest) hear(p *probe, r *reply) {
 	case r.refused || test.wall != 0 && r.arrived && r.ttl == test.wall || test.pairs == 0 || p.sent < test.began:
 	case p.flow.usesMethod(test.old):
 		test.refuted = true
+	case r.arrived && !r.accepted && p.flow.key.Proto == evidence.TCP && p.flow.target.isNearer(r.ttl):
+		// It may be the filter's own reset.
 	default:
 		test.controlled++
 	}

@@ -44,6 +44,8 @@ type flow struct {
 	// record is the flow's place, plus 1, among the end-to-end records being flushed.
 	record             int32
 	usualReplyTTL, odd uint8
+	// undoubted says that its last answer was in no doubt.
+	undoubted bool
 	// misses counts the probes lost in a row.
 	misses uint8
 	// due is the least priority of its next probe, which rises when it has missed a turn.

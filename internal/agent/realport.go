@@ -14,6 +14,8 @@ import (
 type realPortTest struct {
 	// stopped says that it has refused the port, and beyond that a probe of it has got further, by whatever branch.
 	stopped, beyond bool
+	// byLastRouter says that it is run to set the last routers against each other.
+	byLastRouter bool
 	// rivals are fresh flows of that port. Each is asked at the trace's end and just before, and asked counts those probes.
 	rivals []rival
 	asked  int
@@ -74,7 +76,7 @@ func (c *Core) asksRealPort(j *job) bool {
 // runRealPort reports whether j's test is over, if it needs one.
 func (c *Core) runRealPort(j *job) bool {
 	t, test := j.flow.target, &j.challenge.realPort
-	if !c.asksRealPort(j) {
+	if !test.byLastRouter && !c.asksRealPort(j) {
 		return true
 	}
 	if t.twinned != nil && t.twinned != j {

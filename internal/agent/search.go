@@ -175,7 +175,7 @@ func (c *Core) found(t *target, rtt time.Duration) {
 		}
 	}
 	if len(t.flows) == 0 {
-		t.vouched, t.pings = 0, false // it may be another host
+		t.vouched, t.pings, t.probation = 0, false, probation{} // it may be another host
 	}
 }
 

@@ -177,7 +177,7 @@ func (j *job) twinsTell() answerer {
 		return untold
 	case !wentOn && (echoed || closed && !forged && !j.challenge.pingForged()):
 		return theTarget
-	case parted && refused && j.asksBranches():
+	case parted && (refused && j.asksBranches() || j.lastRouterResets()):
 		return branchWall
 	case parted && !wentOn && j.isFirst():
 		return theTarget
