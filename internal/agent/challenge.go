@@ -397,10 +397,7 @@ func (c *Core) concludeChallenge(j *job) bool {
 		j.flow.lookalike = lookalike{}
 		// A firewall answers at any TTL, so a trace that has not asked the hop before may have passed one.
 		if ping := &j.challenge.rivals[0]; t.vouched == 0 || j.hops[j.end-1].probed() || ping.echoed && distance(ping.answerTTL) <= distance(ttl) {
-			before, inDoubt := t.vouched, j.partsAtLastRouter(c.now)
-			if t.vouch(ttl, ping.echoed); inDoubt && t.pings {
-				t.putOnProbation(c.now, before)
-			}
+			j.vouchForAnswer(c.now)
 		} else if ping.echoed && j.refusedEarly(c.now) && t.isNearer(ttl) {
 			// Nor does it show a shorter way back, or that firewall's removal would pass for a longer one.
 			j.hops[j.end].replyTTL = t.vouched

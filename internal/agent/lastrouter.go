@@ -66,9 +66,14 @@ type probation struct {
 	run, limit uint8
 }
 
-// putOnProbation takes the TTL that was vouched for before.
-func (id *identity) putOnProbation(now clock.Time, before uint8) {
+// vouchForAnswer believes j's answer, on probation if it may be the last router's.
+func (j *job) vouchForAnswer(now clock.Time) {
 	const longRun = 48
+	id := &j.flow.target.identity
+	before, inDoubt := id.vouched, j.partsAtLastRouter(now)
+	if id.vouch(j.answerTTL(), j.challenge.rivals[0].echoed); !inDoubt || !id.pings {
+		return
+	}
 	// A new flow may meet a new firewall first, and then the challenge has yet to see a flow change.
 	if id.probation = (probation{before: before, limit: 1}); id.overtaken(now) {
 		id.probation.limit = longRun
