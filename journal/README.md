@@ -830,3 +830,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A node with a short disk serves no history after a restart](bug-short-disk-serves-no-history-after-a-restart.md)
 - [A verdict outlasts a branch's firewall that opens all but the probe port](bug-verdict-outlasts-a-branchs-firewall.md)
 - [Ways of very different lengths make false loss](bug-ways-of-different-lengths-make-loss.md)
+- [A firewall's resets passed for a shorter way back, or for an open port](bug-resets-passed-for-a-shorter-way-back.md)

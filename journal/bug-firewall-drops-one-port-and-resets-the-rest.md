@@ -1,6 +1,6 @@
 # A verdict outlasts a firewall that drops the probe port and resets other TCP
 
-**Open. Found by** a tester (a model), on Linux routers, in 3 runs of 3. An earlier build has it too.
+**Found by** a tester (a model), on Linux routers, in 3 runs of 3. An earlier build has it too.
 
 **How it showed.** A critical verdict opened, and turned `unprobed` after 34 s, while no real SYN arrived. It stayed open after the rule was removed, for the 70 to 130 s that were left.
 
@@ -8,4 +8,6 @@
 
 **Tried.** No fix: it was found too late to test one.
 
-**Test.** `TestKnownAVerdictOutlastsAFirewallThatDropsTheProbePortAndResetsTheRest` shows it on 4 seeds of 5. If the probe port is reset like the others, all 5 clear.
+**Test.** `TestAVerdictEndsWithAFirewallThatDropsTheProbePortAndResetsTheRest` showed it on 4 seeds of 5. If the probe port is reset like the others, all 5 clear.
+
+**Since then** it has been [fixed](bug-resets-passed-for-a-shorter-way-back.md), and that test passes.

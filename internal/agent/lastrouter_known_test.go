@@ -14,9 +14,9 @@ import (
 )
 
 // To a trace, each way into j2 is another last router.
-func TestKnownOneOfSeveralLastRoutersThatResetsAllTCPGetsNoVerdict(t *testing.T) {
+func TestOneOfSeveralLastRoutersThatResetsAllTCPGetsAVerdict(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, `no verdict in a minute`, firstWrong(0, 5, func(seed uint64) error {
+	if err := firstWrong(0, 5, func(seed uint64) error {
 		sc := threeSites(seed)
 		for n := range sc.Prefixes {
 			sc.Prefixes[n].Router = "j2"
@@ -38,7 +38,9 @@ func TestKnownOneOfSeveralLastRoutersThatResetsAllTCPGetsNoVerdict(t *testing.T)
 			return errors.New("no verdict in a minute")
 		}
 		return nil
-	}))
+	}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestKnownASYNProxyThatWasThereAtTheStartHidesDeadHosts(t *testing.T) {

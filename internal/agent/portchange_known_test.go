@@ -51,9 +51,9 @@ func TestKnownAVerdictOutlastsABranchsFirewallThatKeepsOnlyTheProbePortShut(t *t
 	}))
 }
 
-func TestKnownAVerdictOutlastsAFirewallThatDropsTheProbePortAndResetsTheRest(t *testing.T) {
+func TestAVerdictEndsWithAFirewallThatDropsTheProbePortAndResetsTheRest(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, `a verdict is still open`, firstWrong(0, 5, func(seed uint64) error {
+	if err := firstWrong(0, 5, func(seed uint64) error {
 		w := newWorld(t, threeSites(seed))
 		cluster := w.reportToEngine(3, 200)
 		for _, a := range w.agents {
@@ -62,7 +62,9 @@ func TestKnownAVerdictOutlastsAFirewallThatDropsTheProbePortAndResetsTheRest(t *
 		}
 		cluster.requireOpen(75)
 		return cluster.leftOpen(210)
-	}))
+	}); err != nil {
+		t.Error(err)
+	}
 }
 
 // dropProbePort has j1 of threeSites drop that port for a span of seconds.
