@@ -18,7 +18,7 @@ import (
 )
 
 // snapshotVersion changes whenever a saved field does. Earlier ones only lack fields.
-const snapshotVersion = 4
+const snapshotVersion = 5
 
 // Snapshot is a copy of a shard's state. It can be written once, while the shard goes on.
 type Snapshot struct {

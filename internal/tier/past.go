@@ -25,8 +25,8 @@ func (b *Book) addition(s *state.State, w *state.Work, it *Item) *Addition {
 	if it.Output != nil {
 		a.Series = bytes.Clone(it.Output.series())
 	}
-	// Nodes start this release from different checkpoints, and so replay different entries of the last.
-	if len(a.Series)+len(a.Verdicts) == 0 || it.Earlier {
+	// Nodes begin their history from different checkpoints, and so replay different entries from before it.
+	if len(a.Series)+len(a.Verdicts) == 0 || s.BeforeHistory() {
 		return nil
 	}
 	b.Stamp = a.Stamp

@@ -2,6 +2,7 @@ package flowfile
 
 import (
 	"flag"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -29,15 +30,17 @@ func sample() *State {
 	}
 }
 
-func TestTheFileOfVersion1Opens(t *testing.T) {
-	path := filepath.Join("testdata", "version1")
+func TestTheFileOfEachVersionOpens(t *testing.T) {
 	if *save {
-		if err := Save(path, sample()); err != nil {
+		if err := Save(filepath.Join("testdata", fmt.Sprint("version", version)), sample()); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if s, err := Load(path); err != nil || !reflect.DeepEqual(s, sample()) {
-		t.Errorf("it reads as %+v: %v", s, err)
+	for _, name := range []string{"version1", "version2"} {
+		s, err := Load(filepath.Join("testdata", name))
+		if err != nil || !reflect.DeepEqual(s, sample()) {
+			t.Errorf("%s reads as %+v: %v", name, s, err)
+		}
 	}
 }
 

@@ -86,7 +86,7 @@ func (s *State) noteEvidence(newest, before clock.Time) {
 	if before != 0 && before <= newest {
 		oldest = max(before, newest.Add(-recordedSiteLife))
 	}
-	if s.earlier() {
+	if s.beforeVersion5() {
 		return
 	}
 	nearest, gap := 0, time.Duration(math.MaxInt64)

@@ -56,20 +56,20 @@ func (s *State) applyBatch(body []byte) Outcome {
 
 	// The spool of an earlier start was measured on a clock that may since have been set.
 	agent.SaysCurrent = agent.SaysCurrent || r.Current
-	agent.SaysBacklog = agent.SaysBacklog || !s.earlier() && (r.Backlog || agent.Version != "")
+	agent.SaysBacklog = agent.SaysBacklog || !s.beforeVersion5() && (r.Backlog || agent.Version != "")
 	if r.Sent != 0 && !r.Backlog && (r.Current || !agent.SaysCurrent || r.NotBefore != 0) {
 		last, stood := inc.Counted[len(inc.Counted)-1].Last, inc.Offset.StoodAt
 		inc.Offset.observe(&r, last, s.Version)
-		if !agent.SaysBacklog && !s.earlier() {
+		if !agent.SaysBacklog && !s.beforeVersion5() {
 			inc.Offset.distrust(&r, r.ID.Seq == last, inc.Offset.StoodAt > stood)
 		}
-		if inc.Offset.Known || s.earlier() {
+		if inc.Offset.Known || s.beforeVersion5() {
 			agent.Offset = inc.Offset.Applied
 		}
 	}
 	offset, dated := inc.Offset.date(&r)
 	out := Outcome{Took: true, Undated: !dated, Work: Work{Batch: encoded, Offset: offset, From: r.ID, Site: r.Site}}
-	if !dated && !s.earlier() {
+	if !dated && !s.beforeVersion5() {
 		out.Work.Presumed = inc.Offset.presume(&r, agent.Offset)
 	}
 	if inc.Unmapped {

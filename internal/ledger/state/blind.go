@@ -39,7 +39,7 @@ func (s *State) blindSites(now clock.Time) (blind []api.BlindSite) {
 		return nil
 	}
 	silentAfter := api.SilentAfter
-	if s.earlier() {
+	if s.beforeVersion5() {
 		silentAfter = StaleAfter
 	}
 	for name, a := range s.Agents {

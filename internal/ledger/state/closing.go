@@ -18,7 +18,7 @@ func (s *State) closeByHand(id, by, note string) bool {
 		return false
 	}
 	verdicts := slices.Clone(s.Committed.Verdicts)
-	if !s.earlier() {
+	if !s.beforeVersion5() {
 		// The last watermark has been served, and whoever follows changes asks only for what comes after it.
 		s.Committed.Time = s.Committed.Time.Add(closingStep)
 		for j := range verdicts {

@@ -101,7 +101,7 @@ func (s *State) applyCommand(body []byte) Outcome {
 		s.Commands++
 		lineage = appendBounded(lineage, c.name(ticketOf(inner)), rememberedCommands)
 		last := overwrite{Number: s.Commands, Ticket: ticketOf(inner), Author: c.Author, Lineage: lineage}
-		if !s.earlier() {
+		if !s.beforeVersion5() {
 			last.At = s.LastCut
 		}
 		s.Overwrites[c.Subject] = last

@@ -121,7 +121,7 @@ func (s *State) applyCut(body []byte) Outcome {
 	s.TargetsProbed = min(s.TargetsProbed, now)
 	cut := &Cut{Time: now, Results: s.Totals.Results, Fingerprint: s.Fingerprint, TargetsProbed: s.TargetsProbed, Blind: s.blindSites(now), Closed: s.closedByHand()}
 	cut.RetiredSites = s.retiredSites()
-	cut.Blind = slices.DeleteFunc(cut.Blind, func(b api.BlindSite) bool { return cut.Retired(b.Site) && !s.earlier() })
+	cut.Blind = slices.DeleteFunc(cut.Blind, func(b api.BlindSite) bool { return cut.Retired(b.Site) && !s.beforeVersion5() })
 	if len(in.Rest()) > 0 {
 		history := in.Uvarint()
 		cut.Forked, s.History = s.History != 0 && s.History != history, history

@@ -116,7 +116,7 @@ func (s *State) applyChunk(ticket Ticket, body []byte) Outcome {
 	for _, id := range c.IDs {
 		s.Imports.add(id)
 	}
-	if !s.earlier() {
+	if !s.beforeVersion5() {
 		s.Imports.add(savedID(ticket, &c))
 	}
 	s.count(results, c.Batch)

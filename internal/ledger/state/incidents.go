@@ -28,7 +28,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	for i := range verdicts {
 		v := &verdicts[i]
 		old := gone[v.ID]
-		if delete(gone, v.ID); !s.earlier() {
+		if delete(gone, v.ID); !s.beforeVersion5() {
 			s.Arrears = s.Arrears.Following(old, v, s.Affected)
 		}
 		same := old != nil && old.Standing() == v.Standing()
@@ -49,7 +49,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 		}
 		if !same || v.Maintenance != window {
 			s.Changes = s.remember(s.Changes, s.versionOf(v), maxChanges)
-		} else if v.State == verdict.Named && !s.earlier() && sizeOf(v) > swelling*s.Sizes[v.ID] {
+		} else if v.State == verdict.Named && !s.beforeVersion5() && sizeOf(v) > swelling*s.Sizes[v.ID] {
 			s.versions = append(s.versions, s.versionOf(v))
 		}
 	}
@@ -71,7 +71,7 @@ func sizeOf(v *verdict.Verdict) float64 {
 
 // versionOf returns what the history keeps of a verdict, and notes its size.
 func (s *State) versionOf(v *verdict.Verdict) verdict.Verdict {
-	if !s.earlier() {
+	if !s.beforeVersion5() {
 		if s.Sizes == nil {
 			s.Sizes = map[string]float64{}
 		}

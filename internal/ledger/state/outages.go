@@ -20,7 +20,7 @@ func (s *State) noteOutage(next *Cut) {
 	if before := s.Committed.EvidenceThrough(); before != 0 && next.EvidenceThrough().Sub(before) > outageAfter {
 		stood = min(stood, before)
 	}
-	if stood == 0 || s.LastCut.Sub(stood) <= outageAfter || s.earlier() {
+	if stood == 0 || s.LastCut.Sub(stood) <= outageAfter || s.beforeVersion5() {
 		return
 	}
 	// What is left of one that is known is no new one, unless that is long too.

@@ -167,7 +167,7 @@ func (s *State) applySettingPart(k kind, body []byte) Outcome {
 			return Outcome{Err: err}
 		}
 		before := s.Windows
-		if s.Windows = windows; !s.earlier() {
+		if s.Windows = windows; !s.beforeVersion5() {
 			s.replan(before)
 		}
 	}

@@ -160,12 +160,12 @@ func (s *State) Apply(entry []byte) Outcome {
 		heritage = s.Bequeath(0)
 	}
 	upgraded := s.Version > version1 && entry[0] > s.Version
-	if upgraded && entry[0] == entryVersion {
+	if upgraded && s.beforeVersion5() && entry[0] >= version5 {
 		s.Arrears = affected.Inherited(s.Changes, s.Affected)
 	}
 	s.Version = entry[0]
 	out := s.applyBody(entry)
-	out.Earlier, out.Work.Upgraded = s.earlier(), upgraded
+	out.Earlier, out.Work.Upgraded = s.Version < entryVersion, upgraded
 	out.Work.Heritage, out.Work.Bygone = heritage, s.upgrading() && out.Err == nil
 	out.Ticket, out.Work.Versions, s.versions = ticketOf(entry), s.versions, nil
 	return out

@@ -24,23 +24,27 @@ const (
 	version1         = 1
 	version3         = 3
 	version4         = 4
+	version5         = 5
 	version1SiteLife = 24 * time.Hour
 	version1Ring     = 2048
 )
 
 func (s *State) upgrading() bool { return s.Version == version1 }
 
-// earlier reports whether the entry being applied is an earlier release's. No rule that it lacked may apply to it:
-// it may have been acknowledged, and other nodes have it in their checkpoints.
-func (s *State) earlier() bool { return s.Version < entryVersion }
+// beforeVersion5 reports whether the entry being applied is older than the rules of that version. No rule that its
+// release lacked may apply to an entry: it may have been acknowledged, and other nodes have it in their checkpoints.
+func (s *State) beforeVersion5() bool { return s.Version < version5 }
 
-// beforeVersion3 is earlier for the rules that came with version 3, whose own entries keep them.
+// BeforeHistory reports whether the release that wrote the last entry kept no history.
+func (s *State) BeforeHistory() bool { return s.beforeVersion5() }
+
+// beforeVersion3 is beforeVersion5 for the rules that came with version 3.
 func (s *State) beforeVersion3() bool { return s.Version < version3 }
 
 // replayedSite is a verdict's site by the rule of the entry's version. Version 3 gave one wherever the place lay,
 // and the others before version 5 let a name keep the one that it had as unnamed harm.
 func (s *State) replayedSite(v, old *verdict.Verdict) string {
-	if !s.earlier() || s.upgrading() || v.Evidence == nil {
+	if !s.beforeVersion5() || s.upgrading() || v.Evidence == nil {
 		return v.Site
 	}
 	if s.Version != version3 {
