@@ -15,7 +15,7 @@ import (
 
 type labGenCommand struct {
 	Family string `default:"internet" help:"Layout: internet, mesh, clos, chain or scatter; or demo, which brings its own size and fault."`
-	Size   string `default:"small" help:"tiny (6 agents), small (48), medium (240) or kestrel (3,000)."`
+	Size   string `default:"small" help:"tiny (6 agents), small (48), medium (240), kestrel (3,000), or kestrel-wide (3,000, and 11,000 routers)."`
 	quirksFlag
 	Seed     *uint64 `help:"Equal seeds give equal scenarios. Default: a fresh one."`
 	Class    string  `xor:"events" help:"Add a fault of this class, as listed by lab bench."`
@@ -24,6 +24,7 @@ type labGenCommand struct {
 	Hold     float64 `default:"40" help:"Seconds that each staggered fault lasts."`
 	Warm     float64 `default:"100" help:"Seconds of calm before any fault."`
 	Decoys   uint    `default:"3" help:"Harmless events to start along with a fault."`
+	Rate     float64 `default:"667" help:"Probes a second from each agent. 0 sets no limit."`
 	Output   string  `short:"o" type:"path" placeholder:"FILE" help:"Write the scenario here, not to standard output."`
 	Record   string  `type:"path" placeholder:"FILE" help:"Also write an evenly probed recording of it, for analyze."`
 	LinkRate float64 `default:"60" help:"Probes a second across the faulty link in that recording."`
@@ -50,8 +51,8 @@ func (f *quirksFlag) AfterApply() error {
 }
 
 func (c *labGenCommand) Validate() error {
-	if c.Gap < 0 || c.Warm < 0 || c.Hold <= 0 || c.LinkRate <= 0 {
-		return errors.New("--hold and --link-rate must be above 0, and --gap and --warm at least 0")
+	if c.Gap < 0 || c.Warm < 0 || !(c.Rate >= 0) || c.Hold <= 0 || c.LinkRate <= 0 {
+		return errors.New("--hold and --link-rate must be above 0, and --gap, --warm and --rate at least 0")
 	}
 	return nil
 }
@@ -97,12 +98,15 @@ func (c *labGenCommand) write(ctx context.Context, sc *scenario.Scenario) error 
 
 func (c *labGenCommand) generate(seed uint64) (*scenario.Scenario, error) {
 	if c.Family == "demo" {
-		return gen.Demo(seed, c.Warm), nil
+		demo := gen.Demo(seed, c.Warm)
+		demo.ProbesPerAgentPerS = c.Rate
+		return demo, nil
 	}
 	net, err := c.Quirks.New(c.Family, c.Size, seed)
 	if err != nil {
 		return nil, err
 	}
+	net.ProbesPerAgentPerS = c.Rate
 	fmt.Fprintf(os.Stderr, "Following flows through %d links...\n", len(net.Links))
 	opts := gen.Options{WarmS: c.Warm, Decoys: int(c.Decoys)}
 	if c.Record != "" {

@@ -18,7 +18,7 @@ import (
 )
 
 type labHeadlineCommand struct {
-	Size string `default:"kestrel" help:"tiny (6 agents), small (48), medium (240) or kestrel (3,000)."`
+	Size string `default:"kestrel" help:"tiny (6 agents), small (48), medium (240), kestrel (3,000), or kestrel-wide (3,000, and 11,000 routers)."`
 	quirksFlag
 	Seed       *uint64         `help:"Equal seeds give equal networks and faults. Default: a fresh one."`
 	Faults     int             `default:"300" help:"Plain faults in all."`

@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 func (c *Config) scenario() (*scenario.Scenario, error) {
 	size := gen.Sizes[0]
 	for _, s := range gen.Sizes {
-		if float64(s.Agents)*scenario.New().ProbesPerAgentPerS <= 2*c.Rate {
+		if s.Agents > size.Agents && float64(s.Agents)*scenario.New().ProbesPerAgentPerS <= 2*c.Rate {
 			size = s
 		}
 	}

@@ -29,6 +29,8 @@ var Sizes = []Size{
 	{Name: "small", Sites: 12, Agents: 48, Prefixes: 600, Stubs: 80, Providers: 8},
 	{Name: "medium", Sites: 40, Agents: 240, Prefixes: 12_000, Stubs: 400, Providers: 40},
 	{Name: "kestrel", Sites: 240, Agents: 3000, Prefixes: 400_000, Stubs: 3000, Providers: 250},
+	// About 11,000 routers, where kestrel has 9,000.
+	{Name: "kestrel-wide", Sites: 240, Agents: 3000, Prefixes: 400_000, Stubs: 3000, Providers: 305},
 }
 
 // Family is one way to lay out a network.

@@ -14,6 +14,8 @@ import (
 type Quirks struct {
 	// Of routers: those that answer from the link out, that give each asker one reply a second, and that fill in timestamp options.
 	Egress, AskerLimit, Timestamps float64
+	// SharedLimit is the share of routers with one tight limit on replies for all askers. At 0, the seed draws milder ones.
+	SharedLimit float64
 	// Of networks: those that hash symmetrically with one seed, that hash ICMP on
 	// addresses only, and whose cores are MPLS tunnels, half of them hidden.
 	Symmetric, EchoByAddress, Tunnels float64
@@ -44,7 +46,7 @@ func (q *Quirks) shares() map[string]*float64 {
 		"egress": &q.Egress, "asker-limit": &q.AskerLimit, "symmetric": &q.Symmetric, "echo-by-address": &q.EchoByAddress,
 		"tunnels": &q.Tunnels, "unequal-costs": &q.UnequalCosts, "policers": &q.Policers, "nat": &q.NAT,
 		"firewalls": &q.Firewalls, "picky": &q.Picky, "prohibited": &q.Prohibited, "timestamps": &q.Timestamps,
-		"borrow": &q.Borrow, "egresses": &q.Egresses,
+		"borrow": &q.Borrow, "egresses": &q.Egresses, "shared-limit": &q.SharedLimit,
 	}
 }
 
@@ -163,7 +165,17 @@ func (b *builder) addQuirks(q Quirks) {
 			sites[i].Egresses = ids
 		}
 	})
+
+	if q.SharedLimit > 0 {
+		for i := range routers {
+			routers[i].ICMPRate = 0
+		}
+	}
+	some(q.SharedLimit, len(routers), func(i int, d dice) { routers[i].ICMPRate = pick(d, sharedLimits...) })
 }
+
+// sharedLimits are replies a second. Most are 50 or 100, which a fleet's own traces can use up.
+var sharedLimits = []float64{10, 50, 50, 50, 100, 100, 100, 100, 500, 1000}
 
 // checkingUplinks is the share of sites' uplinks that drop borrowed addresses.
 const checkingUplinks = 0.2

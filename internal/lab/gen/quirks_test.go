@@ -86,6 +86,20 @@ func TestUnequalCostsLeaveOneWayBetweenNetworks(t *testing.T) {
 	}
 }
 
+func TestSharedLimitsReplaceTheSeeds(t *testing.T) {
+	for seed := range uint64(8) {
+		net, err := Quirks{SharedLimit: 0.9}.New("internet", "medium", seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		limited := shareOf(net.Routers, func(r scenario.Router) bool { return r.ICMPRate > 0 })
+		tight := shareOf(net.Routers, func(r scenario.Router) bool { return r.ICMPRate == 50 || r.ICMPRate == 100 })
+		if math.Abs(limited-0.9) > 0.04 || tight < 0.55 {
+			t.Errorf("seed %d: %.2f of the routers have a limit, and %.2f one of 50 or 100", seed, limited, tight)
+		}
+	}
+}
+
 func TestQuirksAsText(t *testing.T) {
 	noNAT := Realistic
 	noNAT.NAT = 0
