@@ -179,15 +179,23 @@ func (l *Ledger) SaveCheckpoint(index uint64, write func(io.Writer) error) error
 }
 
 // SaveStash stores, under a name, some part of the state after the applied entry at index. It spares this node a replay, and promises nothing.
-func (l *Ledger) SaveStash(name string, index uint64, content []byte) error {
-	return l.store().SaveStash(name, index, content)
+func (l *Ledger) SaveStash(name string, index uint64, write func(io.Writer) error) error {
+	return l.store().SaveStash(name, index, write)
 }
 
 // Stashed returns the entry of a stash, or 0 if there is none that this node's log has built.
 func (l *Ledger) Stashed(name string) uint64 { return l.store().Stashed(name) }
 
-// ReadStash returns a stash's content.
-func (l *Ledger) ReadStash(name string) ([]byte, error) { return l.store().ReadStash(name) }
+// ReadStash reads a stash's content.
+func (l *Ledger) ReadStash(name string, read func(io.Reader) error) error {
+	return l.store().ReadStash(name, read)
+}
+
+// Spool is bytes that wait on this node's disk.
+type Spool = store.Spool
+
+// Spool keeps what write gives it out of memory, until it is released.
+func (l *Ledger) Spool(write func(io.Writer) error) (*Spool, error) { return l.store().Spool(write) }
 
 // DropStash deletes a stash, if there is one.
 func (l *Ledger) DropStash(name string) error { return l.store().DropStash(name) }

@@ -35,7 +35,7 @@ const (
 
 var errOutrun = errors.New("the log grows far faster than the shards can be fetched")
 
-// Checkpoint is the replicated state as it stood after one entry, the entries since, and the shards' snapshots.
+// Checkpoint is the replicated state as it stood after one entry, the entries since, and where the shards' snapshots wait.
 type Checkpoint struct {
 	state func(io.Writer) error
 	book  bytes.Buffer
@@ -47,8 +47,14 @@ type Checkpoint struct {
 	// unheld is the first entry that is only in the log, or 0.
 	unheld                    uint64
 	entryBytes, snapshotBytes int64
-	snapshots                 [Count][]byte
+	snapshots                 [Count]packed
 	failure                   error
+}
+
+// packed is a snapshot that waits elsewhere.
+type packed struct {
+	size  int64
+	write func(io.Writer) error
 }
 
 type logged struct {
@@ -73,11 +79,12 @@ func (c *Checkpoint) Add(index uint64, entry []byte) {
 	}
 }
 
-// AddSnapshot takes a shard's, once.
-func (c *Checkpoint) AddSnapshot(id ID, packed []byte) {
+// AddSnapshot takes a shard's, once. Write calls write for its size bytes.
+func (c *Checkpoint) AddSnapshot(id ID, size int64, write func(io.Writer) error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.snapshots[id], c.snapshotBytes = packed, c.snapshotBytes+int64(len(packed))
+	c.snapshots[id] = packed{size, write}
+	c.snapshotBytes += size
 }
 
 // Skip says that some entries will never be added, so that Write must fail.
@@ -127,8 +134,10 @@ func (c *Checkpoint) Write(w io.Writer, last uint64, readLog LogReader) error {
 		return err
 	}
 	err := writeBlock(w, s2.Encode(nil, append(head.Bytes(), c.book.Bytes()...))) //nolint:staticcheck // The snapshots are S2 too.
+	var block []byte
 	writeEntry := func(index uint64, entry []byte) error {
-		return writeBlock(w, append(binary.AppendUvarint(nil, index), entry...))
+		block = append(binary.AppendUvarint(block[:0], index), entry...)
+		return writeBlock(w, block)
 	}
 	for _, e := range entries {
 		if err == nil && e.index <= last {
@@ -138,16 +147,26 @@ func (c *Checkpoint) Write(w io.Writer, last uint64, readLog LogReader) error {
 	if err == nil && unheld != 0 && unheld <= last {
 		err = readLog(unheld, last, writeEntry)
 	}
-	for _, block := range append([][]byte{nil}, snapshots[:]...) {
+	if err == nil {
+		err = writeBlock(w, nil)
+	}
+	for _, snapshot := range snapshots {
 		if err == nil {
-			err = writeBlock(w, block)
+			err = writeLength(w, snapshot.size)
+		}
+		if err == nil {
+			err = snapshot.write(w)
 		}
 	}
 	return err
 }
 
+func writeLength(w io.Writer, size int64) error {
+	return binary.Write(w, binary.LittleEndian, uint64(size))
+}
+
 func writeBlock(w io.Writer, block []byte) error {
-	if err := binary.Write(w, binary.LittleEndian, uint64(len(block))); err != nil {
+	if err := writeLength(w, int64(len(block))); err != nil {
 		return err
 	}
 	_, err := w.Write(block)

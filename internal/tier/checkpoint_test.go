@@ -24,7 +24,7 @@ func TestTheStateIsCopiedBeforeTheBookIsBorrowed(t *testing.T) {
 }
 
 func TestACheckpointIsGivenUpOnlyIfTheLogFarOutrunsItsShards(t *testing.T) {
-	entry, snapshot := make([]byte, 1<<20), make([]byte, 50<<20)
+	entry := make([]byte, 1<<20)
 	// The log takes so many MiB while each shard is fetched.
 	for each, want := range map[int]error{1: nil, 400: nil, 5000: errOutrun} {
 		c, index := must(NewCheckpoint(state.New(), func(read func(*Book)) { read(new(Book)) })), uint64(0)
@@ -33,7 +33,7 @@ func TestACheckpointIsGivenUpOnlyIfTheLogFarOutrunsItsShards(t *testing.T) {
 				index++
 				c.Add(index, entry)
 			}
-			c.AddSnapshot(id, snapshot)
+			c.AddSnapshot(id, 50<<20, nil)
 		}
 		if held := len(c.entries) * len(entry); held > heldBytes || !errors.Is(c.Err(), want) {
 			t.Errorf("with %d MiB for each shard, it holds %d bytes and says %v", each, held, c.Err())

@@ -63,8 +63,6 @@ type Copy struct {
 
 	shop *Shop
 	core atomic.Pointer[core]
-	// packedBytes is the size of its last snapshot.
-	packedBytes atomic.Int64
 }
 
 // position is what a snapshot holds besides the core.
@@ -210,31 +208,32 @@ func Askable() []ID {
 }
 
 // Snapshot copies the state, which covers the log up to index. The function that it returns
-// packs it for RestoreCopy, and may be called once, beside anything.
-func (c *Copy) Snapshot(index uint64) func() ([]byte, error) {
+// packs it for RestoreCopy, and may be called once, beside anything. It lets go of the tables as it writes them.
+func (c *Copy) Snapshot(index uint64) func(io.Writer) error {
 	at, write := c.position, (*c.core.Load()).snapshot()
 	at.Index, at.Version, at.Outbox = max(at.Index, index), checkpointVersion, nil
 	for _, offer := range c.Outbox {
 		at.Outbox = append(at.Outbox, Offer{Output: offer.Output})
 	}
-	return func() ([]byte, error) {
-		// To grow by doubling would copy it all twice more.
-		packed := bytes.NewBuffer(make([]byte, 0, c.packedBytes.Load()*9/8))
+	return func(packed io.Writer) error {
 		// The parts come compressed, so this only adds checksums.
 		w := s2.NewWriter(packed, s2.WriterConcurrency(1), s2.WriterUncompressed(), s2.WriterBlockSize(64<<10))
 		err := gob.NewEncoder(w).Encode(&at)
 		if err == nil {
 			err = write(w)
 		}
-		err = errors.Join(err, w.Close())
-		c.packedBytes.Store(int64(packed.Len()))
-		return packed.Bytes(), err
+		return errors.Join(err, w.Close())
 	}
 }
 
 // RestoreCopy reads a snapshot.
 func RestoreCopy(id ID, shop *Shop, snapshot []byte) (*Copy, error) {
-	c, r := NewCopy(id, shop), bufio.NewReader(s2.NewReader(bytes.NewReader(snapshot)))
+	return ReadCopy(id, shop, bytes.NewReader(snapshot))
+}
+
+// ReadCopy is RestoreCopy for a snapshot that is still on its way.
+func ReadCopy(id ID, shop *Shop, snapshot io.Reader) (*Copy, error) {
+	c, r := NewCopy(id, shop), bufio.NewReader(s2.NewReader(snapshot))
 	if err := gob.NewDecoder(r).Decode(&c.position); err != nil {
 		return nil, fmt.Errorf("read a snapshot of %v: %w", id, err)
 	}

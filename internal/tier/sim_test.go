@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -132,7 +133,9 @@ func (s *sim) snapshot(id ID) []byte {
 	for _, n := range s.nodes {
 		if n.copies[id] != nil && n.back <= s.now {
 			if s.work(n, id); n.copies[id].Unsound == nil {
-				return must(n.copies[id].Snapshot(uint64(len(s.log)))())
+				var packed bytes.Buffer
+				must(0, n.copies[id].Snapshot(uint64(len(s.log)))(&packed))
+				return packed.Bytes()
 			}
 		}
 	}
@@ -170,7 +173,10 @@ func (s *sim) save() {
 		if snapshot == nil {
 			return
 		}
-		c.AddSnapshot(id, snapshot)
+		c.AddSnapshot(id, int64(len(snapshot)), func(w io.Writer) error {
+			_, err := w.Write(snapshot)
+			return err
+		})
 	}
 	for i := from; i < len(s.log); i++ {
 		c.Add(uint64(i+1), s.log[i])

@@ -19,37 +19,63 @@ const leastWrite = 8 << 10
 // stallAfter ends a transfer that does not move. However slowly one moves, it goes on.
 const stallAfter = 30 * time.Second
 
-// Send writes a response's body, which leaves by conn. Where the kernel tells nothing of conn, it does not give way.
+// Send writes a response's whole body, as a Writer does.
 func Send(ctx context.Context, w http.ResponseWriter, conn net.Conn, body []byte) error {
+	_, err := NewWriter(ctx, w, conn).Write(body)
+	return err
+}
+
+// Writer writes a response's body with the bandwidth that is left over.
+type Writer struct {
+	ctx    context.Context
+	out    http.ResponseWriter
+	socket syscall.Conn
+	window window
+}
+
+// NewWriter is for a response that leaves by conn. Where the kernel tells nothing of conn, it does not give way.
+func NewWriter(ctx context.Context, w http.ResponseWriter, conn net.Conn) *Writer {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
 	socket, _ := conn.(syscall.Conn)
-	var window window
-	control := http.NewResponseController(w)
-	for moved := time.Now(); len(body) > 0; {
-		size := min(int64(len(body)), 1<<20)
-		if s, known := read(socket); known {
-			room := window.room(s, time.Now())
-			if room < min(size, leastWrite) {
-				if !wait.Sleep(ctx, max(s.rtt/32, time.Millisecond/4)) || time.Since(moved) > stallAfter {
-					return cmp.Or(ctx.Err(), os.ErrDeadlineExceeded)
-				}
-				continue
-			}
-			size = min(size, room)
+	return &Writer{ctx: ctx, out: w, socket: socket}
+}
+
+func (w *Writer) Write(body []byte) (sent int, _ error) {
+	control := http.NewResponseController(w.out)
+	for sent < len(body) {
+		size, err := w.awaitRoom(min(int64(len(body)-sent), 1<<20))
+		if err != nil {
+			return sent, err
 		}
-		moved = time.Now()
-		if err := control.SetWriteDeadline(moved.Add(stallAfter)); err != nil {
-			return err
+		if err := control.SetWriteDeadline(time.Now().Add(stallAfter)); err != nil {
+			return sent, err
 		}
-		if _, err := w.Write(body[:size]); err != nil {
-			return err
+		if _, err := w.out.Write(body[sent:][:size]); err != nil {
+			return sent, err
 		}
 		if err := control.Flush(); err != nil {
-			return err
+			return sent, err
 		}
-		body = body[size:]
+		sent += int(size)
 	}
-	return nil
+	return sent, nil
+}
+
+// awaitRoom returns how many of the wanted bytes may be written.
+func (w *Writer) awaitRoom(wanted int64) (int64, error) {
+	for began := time.Now(); ; {
+		s, known := read(w.socket)
+		if !known {
+			return wanted, nil
+		}
+		room := w.window.room(s, time.Now())
+		if room >= min(wanted, leastWrite) {
+			return min(wanted, room), nil
+		}
+		if !wait.Sleep(w.ctx, max(s.rtt/32, time.Millisecond/4)) || time.Since(began) > stallAfter {
+			return 0, cmp.Or(w.ctx.Err(), os.ErrDeadlineExceeded)
+		}
+	}
 }

@@ -205,18 +205,42 @@ func (w *chunkWriter) finish() error {
 }
 
 type chunkReader struct {
-	in    io.Reader
-	chunk []byte
-	err   error
+	in io.Reader
+	// chunk is what is left to read of frame.
+	frame, chunk []byte
+	err          error
+}
+
+func (r *chunkReader) fill() {
+	if len(r.chunk) > 0 || r.err != nil {
+		return
+	}
+	r.frame, r.err = readFrameInto(r.frame, r.in)
+	r.chunk = r.frame
+	if r.err == nil && len(r.chunk) == 0 {
+		r.err = io.EOF
+	}
 }
 
 func (r *chunkReader) Read(p []byte) (int, error) {
-	if len(r.chunk) == 0 && r.err == nil {
-		if r.chunk, r.err = readFrame(r.in); r.err == nil && len(r.chunk) == 0 {
-			r.err = io.EOF
-		}
-	}
+	r.fill()
 	n := copy(p, r.chunk)
 	r.chunk = r.chunk[n:]
 	return n, r.err
+}
+
+// WriteTo spares io.Copy a buffer, and gives w whole frames.
+func (r *chunkReader) WriteTo(w io.Writer) (written int64, _ error) {
+	for r.fill(); r.err == nil; r.fill() {
+		n, err := w.Write(r.chunk)
+		written += int64(n)
+		r.chunk = r.chunk[n:]
+		if err != nil {
+			return written, err
+		}
+	}
+	if r.err == io.EOF { //nolint:errorlint // fill sets it itself.
+		return written, nil
+	}
+	return written, r.err
 }

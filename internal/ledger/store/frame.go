@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
 // Every stored byte is inside a frame: the payload's length, the payload's
@@ -42,7 +43,10 @@ func newFrame(payload []byte) []byte {
 
 // readFrame returns the next payload. It consumes the whole of a frame whose
 // header is sound, even if the payload is not. A missing frame is corrupt too.
-func readFrame(r io.Reader) ([]byte, error) {
+func readFrame(r io.Reader) ([]byte, error) { return readFrameInto(nil, r) }
+
+// readFrameInto uses the buffer's room, if it is enough.
+func readFrameInto(buffer []byte, r io.Reader) ([]byte, error) {
 	var header [frameHeader]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, cutShort(err)
@@ -50,7 +54,8 @@ func readFrame(r io.Reader) ([]byte, error) {
 	if !soundHeader(header[:]) {
 		return nil, fmt.Errorf("%w: bad checksum in a frame header", ErrCorrupt)
 	}
-	payload := make([]byte, binary.LittleEndian.Uint32(header[:]))
+	size := int(binary.LittleEndian.Uint32(header[:]))
+	payload := slices.Grow(buffer[:0], size)[:size]
 	if _, err := io.ReadFull(r, payload); err != nil {
 		return nil, cutShort(err)
 	}

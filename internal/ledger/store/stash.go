@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"strings"
@@ -13,23 +12,33 @@ const stashSuffix = ".stash"
 
 func isStash(file string) bool { return strings.HasSuffix(file, stashSuffix) }
 
-// SaveStash replaces the named stash with what the entries up to a committed one have built.
-func (s *Store) SaveStash(name string, index uint64, content []byte) error {
+// SaveStash replaces the named stash with what the entries up to a committed one have built. It gives up before the disk is tight.
+func (s *Store) SaveStash(name string, index uint64, write func(io.Writer) error) error {
 	s.mu.Lock()
 	held, c := s.log.spans(index), checkpoint{Position: s.log.position(index)}
 	s.mu.Unlock()
 	if !held {
 		return fmt.Errorf("cannot stash entry %d, which is not in this node's log", index)
 	}
-	if _, disk := s.roomAfter(int64(len(content))); disk.Tight {
-		return ErrNoSpace
-	}
 	return s.publish(func(file io.Writer) (string, error) {
-		return name + stashSuffix, c.write(file, func(w io.Writer) error {
-			_, err := w.Write(content)
-			return err
-		})
+		return name + stashSuffix, c.write(file, func(content io.Writer) error { return write(&sparing{store: s, out: content}) })
 	})
+}
+
+// sparing goes on only while the disk could take all that it has written once more, and not be tight.
+// So a stash that is too large ends well before the others would be dropped.
+type sparing struct {
+	store   *Store
+	out     io.Writer
+	written int64
+}
+
+func (w *sparing) Write(p []byte) (int, error) {
+	w.written += int64(len(p))
+	if _, disk := w.store.roomAfter(w.written); disk.Tight {
+		return 0, ErrNoSpace
+	}
+	return w.out.Write(p)
 }
 
 // Stashed returns the entry of the named stash, or 0 if there is none that this log has built.
@@ -48,23 +57,19 @@ func (s *Store) Stashed(name string) uint64 {
 	return c.Index
 }
 
-// ReadStash returns the content of a stash that Stashed has found.
-func (s *Store) ReadStash(name string) ([]byte, error) {
+// ReadStash gives read the content of a stash that Stashed has found. All of the file is checked, whatever read leaves.
+func (s *Store) ReadStash(name string, read func(io.Reader) error) error {
 	f, err := s.opts.FS.Open(s.path(name + stashSuffix))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
-	}
-	content := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
-	err = new(checkpoint).read(f, func(r io.Reader) error {
-		_, err := content.ReadFrom(r)
-		return err
+	return new(checkpoint).read(f, func(r io.Reader) error {
+		if err := read(r); err != nil {
+			return err
+		}
+		return drain(r)
 	})
-	return content.Bytes(), err
 }
 
 // DropStash deletes a stash, if there is one.

@@ -269,8 +269,8 @@ func TestAStashNeverFillsTheDisk(t *testing.T) {
 	write(t, s, 1, 1, 5)
 	// The reserve is 1 MiB, so this is short, and 1 MiB above tight.
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 12 << 20, AvailBytes: 3 << 20})
-	check(t, s.SaveStash("small", 5, make([]byte, 1<<20)))
-	if err := s.SaveStash("large", 5, make([]byte, 1<<20+1)); !errors.Is(err, ErrNoSpace) || s.Stashed("large") != 0 {
+	check(t, s.SaveStash("small", 5, writing(make([]byte, 1<<20))))
+	if err := s.SaveStash("large", 5, writing(make([]byte, 1<<20+1))); !errors.Is(err, ErrNoSpace) || s.Stashed("large") != 0 {
 		t.Errorf("a stash that leaves too little room gave %v", err)
 	}
 }
@@ -279,8 +279,8 @@ func TestStashIsFoundOnlyBesideTheLogThatBuiltIt(t *testing.T) {
 	fs := vfs.NewMem()
 	s := started(t, fs)
 	write(t, s, 1, 1, 5)
-	check(t, s.SaveStash("early", 2, []byte("two")))
-	check(t, s.SaveStash("late", 5, []byte("five")))
+	check(t, s.SaveStash("early", 2, writing([]byte("two"))))
+	check(t, s.SaveStash("late", 5, writing([]byte("five"))))
 	if s.SaveStash("ahead", 6, nil) == nil {
 		t.Error("an entry that the log lacks was stashed")
 	}
@@ -290,8 +290,13 @@ func TestStashIsFoundOnlyBesideTheLogThatBuiltIt(t *testing.T) {
 	if early, late, none := s.Stashed("early"), s.Stashed("late"), s.Stashed("ahead"); early != 2 || late != 0 || none != 0 {
 		t.Errorf("the stashes are of entries %d, %d and %d", early, late, none)
 	}
-	if content, err := s.ReadStash("early"); string(content) != "two" || err != nil {
-		t.Errorf("read %q, %v", content, err)
+	var content bytes.Buffer
+	check(t, s.ReadStash("early", func(r io.Reader) error {
+		_, err := content.ReadFrom(r)
+		return err
+	}))
+	if content.String() != "two" {
+		t.Errorf("read %q", &content)
 	}
 	if check(t, s.DropStash("early")); s.Stashed("early") != 0 {
 		t.Error("a dropped stash is still there")

@@ -213,16 +213,10 @@ func (s *Store) publish(fill func(io.Writer) (string, error)) error {
 
 // publishBy leaves it to place whether, and under what lock, the file takes its name.
 func (s *Store) publishBy(fill func(io.Writer) (string, error), place func(rename func() error) error) error {
-	s.mu.Lock()
-	s.temporaries++
-	temporary := s.path(fmt.Sprint(temporaryPrefix, s.temporaries, temporarySuffix))
-	s.mu.Unlock()
-	f, err := s.opts.FS.Create(temporary, vfs.WriteCategoryUnspecified)
+	temporary, f, err := s.createTemporary()
 	if err != nil {
 		return writeError(err)
 	}
-	// Syncing as it goes keeps a large file from delaying the log's own fsyncs.
-	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 4 << 20})
 	name, err := fill(f)
 	if err == nil {
 		if err = f.Sync(); err != nil {
@@ -236,6 +230,20 @@ func (s *Store) publishBy(fill func(io.Writer) (string, error), place func(renam
 		return errors.Join(writeError(err), s.opts.FS.Remove(temporary))
 	}
 	return s.syncDir(s.opts.Dir)
+}
+
+// createTemporary makes a file that the next start deletes.
+func (s *Store) createTemporary() (path string, _ vfs.File, _ error) {
+	s.mu.Lock()
+	s.temporaries++
+	path = s.path(fmt.Sprint(temporaryPrefix, s.temporaries, temporarySuffix))
+	s.mu.Unlock()
+	f, err := s.opts.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", nil, err
+	}
+	// Writing it out as it goes keeps a large file from delaying the log's own fsyncs.
+	return path, vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 4 << 20, NoSyncOnClose: true}), nil
 }
 
 func (s *Store) giveName(temporary, name string) error {

@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/tier"
@@ -13,15 +16,21 @@ import (
 
 const (
 	// Nodes start checkpoints at the first cut of a period of cluster time, so that one snapshot of a shard serves them all.
-	// It bounds the log that is replayed when a busy shard loses both copies. It doubles until it is restPerCost times the cost,
+	// It bounds the log that is replayed when a busy shard loses both copies. Periods are halves of halves of the longest,
 	// so that nodes whose costs differ still meet.
-	leastPeriod, mostPeriod = 2 * time.Second, 64 * time.Second
-	// One is due once a restart would repeat minReplay of work. Every node fetches and writes it all, so a large one waits for a second of work for each bytesPerReplay, up to maxReplay.
+	leastPeriod = 1500 * time.Millisecond
+	// Every node fetches and writes all shards. savedBytesPerS holds that to well under a full-size log, and a tenth of a core.
+	savedBytesPerS = 8 << 20
+	// A node also rests for restPerCost times what the last took, or more, up to longestRest.
+	restPerCost = 3
+	longestRest = time.Minute
+	// One is due once a restart would repeat minReplay of work. A large one waits for a second of work for each bytesPerReplay, up to maxReplay.
 	minReplay, maxReplay = time.Second, 10 * time.Second
 	bytesPerReplay       = 4 << 20
-	restPerCost          = 3
-	// urgentCheckpointGap is the time between checkpoints while a disk is short of room.
+	// While a disk is short of room, checkpoints are urgentCheckpointGap apart, or take urgentBytesPerS.
+	// Such a disk has a checkpoint's size to go before it is tight, so that keeps ahead of any slower log.
 	urgentCheckpointGap = 5 * time.Second
+	urgentBytesPerS     = 32 << 20
 	// A stopping node saves a checkpoint if one is due, and can expect to finish in partingPatience.
 	partingPatience = 5 * time.Second
 )
@@ -38,7 +47,7 @@ type checkpoints struct {
 	trail trail
 	// last is when the newest was begun, on this node's clock, and cost is the time that it took.
 	last, cost atomic.Int64
-	// saved is the book's Busy in it, generation the book's, and size its bytes.
+	// saved is the book's Busy in it, generation the book's, and size the bytes of its shards, or of a later try that fetched more.
 	saved, generation, size atomic.Int64
 }
 
@@ -66,17 +75,36 @@ func (n *Node) outdated() (is bool) {
 	return is
 }
 
+// checkpointPeriod is the shortest that the last checkpoint's size and cost allow. longest holds whatever they are, so the log is trimmed.
+func checkpointPeriod(size int64, cost, longest time.Duration) time.Duration {
+	// Every node pays for all shards, so one that takes seconds rests for longer still.
+	rest := min(cost*(restPerCost+2*(cost/time.Second)), longestRest)
+	least := max(leastPeriod, rest, timeToSave(size, savedBytesPerS))
+	period := longest
+	for period/2 >= least {
+		period /= 2
+	}
+	return period
+}
+
+func timeToSave(size, bytesPerS int64) time.Duration {
+	return time.Duration(float64(size) / float64(bytesPerS) * float64(time.Second))
+}
+
+// urgentGap is the time between checkpoints that a disk asks for.
+func (n *Node) urgentGap() time.Duration {
+	if n.ledger.Status().Disk.Tight {
+		return urgentCheckpointGap
+	}
+	return max(urgentCheckpointGap, timeToSave(n.checkpoints.size.Load(), urgentBytesPerS))
+}
+
 // considerCheckpoint runs in the applier, after each cut.
 func (n *Node) considerCheckpoint(before, now clock.Time) {
 	late := n.fetchingLog(now)
 	n.checkpoints.late.Store(late)
-	period, age, cost := leastPeriod, n.checkpoints.age(), time.Duration(n.checkpoints.cost.Load())
-	// Every node pays for all shards, so one that takes seconds rests for longer still.
-	rest := cost * (restPerCost + 2*(cost/time.Second))
-	for period < min(rest, mostPeriod) {
-		period *= 2
-	}
-	period = min(period, n.config.CheckpointInterval)
+	age := n.checkpoints.age()
+	period := checkpointPeriod(n.checkpoints.size.Load(), time.Duration(n.checkpoints.cost.Load()), n.config.CheckpointInterval)
 	if now/clock.Time(period) == before/clock.Time(period) || !n.clocks.caughtUp.Load() || n.checkpoints.underWay.Load() || late {
 		return
 	}
@@ -116,7 +144,7 @@ func (n *Node) saveCheckpoints(ctx context.Context) {
 			err = n.save(ctx, c)
 			n.checkpoints.underWay.Store(false)
 		case <-ticker.C:
-			if time.Since(tried) < urgentCheckpointGap || !n.ledger.Status().WantCheckpoint {
+			if time.Since(tried) < n.urgentGap() || !n.ledger.Status().WantCheckpoint {
 				continue
 			}
 			err = n.Checkpoint(ctx)
@@ -157,13 +185,32 @@ func (n *Node) save(ctx context.Context, c checkpoint) error {
 	}
 	began := clock.Now()
 	size, err := n.host.Save(ctx, c.index, c.Checkpoint)
-	if err == nil {
-		n.log.Debug("saved a checkpoint", "index", c.index, "took", clock.Now().Sub(began).Round(time.Millisecond))
-		n.checkpoints.last.Store(int64(began))
-		n.checkpoints.saved.Store(int64(c.busy))
-		n.checkpoints.generation.Store(int64(c.generation))
-		n.checkpoints.size.Store(size)
-		n.checkpoints.cost.Store(int64(clock.Now().Sub(began)))
+	if err != nil {
+		// A try that fails costs as much, and must not come round again sooner.
+		n.checkpoints.size.Store(max(n.checkpoints.size.Load(), size))
+		return err
 	}
-	return err
+	took := clock.Now().Sub(began)
+	n.log.Debug("saved a checkpoint", "index", c.index, "bytes", size, "took", took.Round(time.Millisecond))
+	n.checkpoints.last.Store(int64(began))
+	n.checkpoints.saved.Store(int64(c.busy))
+	n.checkpoints.generation.Store(int64(c.generation))
+	n.checkpoints.size.Store(size)
+	n.checkpoints.cost.Store(int64(took))
+	return nil
+}
+
+func (n *Node) addCheckpointMetrics(add promauto.Factory) {
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "checkpoint_bytes", Help: "Size of the shards in the last checkpoint."},
+		func() float64 { return float64(n.checkpoints.size.Load()) })
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "snapshot_seconds_total", Help: "Time spent on packing this node's copies, for checkpoints, stashes and moves."},
+		func() float64 {
+			total, _ := n.host.Packing()
+			return total.Seconds()
+		})
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "snapshot_pause_seconds_total", Help: "Time that this node's copies stood still to be packed."},
+		func() float64 {
+			_, paused := n.host.Packing()
+			return paused.Seconds()
+		})
 }

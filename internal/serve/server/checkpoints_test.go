@@ -56,3 +56,21 @@ func TestASlowCheckpointReadsItsEntriesBackFromTheLog(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestLargeCheckpointsAreRareAndNodesStillMeet(t *testing.T) {
+	for _, c := range []struct {
+		size       int64
+		cost, want time.Duration
+	}{
+		{1 << 20, 20 * time.Millisecond, 1875 * time.Millisecond},
+		{1 << 20, time.Second, 7500 * time.Millisecond},
+		{1 << 20, time.Hour, time.Minute},
+		{100 << 20, 300 * time.Millisecond, 15 * time.Second},
+		{840 << 20, 2 * time.Second, DefaultCheckpointInterval},
+		{1 << 40, time.Hour, DefaultCheckpointInterval},
+	} {
+		if got := checkpointPeriod(c.size, c.cost, DefaultCheckpointInterval); got != c.want {
+			t.Errorf("%+v: the period is %v", c, got)
+		}
+	}
+}

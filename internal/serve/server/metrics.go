@@ -32,6 +32,7 @@ func newMetrics(n *Node) *metrics {
 	add := promauto.With(prometheus.WrapRegistererWithPrefix("hopscope_", registry))
 	n.addEvidenceMetrics(add)
 	n.addNodeMetrics(add)
+	n.addCheckpointMetrics(add)
 	registry.MustRegister(uplinkMetrics{n, new(atomic.Pointer[seenUplinks])})
 	buckets := []float64{.005, .01, .025, .05, .1, .25, .5, 1, 2.5}
 	return &metrics{

@@ -23,7 +23,7 @@ const (
 
 func (r *runner) disown(cause error) {
 	r.publish()
-	r.kept.Store(nil)
+	r.kept.clear()
 	if r.copy.Dissents() {
 		r.dispute()
 	}

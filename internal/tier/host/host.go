@@ -80,6 +80,7 @@ type Host struct {
 
 	// turns holds a value for each site shard that is working.
 	turns    chan struct{}
+	saves    saves
 	offers   wait.Signal
 	placed   wait.Beacon
 	planners sync.Map
@@ -97,7 +98,7 @@ type Host struct {
 func New(config Config) *Host {
 	return &Host{
 		Config: config, Shop: &tier.Shop{Engine: config.Engine}, book: new(tier.Book), started: make(chan struct{}),
-		turns: make(chan struct{}, max(1, config.Engine.Shards)), offers: wait.NewSignal(),
+		turns: make(chan struct{}, max(1, config.Engine.Shards)), offers: wait.NewSignal(), saves: newSaves(),
 	}
 }
 
@@ -219,6 +220,7 @@ func (h *Host) match() {
 func (h *Host) drop(id tier.ID) {
 	if r := h.runners[id]; r != nil {
 		r.stop()
+		r.kept.clear()
 		h.runners[id] = nil
 	}
 }

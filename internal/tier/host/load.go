@@ -70,20 +70,6 @@ func (h *Host) hasTwin(id tier.ID) bool {
 	return !h.stuck().Has(id) && slices.ContainsFunc(h.book.Shards[id].Hosts, func(host tier.Host) bool { return host.Addr != h.self && h.book.Ready(id, host) })
 }
 
-// copyTwin returns another node's copy, as of index or later, or nil.
-func (r *runner) copyTwin(index uint64) *tier.Copy {
-	s, err := r.host.fetchSnapshot(r.ctx, urgent, r.host.others(r.id), r.id, index)
-	if err != nil {
-		r.host.Log.Debug("cannot copy a shard", "error", err)
-		return nil
-	}
-	c, err := tier.RestoreCopy(r.id, r.host.Shop, s.packed)
-	if err != nil {
-		r.host.complain(err)
-	}
-	return c
-}
-
 // origin is the checkpoint that a rebuild starts from, counted back from the newest.
 type origin int
 

@@ -2,6 +2,8 @@ package host
 
 import (
 	"context"
+	"io"
+	"slices"
 	"time"
 
 	"hopscope/internal/base/wait"
@@ -12,15 +14,13 @@ import (
 // A checkpoint holds every shard, so a busy cluster can afford few. Between them each node stashes
 // its own copies on its own disk, and after a power loss they go on from there.
 const (
-	// A copy is stashed once it has worked for stashAfter, or thriftyRatio times what that costs if this is less.
-	// It always works for leastRatio times the cost.
-	stashAfter   = 3 * time.Second
-	thriftyRatio = 20
-	leastRatio   = 2
-	// Either copy may speak after a restart, so twins take turns of this length at stashes that are not thrifty.
-	stashTurn = 4 * time.Second
-	// From this pressure on, inference is short of the cores that stashes take, and only thriftyRatio counts.
-	behindPressure = 0.1
+	// A copy is stashed once it has worked for cheapRatio times what that costs.
+	cheapRatio = 20
+	// One that costs over cheapCost waits for costlyRatio times that. If it speaks it leaves that to its twin, since after
+	// a restart the first to be ready speaks. It tries again at speakerRatio, as the cost may have been a passing stall.
+	cheapCost    = 150 * time.Millisecond
+	costlyRatio  = 40
+	speakerRatio = 200
 	// leastCost stands for a cost that is not yet known, and keeps an idle node from writing.
 	leastCost = 5 * time.Millisecond
 )
@@ -43,10 +43,10 @@ func (h *Host) Attach(l *ledger.Ledger) {
 func (r *runner) unstash() *tier.Copy {
 	h, began := r.host, time.Now()
 	var c *tier.Copy
-	packed, err := h.ledger.ReadStash(r.id.String())
-	if err == nil {
-		c, err = tier.RestoreCopy(r.id, h.Shop, packed)
-	}
+	err := h.ledger.ReadStash(r.id.String(), func(packed io.Reader) (err error) {
+		c, err = tier.ReadCopy(r.id, h.Shop, packed)
+		return err
+	})
 	if err != nil {
 		h.Log.Warn("cannot use a stashed copy, so it takes longer to load", "shard", r.id, "error", err)
 		h.reload(r)
@@ -63,26 +63,29 @@ type stash struct {
 	of     *tier.Copy
 	worked time.Duration
 	cost   time.Duration
-	// turn is the last in which it was saved.
-	turn int64
 }
 
-func (s *stash) due(worked time.Duration, pressure float64, hasTurn bool) bool {
-	cost := max(s.cost, leastCost)
-	if pressure >= behindPressure || !hasTurn {
-		return worked-s.worked >= thriftyRatio*cost
+// due is told whether the watermark waits for the copy, though a twin could stash in its place.
+func (s *stash) due(worked time.Duration, speaks bool) bool {
+	unsaved := worked - s.worked
+	if s.cost <= cheapCost {
+		return unsaved >= cheapRatio*max(s.cost, leastCost)
 	}
-	return worked-s.worked >= max(leastRatio*cost, min(stashAfter, thriftyRatio*cost))
+	if speaks {
+		return unsaved >= speakerRatio*s.cost
+	}
+	return unsaved >= costlyRatio*s.cost
 }
 
-// turn numbers the present turn at stashing, and reports whether it is this copy's.
-func (r *runner) turn() (turn int64, mine bool) {
-	turn = r.time.Load() / int64(stashTurn)
+// speaksBesideTwin reports whether this copy gave its shard's last output, while another is ready.
+func (r *runner) speaksBesideTwin() (speaks bool) {
+	self := r.host.self
 	r.host.Inspect(func(b *tier.Book) {
-		hosts := b.Shards[r.id].Hosts
-		mine = len(hosts) > 0 && hosts[turn%int64(len(hosts))].Addr == r.host.self
+		line := &b.Shards[r.id]
+		isTwin := func(host tier.Host) bool { return host.Addr != self && b.Ready(r.id, host) }
+		speaks = line.Author == tier.AuthorOf(self) && slices.ContainsFunc(line.Hosts, isTwin)
 	})
-	return turn, mine
+	return speaks
 }
 
 // keepStashes saves one of these shards at a time.
@@ -116,17 +119,28 @@ func (h *Host) keepStash(ctx context.Context, id tier.ID, s *stash) error {
 		return h.ledger.DropStash(id.String())
 	}
 	worked := time.Duration(r.worked.Load())
-	turn, mine := r.turn()
-	if s.of = c; c == nil || !r.current.Load() || !s.due(worked, h.Pressure(), mine && turn != s.turn) {
+	s.of = c
+	if c == nil || !r.current.Load() || !s.due(worked, r.speaksBesideTwin()) {
 		return nil
 	}
-	s.gone, s.worked, s.turn = false, worked, turn
-	snapshot, err := h.ownSnapshot(ctx, id, h.lastApplied())
+	s.gone, s.worked = false, worked
+	return h.saveStash(ctx, r, s)
+}
+
+func (h *Host) saveStash(ctx context.Context, r *runner, s *stash) error {
+	endTurn, err := h.awaitPackingTurn(ctx, r)
 	if err != nil {
 		return err
 	}
+	defer endTurn()
 	began := time.Now()
-	err = h.ledger.SaveStash(id.String(), snapshot.index, snapshot.packed)
-	s.cost = snapshot.cost + time.Since(began)
-	return err
+	defer func() { s.cost = time.Since(began) }()
+	index, pack, err := h.freeze(ctx, r, h.lastApplied())
+	if err != nil {
+		return err
+	}
+	return h.ledger.SaveStash(r.id.String(), index, func(w io.Writer) error {
+		defer endTurn() // The next need not wait for the fsync.
+		return pack(w)
+	})
 }

@@ -5,29 +5,20 @@ import (
 	"time"
 )
 
-func TestCostlyStashesWaitWhileInferenceIsBehind(t *testing.T) {
+func TestCostlyStashesAreRareAndFallOnTheSpareCopy(t *testing.T) {
 	for _, c := range []struct {
 		cost, worked time.Duration
-		pressure     float64
-		due          bool
+		speaks, due  bool
 	}{
-		{time.Second, 2 * time.Second, 0, false},
-		{time.Second, 3 * time.Second, 0, true},
-		{time.Second, 19 * time.Second, 0.5, false},
-		{time.Second, 20 * time.Second, 0.5, true},
-		{10 * time.Millisecond, 200 * time.Millisecond, 0.5, true},
+		{time.Second, 39 * time.Second, false, false},
+		{time.Second, 40 * time.Second, false, true},
+		{time.Second, 2 * time.Minute, true, false},
+		{time.Second, 4 * time.Minute, true, true},
+		{10 * time.Millisecond, 199 * time.Millisecond, false, false},
+		{10 * time.Millisecond, 200 * time.Millisecond, true, true},
 	} {
-		if got := (&stash{cost: c.cost}).due(c.worked, c.pressure, true); got != c.due {
+		if got := (&stash{cost: c.cost}).due(c.worked, c.speaks); got != c.due {
 			t.Errorf("%+v: due is %v", c, got)
 		}
-	}
-}
-
-func TestOnlyCostlyStashesWaitForTheirTurn(t *testing.T) {
-	if (&stash{cost: time.Second}).due(19*time.Second, 0, false) {
-		t.Error("a costly one went out of turn")
-	}
-	if !(&stash{cost: 10 * time.Millisecond}).due(200*time.Millisecond, 0, false) {
-		t.Error("a cheap one waited")
 	}
 }
