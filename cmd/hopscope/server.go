@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"hopscope/internal/base/hugeheap"
+	"hopscope/internal/base/memory"
 	"hopscope/internal/client/cli"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab/chaos"
@@ -43,6 +45,7 @@ type serverCommand struct {
 
 	Retain             time.Duration `default:"24h" help:"Keep raw evidence this long, if the disk has room."`
 	CheckpointInterval time.Duration `default:"2m" help:"Longest time between checkpoints. A busy node saves them sooner."`
+	MemoryLimit        memory.Size   `placeholder:"SIZE" help:"The most that this process holds in all, such as 6GiB. The default is 85% of its cgroup's limit, or of the machine's memory."`
 	Shards             int           `help:"Shards that may work at one time on this node. The default is one for each core, up to 8."`
 	ForceAlone         bool          `help:"After losing a majority for good, become a cluster of one. Acknowledged evidence may be lost."`
 	ClockSkew          time.Duration `hidden:"" help:"Pretend that this machine's clock is off by so much."`
@@ -50,7 +53,10 @@ type serverCommand struct {
 	LogLevel           slog.Level    `default:"info" help:"One of debug, info, warn or error."`
 }
 
-const spareThreads = 4
+const (
+	spareThreads = 4
+	mostHugeHeap = 8 << 30
+)
 
 func (c *serverCommand) Run(ctx context.Context) error {
 	credential, err := auth.Load(c.SecretFile)
@@ -76,9 +82,8 @@ func (c *serverCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	hugeheap.Reserve(8 << 30)
-	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx)
+	if config.Memory, err = c.keepMemory(ctx); err != nil {
+		return err
 	}
 	// While every thread that Go allows is inferring, a packet waits 10 ms or more to be noticed,
 	// at each of a commit's hops. The kernel runs a spare thread as soon as it wakes.
@@ -98,6 +103,19 @@ func (c *serverCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+func (c *serverCommand) keepMemory(ctx context.Context) (_ *memory.Budget, err error) {
+	limit := c.MemoryLimit
+	if limit == 0 {
+		if limit, err = memory.DefaultLimit(); err != nil {
+			return nil, fmt.Errorf("%w; give --memory-limit", err)
+		}
+	}
+	hugeheap.Reserve(int(min(limit, mostHugeHeap)))
+	budget := memory.New(limit)
+	go budget.Run(ctx, os.Getenv("GOGC") != "")
+	return budget, nil
 }
 
 func runNode(ctx context.Context, config server.Config, alerts alert.Config) error {

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -31,6 +32,16 @@ type region struct {
 	ready int
 }
 
+var mapped atomic.Int64
+
+// Mapped is the bytes that all spaces have asked of the system, and not given back.
+func Mapped() int64 { return mapped.Load() }
+
+func (r *region) free() {
+	release(r.memory)
+	mapped.Add(-int64(r.ready))
+}
+
 // Grow returns the table with n entries, of which the new ones are zero. It
 // panics if T holds pointers. A table that has been cut short must not grow again.
 func Grow[T any](s *Space, table []T, n int) []T {
@@ -51,8 +62,8 @@ func Grow[T any](s *Space, table []T, n int) []T {
 		if reserved == nil {
 			return slices.Grow(table, n-len(table))[:n]
 		}
-		runtime.AddCleanup(s, release, reserved)
 		at, s.regions = len(s.regions), append(s.regions, &region{memory: reserved})
+		runtime.AddCleanup(s, (*region).free, s.regions[at])
 		table = append(unsafe.Slice((*T)(unsafe.Pointer(&reserved[0])), room)[:0], table...) //nolint:gosec // layoutOf has ruled out pointers.
 	}
 	s.prepare(s.regions[at], n*size)
@@ -68,6 +79,7 @@ func (s *Space) prepare(r *region, used int) {
 	}
 	fresh := r.memory[r.ready:end]
 	r.ready = end
+	mapped.Add(int64(len(fresh)))
 	go func() {
 		populate(fresh)
 		runtime.KeepAlive(s)

@@ -33,6 +33,7 @@ func newMetrics(n *Node) *metrics {
 	n.addEvidenceMetrics(add)
 	n.addNodeMetrics(add)
 	n.addCheckpointMetrics(add)
+	n.addMemoryMetrics(add)
 	registry.MustRegister(uplinkMetrics{n, new(atomic.Pointer[seenUplinks])})
 	buckets := []float64{.005, .01, .025, .05, .1, .25, .5, 1, 2.5}
 	return &metrics{

@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hopscope/internal/base/memory"
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/engine"
@@ -57,6 +58,8 @@ type Config struct {
 	Started time.Time
 	// RemoteWrite is used if it has a URL.
 	RemoteWrite archive.Remote
+	// Memory is the process's budget. Without one, its Share is always 0.
+	Memory *memory.Budget
 
 	// The rest have defaults.
 	Engine             engine.Config
