@@ -11,6 +11,8 @@ type labCommands struct {
 	Agents   labAgentsCommand   `cmd:"" help:"Run a share of a scenario's agents on the wall clock."`
 	Headline labHeadlineCommand `cmd:"" help:"Time the naming of 300 plain faults at Kestrel load, on the wall clock."`
 	Watch    labWatchCommand    `cmd:"" help:"Give a cluster a scenario's targets, then follow and score its verdicts."`
+	Sample   labSampleCommand   `cmd:"" help:"Note each second how nodes and machines spend their time."`
+	Trip     labTripCommand     `cmd:"" help:"Make the table of where the time goes, from the files of lab sample."`
 	Load     labLoadCommand     `cmd:"" help:"Load a cluster with results drawn from a scenario, without packets."`
 	Chaos    labChaosCommand    `cmd:"" help:"Crash, stall and split clusters under load, and check every promise."`
 	Gen      labGenCommand      `cmd:"" help:"Generate a scenario from a seed."`

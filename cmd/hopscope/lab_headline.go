@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,6 +17,8 @@ import (
 	"hopscope/internal/lab/headline"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
+	"hopscope/internal/lab/trip"
+	"hopscope/internal/model/clock"
 )
 
 type labHeadlineCommand struct {
@@ -33,7 +37,8 @@ type labHeadlineCommand struct {
 	RoundTrips []time.Duration `default:"20ms,100ms,200ms" help:"From the sites, in turn, to the nodes."`
 	Kill       int             `placeholder:"N" help:"Crash N nodes, the leader first, when the most faults are open."`
 	Skew       bool            `help:"Give the n'th site a share of 1/n of the agents."`
-	Keep       string          `type:"path" placeholder:"DIR" help:"Save the scenario and the verdict history here."`
+	Keep       string          `type:"path" placeholder:"DIR" help:"Save the scenario, the verdict history and the samples here."`
+	ProfileAt  []time.Duration `placeholder:"TIME" help:"Also keep each node's CPU and heap profiles from this long after the start."`
 }
 
 func (c *labHeadlineCommand) Validate() error {
@@ -42,6 +47,8 @@ func (c *labHeadlineCommand) Validate() error {
 		return errors.New("--faults, --nodes, --parts and --rate must be at least 1, and --hold above 0")
 	case c.Gap < 0 || c.Warm < 0 || c.Workers < 0 || c.NodeCores < 0:
 		return errors.New("--gap, --warm, --workers and --node-cores must be at least 0")
+	case len(c.ProfileAt) > 0 && c.Keep == "":
+		return errors.New("--profile-at needs --keep")
 	case c.Kill < 0 || 2*c.Kill >= c.Nodes:
 		return errors.New("--kill must leave a majority of --nodes")
 	}
@@ -55,16 +62,19 @@ func (c *labHeadlineCommand) Run(ctx context.Context) error {
 	}
 	debug.FreeOSMemory()
 	slog.Info("staged", "scenario", sc.Name, "agents", len(sc.Agents()), "takes", sc.Duration())
+	var samples bytes.Buffer
 	result, err := lab.Live{
 		Scenario: sc, Nodes: c.Nodes, Workers: c.Workers, Fleets: c.Parts, NodeCores: c.NodeCores, TLS: true, RoundTrips: c.RoundTrips,
 		Kill: c.Kill, KillAfter: headline.Peak(sc), Log: slog.Default(),
+		Samples: &samples, ProfileAt: c.ProfileAt, ProfileDir: c.Keep,
 	}.Run(ctx)
 	if result == nil || len(result.History.Lines) == 0 {
 		return err
 	}
 	// Scoring takes a while, so all else is shown and saved first, even of a run that failed at its end.
 	fmt.Println(sc.Name)
-	err = errors.Join(err, headline.WriteCosts(os.Stdout, sc, result), c.keepHistory(result))
+	err = errors.Join(err, headline.WriteCosts(os.Stdout, sc, result), c.keep(result, samples.Bytes()))
+	err = errors.Join(err, writeTrip(&samples, result.Warm.From))
 	judge := score.NewJudge(sc)
 	judge.Prepare()
 	report := judge.Score(result.History.Lines)
@@ -93,9 +103,23 @@ func (c *labHeadlineCommand) stage() (*scenario.Scenario, error) {
 	return network.Scenario, network.Save(filepath.Join(c.Keep, "scenario.json"))
 }
 
-func (c *labHeadlineCommand) keepHistory(result *lab.Result) error {
+func writeTrip(samples io.Reader, from clock.Time) error {
+	var run trip.Run
+	if err := run.Read(samples); err != nil {
+		return err
+	}
+	fmt.Println()
+	defer fmt.Println()
+	_, last := run.Span()
+	return run.Write(os.Stdout, from, last)
+}
+
+func (c *labHeadlineCommand) keep(result *lab.Result, samples []byte) error {
 	if c.Keep == "" {
 		return nil
+	}
+	if err := os.WriteFile(filepath.Join(c.Keep, "samples.jsonl"), samples, 0o666); err != nil {
+		return err
 	}
 	file, err := os.Create(filepath.Join(c.Keep, "history.jsonl"))
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 	"hopscope/internal/client"
 	"hopscope/internal/lab/proc"
 	"hopscope/internal/lab/scenario"
+	"hopscope/internal/lab/trip"
 	"hopscope/internal/lab/tunnel"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
@@ -52,6 +53,10 @@ type Live struct {
 	// Routers is the number of router processes. With none, the agents' processes walk
 	// the packets, which is far cheaper. Agents take Fleets processes, or the fewest.
 	Routers, Fleets int
+	// Samples, if set, is written by a trip.Sampler of the nodes, which saves their profiles in ProfileDir at ProfileAt.
+	Samples    io.Writer
+	ProfileAt  []time.Duration
+	ProfileDir string
 	// Record names a file for the agents' evidence.
 	Record string
 	// Events, if set, gives lists that replace the scenario's events as it runs. It needs one fleet and no Routers.
@@ -161,7 +166,12 @@ func (r *liveRun) run(ctx context.Context) error {
 		defer stop()
 		return r.watcher.Watch(watching)
 	})
+	if r.Samples != nil {
+		sampler := trip.Sampler{Nodes: r.Servers, Credential: credential, Start: start, ProfileAt: r.ProfileAt, ProfileDir: r.ProfileDir}
+		g.Go(func() error { return sampler.Run(measuring, r.Samples) })
+	}
 	warm := start.Add(firstEvent(r.Scenario))
+	r.watcher.Result.Warm.From = warm
 	if r.Kill > 0 {
 		g.Go(func() error { return r.killNodes(watching, warm.Add(r.KillAfter)) })
 	}

@@ -17,6 +17,7 @@ import (
 
 // Warm is what a run carried and cost from its first event on, which leaves out the cold start.
 type Warm struct {
+	From    clock.Time
 	Seconds float64
 	Counted uint64
 	// Nodes and Rig are processor time. The rig is the agents and any router processes.

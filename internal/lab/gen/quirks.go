@@ -167,11 +167,15 @@ func (b *builder) addQuirks(q Quirks) {
 	})
 
 	if q.SharedLimit > 0 {
-		for i := range routers {
-			routers[i].ICMPRate = 0
-		}
+		b.liftLimits()
 	}
 	some(q.SharedLimit, len(routers), func(i int, d dice) { routers[i].ICMPRate = pick(d, sharedLimits...) })
+}
+
+func (b *builder) liftLimits() {
+	for i := range b.net.Routers {
+		b.net.Routers[i].ICMPRate = 0
+	}
 }
 
 // sharedLimits are replies a second. Most are 50 or 100, which a fleet's own traces can use up.

@@ -80,6 +80,7 @@ type Node struct {
 	serving sync.WaitGroup
 	peers   *http.Transport
 	metrics *metrics
+	trip    *trip
 
 	mux        *http.ServeMux
 	guard      *auth.Guard
@@ -139,6 +140,7 @@ func Open(config Config) (*Node, error) {
 	n.archive = n.newArchive()
 	n.host = n.newHost()
 	n.metrics = newMetrics(n)
+	n.trip = newTrip(n.Metrics())
 	serverTLS, err := n.secure()
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"hopscope/internal/ledger"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
+	"hopscope/internal/model/timing"
 	"hopscope/internal/tier/host"
 )
 
@@ -70,6 +71,7 @@ func (n *Node) route() {
 	n.Handle(ledger.PathPrefix, auth.Node, n.servePeer(n.ledger.Handler()))
 	n.Handle(host.PathPrefix, auth.Node, Plain(n.host.Handler()))
 	n.Handle("GET /metrics", auth.Reader, Plain(n.metrics.handler()))
+	n.Handle("GET "+timing.Path, auth.Admin, n.getTrip)
 	n.Handle("GET /debug/pprof/", auth.Admin, Plain(http.HandlerFunc(pprof.Index)))
 	n.Handle("GET /debug/pprof/profile", auth.Admin, Plain(http.HandlerFunc(pprof.Profile)))
 	n.Handle("GET /debug/pprof/trace", auth.Admin, Plain(http.HandlerFunc(pprof.Trace)))

@@ -60,7 +60,7 @@ func TestEveryEndpointChecksItsCaller(t *testing.T) {
 		},
 		auth.Agent: {"POST /v1/batches", "GET /v1/plan?agent=ams&incarnation=1"},
 		auth.Admin: {
-			"GET /debug/pprof/heap", "POST /v1/imports", "PUT /v1/settings/targets", "GET /v1/revocations", "PUT /v1/revocations/x", "DELETE /v1/sites/x",
+			"GET /debug/pprof/heap", "GET /debug/trip", "POST /v1/imports", "PUT /v1/settings/targets", "GET /v1/revocations", "PUT /v1/revocations/x", "DELETE /v1/sites/x",
 			"POST /v1/nodes", "DELETE /v1/nodes/x", "GET /v1/audit", "POST /v1/recover", "POST /v1/drain",
 		},
 		auth.Node: {"POST " + ledger.PathPrefix + "stream"},

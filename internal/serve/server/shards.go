@@ -26,6 +26,7 @@ func (n *Node) newHost() *host.Host {
 			n.inspect(func(s *state.State) { settings = maps.Clone(s.Settings) })
 			return settings
 		},
+		Timed:  n.timed,
 		Solved: func(took time.Duration) { n.metrics.solveSeconds.Observe(took.Seconds()) },
 		Failed: func() { n.metrics.solverErrors.Inc() },
 	})

@@ -21,6 +21,7 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/timing"
 	"hopscope/internal/tier"
 )
 
@@ -47,7 +48,9 @@ type Config struct {
 	// Solved is told what each cut took the solver, and Failed of each fault in inference.
 	Solved func(time.Duration)
 	Failed func()
-	Log    *slog.Logger
+	// Timed, if set, is told as each cut passes a stage.
+	Timed func(timing.Event)
+	Log   *slog.Logger
 	// Tamper, if set, is how tests stall or spoil a copy. It returns the item to give it. TamperReplay does so for one that is being rebuilt.
 	Tamper, TamperReplay func(*tier.Copy, *tier.Item) *tier.Item
 }
@@ -95,6 +98,9 @@ type Host struct {
 
 // New returns a host that can be given the log. It runs no copy until Run.
 func New(config Config) *Host {
+	if config.Timed == nil {
+		config.Timed = func(timing.Event) {}
+	}
 	return &Host{
 		Config: config, Shop: &tier.Shop{Engine: config.Engine}, book: new(tier.Book), started: make(chan struct{}),
 		turns: make(chan struct{}, max(1, config.Engine.Shards)), offers: wait.NewSignal(),
@@ -144,6 +150,7 @@ func (h *Host) Apply(index uint64, s *state.State, out *state.Outcome) {
 	defer h.mu.Unlock()
 	it := h.book.Apply(index, s, out)
 	h.noteApplied(index, s)
+	h.timeItem(&it)
 	if it.Disputed|it.Settled != 0 {
 		h.noteDisputes(&it)
 	}
