@@ -78,7 +78,8 @@ func TestAnOnsetShowsNoFaultBesideHeavyLossThatWasSetAside(t *testing.T) {
 			// The link has long carried all of its load, and the flows were well.
 			v.Suspect, v.gauges, v.tested = place{Kind: arrival, Far: hopAddr('m')}, new(gauges), v.panel
 			v.gauges.link()
-			v.gauges.set(v.atlas, 0, &seam.Rate{Step: seam.Step{Near: hopAddr('a'), Far: hopAddr('m')}, PerSecond: 500})
+			step := seam.Step{Near: hopAddr('a'), Far: hopAddr('m')}
+			v.gauges.set(v.gauges.lane(v.atlas, step), 0, &seam.Rate{Step: step, PerSecond: 500})
 			v.gauges.byPlace[v.Suspect].Carried = 500
 			v.Onset = v.Onset.Add(time.Minute)
 			for _, w := range v.tested {
