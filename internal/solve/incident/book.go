@@ -153,6 +153,7 @@ func (b *Book) prepare(in *Incident, world *World) {
 	}
 	for _, g := range in.Groups {
 		g.echoes, g.Clumps = echoes, g.inClumps(in)
+		g.Echoed = len(echoes) > 0
 		in.Stale = g.rebase(b.Now) || g.allowDetour(b.Now) || in.Stale
 		for _, w := range g.Members {
 			if w.Flow != nil {

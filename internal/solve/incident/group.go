@@ -69,6 +69,8 @@ type group struct {
 
 	// Clumps is set if it was last read as light loss that comes in clumps. Pins need that between readings, so it is saved.
 	Clumps bool
+	// Echoed is set if it had echoes at its last reading. Watch needs that between readings, so it is saved.
+	Echoed bool
 	// echoes are those of the other incidents, and serve only within one reading.
 	echoes []echo
 }
@@ -170,7 +172,7 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 
 // covers reports whether a panel is only a lesser harm, beside another fault or to hosts that already have witnesses. That may be what is left of theirs, or an echo.
 func (in *Incident) covers(p *Panel) bool {
-	if len(in.Groups) > 0 && len(in.Groups[0].echoes) > 0 && 2.5*p.Rate < in.Groups[0].Rate {
+	if len(in.Groups) > 0 && in.Groups[0].Echoed && 2.5*p.Rate < in.Groups[0].Rate {
 		return true
 	}
 	watched := 0
