@@ -42,7 +42,8 @@ func (t *Tally) warm(results []Result) {
 	var sum uint32
 	for i := range results {
 		f := &t.Flows[results[i].Flow]
-		sum += uint32(f.cells[0].sent) + f.Active
+		// A flow may lie across four lines of the cache, and a result touches all.
+		sum += uint32(f.cells[0].sent) + uint32(f.Newest) + f.Delay.SlowSince + uint32(f.Tried)
 	}
 	for i := 0; i < len(results) && t.Journals != nil; i++ {
 		if r := &results[i]; r.Order == Backlog && int(r.Flow) < len(t.Journals) {
@@ -76,10 +77,15 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 		}
 		return
 	}
+	owed := f.owedUnplaced()
 	if r.OneWay {
 		c.Back, f.Peer, f.Echo = r.Arrived-r.Replies, true, f.Echo || r.Agent == 0
 	}
-	if t.owe(r, c, rtts); at < f.From || r.Sum || r.Order == Presumed {
+	t.owe(r, c, rtts)
+	if t.vague.flows.Test(uint(r.Flow)) {
+		t.vague.owed += f.owedUnplaced() - owed
+	}
+	if at < f.From || r.Sum || r.Order == Presumed {
 		return
 	}
 	detour := milliseconds(cmp.Or(t.Detour, seam.SlightDetour))

@@ -15,22 +15,3 @@ func (t *Tally) noteRestless(id topo.FlowID) {
 	}
 	t.Restless[id] = true
 }
-
-// CountUnplaced is Unplaced with what flows have yet to pay in for paths that are restless, or skip a router.
-func (t *Tally) CountUnplaced() uint64 {
-	n := t.Unplaced
-	add := func(id topo.FlowID) {
-		if f := &t.Flows[id]; f.Answered && !f.Echo {
-			n += uint64(f.Sent)
-		}
-	}
-	for id := range t.Restless {
-		add(id)
-	}
-	for id := range t.m.SkippingFlows {
-		if !t.Restless[id] {
-			add(id)
-		}
-	}
-	return n
-}

@@ -86,6 +86,7 @@ type Tally struct {
 	pieces [][]Result
 	// begun counts the queued traces and results that the cut under way has started on.
 	begun struct{ traces, results int }
+	vague vague
 	m     *topo.Map
 }
 
@@ -93,6 +94,9 @@ type Tally struct {
 func New(m *topo.Map, s State) *Tally {
 	t := &Tally{State: s, m: m}
 	t.Grow()
+	for id := range topo.FlowID(len(m.Flows)) {
+		t.reviewVague(id)
+	}
 	return t
 }
 
@@ -149,6 +153,7 @@ func (t *Tally) expire(seconds Second) {
 			if t.Leaving != nil {
 				t.Leaving(id)
 			}
+			t.dropVague(id)
 			if t.pay(id, &flow.Path); t.Recorder != nil {
 				t.Recorder.Leave(id, &flow.Path)
 			}

@@ -21,7 +21,9 @@ func (t *Tally) applyTraces() {
 			if queued.Surely > queued.At && t.m.Flows[queued.Flow].Traced == 0 {
 				stamp.At, stamp.Cut = queued.Surely, at // The path is no fresher for that.
 			}
+			t.dropVague(queued.Flow)
 			t.applyTrace(queued.Flow, &trace, stamp)
+			t.reviewVague(queued.Flow)
 			t.News.Traced = append(t.News.Traced, queued.Flow)
 		}
 	}

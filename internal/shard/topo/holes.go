@@ -5,34 +5,38 @@ package topo
 // Skips reports whether a link hides a router that other traces show: one of those comes to its far end across fewer hidden hops.
 func (m *Map) Skips(id LinkID) bool {
 	l := &m.Links[id]
-	return l.Hidden > 0 && l.Hidden > m.leastHidden(l.Far)
+	return l.Hidden > 0 && l.Hidden > m.leastHidden[l.Far]
 }
 
-func (m *Map) leastHidden(far AddrID) uint8 {
+// reviewHoles follows a change to the links that end at an address.
+func (m *Map) reviewHoles(far AddrID) {
 	least := uint8(maxTTL)
 	for _, id := range m.in[far] {
-		if least = min(least, m.Links[id].Hidden); least == 0 {
+		least = min(least, m.Links[id].Hidden)
+		if least == 0 {
 			break
 		}
 	}
-	return least
+	if least != m.leastHidden[far] && len(m.in[far]) > 0 {
+		m.reviewed = append(m.reviewed, far)
+	}
+	m.leastHidden[far] = least
 }
 
-// SkippingFlows yields, once each, the flows with a link that Skips.
-func (m *Map) SkippingFlows(yield func(FlowID) bool) {
-	var lists [][]FlowID
-	for far, in := range m.in {
-		if len(in) < 2 {
-			continue
-		}
-		least := m.leastHidden(AddrID(far))
-		for _, id := range in {
-			if m.Links[id].Hidden > least {
-				lists = append(lists, m.linkFlows[id])
+// Reskipped yields the flows with a link whose Skips may have changed since the last call. It has one reader.
+func (m *Map) Reskipped(yield func(FlowID) bool) {
+	reviewed := m.reviewed
+	m.reviewed = nil
+	for _, far := range reviewed {
+		for _, link := range m.in[far] {
+			if m.Links[link].Hidden == 0 {
+				continue
+			}
+			for _, id := range m.linkFlows[link] {
+				if !yield(id) {
+					return
+				}
 			}
 		}
-	}
-	if lists != nil {
-		m.Union(lists...).Iterate(func(id uint32) bool { return yield(FlowID(id)) })
 	}
 }

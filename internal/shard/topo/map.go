@@ -59,6 +59,9 @@ type Map struct {
 
 	in, out [][]LinkID
 	prev    [][]AddrID
+	// leastHidden is the fewest hidden hops of any link into each address. It has changed at those in reviewed.
+	leastHidden []uint8
+	reviewed    []AddrID
 	// free lists the unused ids, in order. Those of flows are part of the state.
 	free    IDs
 	upset   []AddrID
@@ -123,6 +126,7 @@ func RestoreIn(space *flat.Space, s State) *Map {
 		}
 	})
 	m.indexPaths()
+	m.reviewed = nil
 	return m
 }
 
@@ -168,7 +172,7 @@ func (m *Map) indexDest(id DestID) {
 func (m *Map) indexAddr(id AddrID) {
 	n := len(m.Addrs)
 	m.endFlows = Grown(m.endFlows, n)
-	m.prev = Grown(m.prev, n)
+	m.prev, m.leastHidden = Grown(m.prev, n), Grown(m.leastHidden, n)
 	m.in, m.out = Grown(m.in, n), Grown(m.out, n)
 	if a := &m.Addrs[id]; a.Idle.Free() {
 		m.free.Addrs = append(m.free.Addrs, id)
@@ -188,6 +192,9 @@ func (m *Map) indexLink(id LinkID) {
 	}
 	m.links.add(l.key().hash(), id)
 	m.in[l.Far] = with(m.in[l.Far], id)
+	if len(m.in[l.Far]) == 1 || l.Hidden < m.leastHidden[l.Far] {
+		m.reviewHoles(l.Far)
+	}
 	if l.Near != 0 {
 		m.out[l.Near] = with(m.out[l.Near], id)
 	}

@@ -142,6 +142,7 @@ func (m *Map) removeLinks(ids []LinkID) {
 			}
 		}
 		slices.Sort(m.prev[addr])
+		m.reviewHoles(addr)
 	}
 }
 
