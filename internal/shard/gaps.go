@@ -205,8 +205,20 @@ func (s *Shard) tidyStarts() {
 	})
 }
 
+func (s *Shard) anyUnsure() bool {
+	for _, run := range s.Shelf.Starts {
+		if run.unsure() {
+			return true
+		}
+	}
+	return false
+}
+
 // markUnsure goes through the results for trials, and returns whom to ask for paths: a trial does not wait out a long backlog.
 func (s *Shard) markUnsure() (overdue []start) {
+	if !s.anyUnsure() {
+		return nil
+	}
 	now := s.tally.Now
 	for i := range s.tally.News.Items {
 		item := &s.tally.News.Items[i]

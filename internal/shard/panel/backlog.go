@@ -14,7 +14,7 @@ const backlogAfter = 5 * time.Second
 func (d *Desk) backlog() (steps []seam.Backlog) {
 	late := false
 	for _, item := range d.Tally.News.Items {
-		late = late || item.Recent && d.Map.Flows[item.Flow].Recorded && d.Tally.Now.Sub(item.At) > backlogAfter
+		late = late || item.Recent && d.Tally.Now.Sub(item.At) > backlogAfter && d.Map.Flows[item.Flow].Recorded
 	}
 	if !late {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"net/netip"
+	"runtime"
 	"slices"
 	"time"
 
@@ -76,6 +77,8 @@ type Trial struct {
 	Siblings []Siblings
 	// News goes into the next report.
 	News seam.Panel
+	// due is scratch space for noteCounts.
+	due int
 }
 
 // Clone returns a copy that later changes do not touch.
@@ -86,7 +89,7 @@ func (s *State) Clone() State {
 	c.Errands, c.Favours = slices.Clone(s.Errands), slices.Clone(s.Favours)
 	c.Rates.Links, c.Rates.Ends = slices.Clone(s.Rates.Links), maps.Clone(s.Rates.Ends)
 	for _, t := range s.Trials {
-		c.Trials = append(c.Trials, &Trial{t.ID, slices.Clone(t.Flows), slices.Clone(t.Probes), slices.Clone(t.Traces), slices.Clone(t.Siblings), t.News})
+		c.Trials = append(c.Trials, &Trial{t.ID, slices.Clone(t.Flows), slices.Clone(t.Probes), slices.Clone(t.Traces), slices.Clone(t.Siblings), t.News, 0})
 	}
 	return c
 }
@@ -115,7 +118,9 @@ type Desk struct {
 	pinned map[topo.FlowID]bool
 	// views holds the flows that have been described since the map last changed.
 	views map[topo.FlowID]*seam.Flow
-	sums  []Load
+	// These are scratch space.
+	sums      []Load
+	following [][]*Trial
 }
 
 // New takes over s, which may be empty.
@@ -155,6 +160,7 @@ func (d *Desk) Report() seam.Report {
 		d.noteLives()
 		d.police()
 	}
+	d.warmNews()
 	report.Pinned = d.pinNews(looks)
 	d.discount()
 	d.noteCounts()
@@ -223,14 +229,36 @@ func (d *Desk) noteLives() {
 	}
 }
 
-func (d *Desk) noteCounts() {
+// warmNews fetches the flows of the cut's results. In a loop that only reads, the waits for memory overlap.
+func (d *Desk) warmNews() {
+	var sum uint32
 	for i := range d.Tally.News.Items {
-		if item := &d.Tally.News.Items[i]; item.Sent > 0 {
-			for _, t := range d.followers[item.Flow] {
-				t.News.Counts = append(t.News.Counts, d.count(item))
-			}
+		id := d.Tally.News.Items[i].Flow
+		sum += d.Flows[id].Uses + uint32(d.Flows[id].Credited) + uint32(d.Map.Flows[id].Agent) + uint32(d.Tally.Flows[id].Tried)
+	}
+	runtime.KeepAlive(sum)
+}
+
+// noteCounts first finds how many each trial gets, since they are half of a report.
+func (d *Desk) noteCounts() {
+	items := d.Tally.News.Items
+	d.following = d.following[:0]
+	for i := range items {
+		trials := d.followers[items[i].Flow]
+		if items[i].Sent == 0 {
+			trials = nil
+		}
+		for _, t := range trials {
+			t.due++
+		}
+		d.following = append(d.following, trials)
+	}
+	for i, trials := range d.following {
+		for _, t := range trials {
+			t.News.Counts, t.due = append(slices.Grow(t.News.Counts, t.due), d.count(&items[i])), 0
 		}
 	}
+	clear(d.following)
 }
 
 func (d *Desk) count(item *tally.Item) seam.Count {

@@ -21,6 +21,9 @@ func (d *Desk) harm() []seam.Harm {
 	var all []hurt
 	for _, item := range d.Tally.News.Items {
 		lost := item.Lost
+		if lost|item.Slow == 0 {
+			continue
+		}
 		if mirror := d.Map.Flows[item.Flow].Mirror; mirror != 0 && d.Map.Flows[mirror].Traced != 0 {
 			lost -= item.Back // The mirror flow answers for the way back.
 		}

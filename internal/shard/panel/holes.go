@@ -14,22 +14,46 @@ const widestHole = 2
 func (p place) reach() *seam.Reach {
 	reach := p.census(p.flows())
 	for _, id := range p.holes() {
-		hole, parts := &p.Map.Links[id], map[topo.SiteID]float64{}
-		for _, flow := range p.Map.LinkFlows(id) {
-			f := &p.Map.Flows[flow]
-			part, known := parts[f.Site]
-			if !known {
-				if through, all := p.waysBack(f, hole.Far, hole.Near, int(hole.Hidden)+1, id); through > 0 {
-					part = through / all
-				}
-				parts[f.Site] = part
-			}
-			if part > 0 && p.probed(flow) && !p.crossedBy(flow) && !silentBefore(&f.Path, id, hole.Hidden) {
-				reach.Share += part * float64(p.censusShare(flow))
-			}
-		}
+		p.addHole(reach, id)
 	}
 	return reach
+}
+
+// addHole adds the part of a hole's traffic that likely goes through the place.
+func (p place) addHole(reach *seam.Reach, id topo.LinkID) {
+	hole, flows := &p.Map.Links[id], p.Map.LinkFlows(id)
+	if len(flows) == 0 {
+		return
+	}
+	// Only the ways that start at an agent depend on the flow, so most holes are weighed once.
+	part, bySite := p.partThrough(&p.Map.Flows[flows[0]], id)
+	if part == 0 && !bySite {
+		return
+	}
+	parts := map[topo.SiteID]float64{}
+	for _, flow := range flows {
+		f := &p.Map.Flows[flow]
+		if bySite {
+			if _, known := parts[f.Site]; !known {
+				parts[f.Site], _ = p.partThrough(f, id)
+			}
+			part = parts[f.Site]
+		}
+		if part > 0 && p.probed(flow) && !p.crossedBy(flow) && !silentBefore(&f.Path, id, hole.Hidden) {
+			reach.Share += part * float64(p.censusShare(flow))
+		}
+	}
+}
+
+// partThrough is the part of the ways across a flow's hole that go through the place. It also reports whether another site's may differ.
+func (p place) partThrough(f *topo.Flow, hole topo.LinkID) (part float64, bySite bool) {
+	l := &p.Map.Links[hole]
+	w := filling{place: p, flow: f, hole: hole, to: l.Near}
+	through, all := w.waysBack(l.Far, int(l.Hidden)+1)
+	if through == 0 {
+		return 0, w.bySite
+	}
+	return through / all, w.bySite
 }
 
 // holes returns the links with hidden hops that end at the place or soon after it, in id order.
@@ -59,23 +83,39 @@ func (p place) holes() (holes []topo.LinkID) {
 	return slices.Compact(holes)
 }
 
-// waysBack weighs the ways that could fill a flow's hole, which lead from one address back to another in so many hops.
+// filling is the search for the ways that could fill a flow's hole.
+type filling struct {
+	place
+	flow *topo.Flow
+	hole topo.LinkID
+	// to is the hole's near end.
+	to topo.AddrID
+	// bySite is set once it has met a link from an agent.
+	bySite bool
+}
+
+// waysBack weighs those that lead back from an address in so many hops.
 // Each link counts by its part in the flows into its far end. It returns the weight of those through the place, and of all.
-func (p place) waysBack(f *topo.Flow, from, to topo.AddrID, hops int, hole topo.LinkID) (through, all float64) {
-	if hops == 0 && from == to {
+func (w *filling) waysBack(from topo.AddrID, hops int) (through, all float64) {
+	if hops == 0 && from == w.to {
 		return 0, 1
 	}
-	if hops <= 0 {
+	// Most ways end nowhere near, which one look-up shows.
+	if hops <= 0 || hops == 1 && w.Map.FindLink(w.to, from, 0) == 0 {
 		return 0, 0
 	}
 	arrivals := 0.0
-	for _, id := range p.Map.In(from) {
-		l, flows := &p.Map.Links[id], p.Map.LinkFlows(id)
-		if id == hole || len(flows) == 0 || l.Near == 0 && p.Map.Flows[flows[0]].Site != f.Site {
+	for _, id := range w.Map.In(from) {
+		l, flows := &w.Map.Links[id], w.Map.LinkFlows(id)
+		if id == w.hole || len(flows) == 0 {
 			continue
 		}
-		crossing, some := p.waysBack(f, l.Near, to, hops-int(l.Hidden)-1, hole)
-		if slices.ContainsFunc(p.matches, func(m match) bool { return m.fits(f, l) }) {
+		w.bySite = w.bySite || l.Near == 0
+		if l.Near == 0 && w.Map.Flows[flows[0]].Site != w.flow.Site {
+			continue
+		}
+		crossing, some := w.waysBack(l.Near, hops-int(l.Hidden)-1)
+		if some > 0 && slices.ContainsFunc(w.matches, func(m match) bool { return m.fits(w.flow, l) }) {
 			crossing = some
 		}
 		n := float64(len(flows))

@@ -37,8 +37,8 @@ func (d *Desk) setPins(orders []seam.Pin) {
 	if len(orders)+len(d.Pins) == 0 {
 		return
 	}
-	var pins []Pin
-	places := map[seam.Key]int{}
+	pins := slices.Grow([]Pin(nil), len(d.Pins)+len(d.Pins)/8)
+	places := make(map[seam.Key]int, len(d.Pins))
 	for _, o := range orders {
 		if at, repeated := places[o.Key]; repeated {
 			pins[at].merge(o)
@@ -85,7 +85,11 @@ func (p *Pin) aim(ttl uint8) int {
 func (d *Desk) FindPinned() {
 	for i := range d.Pins {
 		p := &d.Pins[i]
-		id := d.Map.Find(d.Map.FindAgent(p.Agent), topo.TupleOf(p.Tuple))
+		id := p.Flow
+		// No other flow can take the place of one that is live, and the newest with its tuple.
+		if f := &d.Map.Flows[id]; id == 0 || f.Recorded || f.Shadowed {
+			id = d.Map.Find(d.Map.FindAgent(p.Agent), topo.TupleOf(p.Tuple))
+		}
 		if f := &d.Map.Flows[id]; p.Echo && f.Abroad() || p.Echo != (f.Guest || f.Reflects) {
 			id = 0 // Its counts are in another shard, if anywhere.
 		}
@@ -121,7 +125,7 @@ func (d *Desk) sendPinErrands() {
 
 // pinRequest asks agents to hold the pinned flows, and to probe and trace those that they have.
 func (d *Desk) pinRequest() planner.Request {
-	r := planner.Request{Pinned: true}
+	r := planner.Request{Pinned: true, Probes: make([]planner.Probe, 0, 2*len(d.Pins)), Pins: make([]planner.Pin, 0, len(d.Pins))}
 	for i := range d.Pins {
 		p := &d.Pins[i]
 		f, probed := &d.Map.Flows[p.Flow], p.Flow
