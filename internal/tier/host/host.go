@@ -21,6 +21,7 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/timing"
 	"hopscope/internal/tier"
 )
 
@@ -47,7 +48,9 @@ type Config struct {
 	// Solved is told what each cut took the solver, and Failed of each fault in inference.
 	Solved func(time.Duration)
 	Failed func()
-	Log    *slog.Logger
+	// Timed, if set, is told as each cut passes a stage.
+	Timed func(timing.Event)
+	Log   *slog.Logger
 	// Tamper, if set, is how tests stall or spoil a copy. It returns the item to give it. TamperReplay does so for one that is being rebuilt.
 	Tamper, TamperReplay func(*tier.Copy, *tier.Item) *tier.Item
 }
@@ -80,6 +83,7 @@ type Host struct {
 
 	// turns holds a value for each site shard that is working.
 	turns    chan struct{}
+	saves    saves
 	offers   wait.Signal
 	placed   wait.Beacon
 	planners sync.Map
@@ -95,9 +99,12 @@ type Host struct {
 
 // New returns a host that can be given the log. It runs no copy until Run.
 func New(config Config) *Host {
+	if config.Timed == nil {
+		config.Timed = func(timing.Event) {}
+	}
 	return &Host{
 		Config: config, Shop: &tier.Shop{Engine: config.Engine}, book: new(tier.Book), started: make(chan struct{}),
-		turns: make(chan struct{}, max(1, config.Engine.Shards)), offers: wait.NewSignal(),
+		turns: make(chan struct{}, max(1, config.Engine.Shards)), offers: wait.NewSignal(), saves: newSaves(),
 	}
 }
 
@@ -144,6 +151,7 @@ func (h *Host) Apply(index uint64, s *state.State, out *state.Outcome) {
 	defer h.mu.Unlock()
 	it := h.book.Apply(index, s, out)
 	h.noteApplied(index, s)
+	h.timeItem(&it)
 	if it.Disputed|it.Settled != 0 {
 		h.noteDisputes(&it)
 	}
@@ -219,6 +227,7 @@ func (h *Host) match() {
 func (h *Host) drop(id tier.ID) {
 	if r := h.runners[id]; r != nil {
 		r.stop()
+		r.kept.clear()
 		h.runners[id] = nil
 	}
 }
