@@ -7,15 +7,25 @@ import (
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/tier"
 )
 
-// Pressure is how full the node's fullest queue is; at 1 it is as full as it
-// should ever get. As it rises, backlogs and imports wait first, then the agents
-// that use the most, and last everyone.
+// Pressure is how far behind the shard of a batch is, or the node's log; at 1 it is as far as it should ever get.
+// A refused batch sheds no work: it comes back as a backlog, and leaves a gap that shards must keep track of.
+// So as the pressure rises, imports wait first, then floods and backlogs. Then probes are thinned, and fresh batches are refused last.
 const (
-	backlogPressure = 0.1
-	sharePressure   = 0.3
+	importPressure  = 0.05
+	floodPressure   = 0.1
+	backlogPressure = 0.15
+	sharePressure   = 0.5
 	fullPressure    = 1.0
+
+	// An agent floods a node when it sends this many times what the others do. Trials at most treble its batches.
+	floodFactor = 8
+
+	// From these shares of the memory limit, the map may not grow: first by imports and new agents, and then by any new flow.
+	strangerMemory = 0.75
+	fullMemory     = 0.85
 
 	// usageMemory is the time over which an agent's use fades by a factor of e.
 	usageMemory = 2 * time.Second
@@ -36,7 +46,20 @@ const (
 type admission struct {
 	mu             sync.Mutex
 	fresh, backlog usages
-	thinning       thinning
+	thinnings      [tier.Count]thinning
+}
+
+// offer is a batch at the door.
+type offer struct {
+	agent   string
+	size    int
+	backlog bool
+	// grows is set if it adds flows or links to the map.
+	grows bool
+	// shard counts it, or is the solver if the cluster does not know its sender.
+	shard tier.ID
+	// memory is the share of its limit that the node holds.
+	pressure, memory float64
 }
 
 // usages holds what each agent has lately sent of one kind of batch.
@@ -69,37 +92,59 @@ func (u *usage) fade(now clock.Time) {
 
 // admit takes a batch or says when to try again. The caller must call leave
 // after each batch that it takes.
-func (a *admission) admit(agent string, size int, backlog bool, pressure float64, now clock.Time) error {
+func (a *admission) admit(o offer, now clock.Time) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	lane := a.lane(backlog)
-	u := lane.of(agent, now)
-	a.thinning.advance(len(a.fresh.agents), now)
+	lane := a.lane(o.backlog)
+	u := lane.of(o.agent, now)
+	thinning := &a.thinnings[o.shard]
+	thinning.note(o.agent, now)
 	switch {
 	case u.bytes > maxAgentRate*usageMemory.Seconds() || u.requests >= maxAgentRequests:
-		return throttled(0, "agent %q is sending too fast", agent)
-	case backlog && pressure >= backlogPressure:
-		a.thinning.refuse(agent)
-		return throttled(pressure, "fresh evidence goes first")
-	case pressure >= fullPressure:
-		a.thinning.refuse(agent)
-		return throttled(pressure, "the cluster is overloaded")
-	case pressure >= sharePressure && u.bytes > shareOfMean(pressure)*lane.total.bytes/float64(len(lane.agents)):
-		a.thinning.refuse(agent)
-		return throttled(pressure, "the cluster is busy, and agent %q has had its share", agent)
+		return throttled(0, "agent %q is sending too fast", o.agent)
+	case o.grows && (o.memory >= fullMemory || o.memory >= strangerMemory && o.shard == tier.Solver):
+		return throttled(fullPressure, "the node is near its --memory-limit, so the map takes no new flows")
+	case o.agent == importer && o.pressure >= importPressure:
+		return throttled(o.pressure, "fresh evidence goes first")
+	case !o.backlog && o.pressure >= floodPressure && lane.floods(u):
+		return throttled(o.pressure, "the cluster is busy, and agent %q sends far more than the others", o.agent)
+	case o.backlog && o.pressure >= backlogPressure:
+		thinning.refuse(o.agent)
+		return throttled(o.pressure, "fresh evidence goes first")
+	case o.pressure >= fullPressure:
+		thinning.refuse(o.agent)
+		return throttled(o.pressure, "the cluster is overloaded")
+	case o.pressure >= sharePressure && u.bytes > shareOfMean(o.pressure)*lane.total.bytes/float64(len(lane.agents)):
+		thinning.refuse(o.agent)
+		return throttled(o.pressure, "the cluster is busy, and agent %q has had its share", o.agent)
 	}
 	u.requests++
-	u.bytes += float64(size + requestCost)
-	lane.total.bytes += float64(size + requestCost)
+	u.bytes += float64(o.size + requestCost)
+	lane.total.bytes += float64(o.size + requestCost)
 	return nil
 }
 
-// thin is the share of their steady probes that agents should leave unsent.
-func (a *admission) thin(now clock.Time) float64 {
+// floods compares an agent's use with the mean of the others'.
+func (l *usages) floods(u *usage) bool {
+	others := float64(len(l.agents) - 1)
+	return others > 0 && u.bytes > floodFactor*(l.total.bytes-u.bytes)/others
+}
+
+// thin is the share of their steady probes that a shard's agents should leave unsent.
+func (a *admission) thin(shard tier.ID, pressure float64, now clock.Time) float64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.thinning.advance(len(a.fresh.agents), now)
-	return a.thinning.share
+	return a.thinnings[shard].share(pressure, now)
+}
+
+// mostThinned is the highest share that any agent has lately been told.
+func (a *admission) mostThinned(now clock.Time) (share float64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i := range a.thinnings {
+		share = max(share, a.thinnings[i].told(now))
+	}
+	return share
 }
 
 // shareOfMean falls from twice the mean use to none as the pressure rises.

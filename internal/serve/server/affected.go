@@ -16,6 +16,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/tier/host"
 )
 
 const (
@@ -68,20 +69,18 @@ func (n *Node) surveyIncidents(ctx context.Context) {
 		}
 		for due := true; due && ctx.Err() == nil; {
 			v := n.ownView()
-			var took time.Duration
-			if took, due = n.surveyNext(ctx, &v.Solved, v.Changes, last, time.Now()); !due {
-				took, due = n.reviewNext(ctx, n.ownView(), reviewed)
+			var cost time.Duration
+			cost, due = n.surveyNext(ctx, &v.Solved, v.Changes, last, time.Now())
+			if !due {
+				cost, due = n.reviewNext(ctx, n.ownView(), reviewed)
 			}
-			if due {
-				wait.Sleep(ctx, min(took, maxRest))
-				n.admission.yieldToEvidence(ctx, took)
-			}
+			wait.Sleep(ctx, n.classes.surveys.spend(cost, time.Now()))
 		}
 	}
 }
 
 // surveyNext marks the records that are final or late, and makes one survey if any is due.
-func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []verdict.Verdict, last map[string]surveyed, now time.Time) (took time.Duration, due bool) {
+func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []verdict.Verdict, last map[string]surveyed, now time.Time) (cost time.Duration, due bool) {
 	records := n.affectedRecords()
 	marks := finalRecords(latest, changes, records, last, now)
 	if marks = append(marks, lateRecords(latest.Verdicts, records, last, now)...); marks != nil {
@@ -92,7 +91,7 @@ func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []v
 	if len(verdicts) == 0 {
 		return 0, false
 	}
-	took, hurting := n.survey(ctx, latest, verdicts, records, last)
+	cost, hurting := n.survey(ctx, latest, verdicts, records, last)
 	for i, v := range verdicts {
 		tried := last[v.ID]
 		if tried.at = now; hurting != nil {
@@ -100,7 +99,7 @@ func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []v
 		}
 		last[v.ID] = tried
 	}
-	return took, true
+	return cost, true
 }
 
 func (n *Node) affectedRecords() (records map[string]*affected.Record) {
@@ -205,14 +204,14 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 	return nil
 }
 
-// survey logs what is new of the verdicts, and returns how long it took to find.
+// survey logs what is new of the verdicts, and returns what it cost to find.
 // It also returns them with only the links that gave rows, or nil if it failed. It is then due again.
 func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*verdict.Verdict, records map[string]*affected.Record, last map[string]surveyed) (time.Duration, []*verdict.Verdict) {
 	hurting := make([]*verdict.Verdict, len(verdicts))
-	began, found, outdone := time.Now(), make([]*affected.Set, len(verdicts)), make([]*affected.Set, len(verdicts))
+	found, outdone := make([]*affected.Set, len(verdicts)), make([]*affected.Set, len(verdicts))
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	err := n.host.Look(ctx, latest.Time, true, func(e engine.Lookup) {
+	cost, err := n.host.Look(ctx, latest.Time, host.AtLeisure, func(e engine.Lookup) {
 		for i, v := range verdicts {
 			hurting[i] = e.Hurting(v, last[v.ID].guesses.Links(records[v.ID], v)...)
 			if found[i] = e.Affected(hurting[i]); len(hurting[i].Links) < len(v.Links) {
@@ -228,20 +227,20 @@ func (n *Node) survey(ctx context.Context, latest *state.Solved, verdicts []*ver
 	})
 	if err != nil {
 		n.log.Debug("could not survey what an incident hurts", "verdict", verdicts[0].ID, "cause", err)
-		return 0, nil
+		return cost, nil
 	}
 	var updates []affected.Update
 	for i, v := range verdicts {
 		updates = append(updates, last[v.ID].guesses.Updates(records[v.ID], v, found[i], outdone[i], latest.Time)...)
 	}
-	took, perEntry := time.Since(began), 1
+	perEntry := 1
 	if len(verdicts) > 1 {
 		perEntry = hostsPerEntry
 	}
 	if !n.logAffected(ctx, updates, perEntry) {
-		return took, nil
+		return cost, nil
 	}
-	return took, hurting
+	return cost, hurting
 }
 
 // logAffected reports whether all the updates were committed.

@@ -14,8 +14,8 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-// crossingsRest is the most that the shards are left alone after a short round.
-const crossingsRest = 250 * time.Millisecond
+// crossingsRest lets the readers who come at about one time gather for the next round.
+const crossingsRest = 20 * time.Millisecond
 
 // exposed is a subject's exposure, with what it has to do with each verdict.
 type exposed struct {
@@ -159,7 +159,7 @@ func (c *crossings) ask(n *Node, round *crossingRound) {
 	c.next = nil
 	c.mu.Unlock()
 
-	began, subjects := time.Now(), slices.Collect(maps.Keys(round.subjects))
+	subjects := slices.Collect(maps.Keys(round.subjects))
 	var blind []string
 	unseen := round.view.sitesUnseen()
 	for _, a := range n.Agents() {
@@ -167,19 +167,17 @@ func (c *crossings) ask(n *Node, round *crossingRound) {
 			blind = append(blind, a.Name)
 		}
 	}
-	round.err = n.look(round.view.Time, true, func(e engine.Lookup) {
+	var cost time.Duration
+	cost, round.err = n.look(round.view.Time, func(e engine.Lookup) {
 		for i, x := range expose(e, round.view, subjects, blind) {
 			round.subjects[subjects[i]] = x
 		}
 	})
-	took := time.Since(began)
-	rest := min(restFactor*took, crossingsRest)
 	if round.err == nil {
 		c.keep(round)
-		rest = max(rest, min(took, maxRest))
 	}
 	close(round.done)
-	time.Sleep(rest)
+	time.Sleep(max(crossingsRest, n.classes.crossings.spend(cost, time.Now())))
 }
 
 func (c *crossings) keep(round *crossingRound) {

@@ -11,6 +11,7 @@ import (
 	"hopscope/internal/engine"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/tier/host"
 )
 
 const (
@@ -19,9 +20,6 @@ const (
 	retakeAfter = 3 * time.Second
 	usableFor   = 10 * time.Second
 	maxGlances  = 256
-	// After each glance the shards are left alone for this many times as long, though much of a long one is waiting for them.
-	restFactor  = 9
-	maxRest     = time.Second
 	lookTimeout = 3 * time.Second
 	// patientLooks may wait as long as it takes: one reader's, and the two that its last look-up may have left to be retaken.
 	patientLooks = 3
@@ -30,7 +28,7 @@ const (
 )
 
 // glances keeps readers from holding up inference. Those with the same question
-// share one look at the shards, and all looks together get about a tenth of their time.
+// share one look at the shards, and all looks together have one allowance.
 type glances struct {
 	flights singleflight.Group
 	// turn is full during a look and the rest after it.
@@ -77,18 +75,17 @@ func glance[T any](ctx context.Context, v *View, key string, look func(engine.Lo
 }
 
 func (g *glances) take(v *View, key string, look func(engine.Lookup) any) (seen glimpse, err error) {
-	var took time.Duration
+	var cost time.Duration
 	if key != atlasKey {
 		if !g.awaitTurn() {
 			return seen, throttled(1, "this node has too many look-ups waiting")
 		}
-		defer func() { time.AfterFunc(min(restFactor*took, maxRest), func() { <-g.turn }) }()
+		defer func() { time.AfterFunc(v.node.classes.lookups.spend(cost, time.Now()), func() { <-g.turn }) }()
 	}
-	began := time.Now()
-	if err = v.node.look(v.Time, true, func(e engine.Lookup) { seen = glimpse{look(e), v.Time} }); err != nil {
+	cost, err = v.node.look(v.Time, func(e engine.Lookup) { seen = glimpse{look(e), v.Time} })
+	if err != nil {
 		return glimpse{}, err
 	}
-	took = time.Since(began)
 	g.keep(key, seen)
 	return seen, err
 }
@@ -109,13 +106,14 @@ func (g *glances) awaitTurn() bool {
 }
 
 // look is host.Look with a time limit, and a refusal for its failure.
-func (n *Node) look(cut clock.Time, names bool, look func(engine.Lookup)) error {
+func (n *Node) look(cut clock.Time, look func(engine.Lookup)) (cost time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
 	defer cancel()
-	if err := n.host.Look(ctx, cut, names, look); err != nil {
-		return api.Errorf(api.NoQuorum, "a shard is being loaded, or is out of this node's reach: %v", err)
+	cost, err = n.host.Look(ctx, cut, host.ForReader, look)
+	if err != nil {
+		return cost, api.Errorf(api.NoQuorum, "a shard is being loaded, or is out of this node's reach: %v", err)
 	}
-	return nil
+	return cost, nil
 }
 
 func (g *glances) keep(key string, seen glimpse) {

@@ -16,6 +16,7 @@ import (
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
+	"hopscope/internal/tier"
 )
 
 // scratch is the memory for reading one request, reused because there are
@@ -118,7 +119,10 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	var out state.Outcome
 	awaitPlan := n.findPlan(receipt.ID, from)
 	if entry != nil {
-		if out, err = n.saveEvidence(r.Context(), caller, receipt.ID.Agent, from.Backlog, ticket, entry); err != nil {
+		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog, grows: receipt.Growth != state.Growth{}}
+		o.shard, o.pressure = n.pressureOn(receipt.ID)
+		out, err = n.saveEvidence(r.Context(), caller, o, ticket, entry)
+		if err != nil {
 			return err
 		}
 	}
@@ -129,7 +133,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		n.metrics.undated.Add(float64(receipt.Results))
 	}
 	n.traces.offer(w.Header(), receipt.ID.Agent)
-	n.writeAck(w, api.Ack{Duplicate: !out.Took, Plan: awaitPlan()}, from, out.Restate)
+	n.writeAck(w, receipt.ID, api.Ack{Duplicate: !out.Took, Plan: awaitPlan()}, from, out.Restate)
 	n.metrics.ackSeconds.Observe(clock.Now().Sub(began).Seconds())
 	return nil
 }
@@ -150,7 +154,7 @@ func (n *Node) judge(r *state.Receipt, encoded []byte) (answered bool, err error
 }
 
 // saveEvidence commits an entry, if there is room for it.
-func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, sender string, backlog bool, ticket state.Ticket, entry []byte) (state.Outcome, error) {
+func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, o offer, ticket state.Ticket, entry []byte) (state.Outcome, error) {
 	// The body may have been slow to come. This only spares the log: the state has the last word.
 	if err := n.recheck(caller); err != nil {
 		return state.Outcome{}, err
@@ -158,14 +162,22 @@ func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, sender s
 	if n.draining.Load() {
 		return state.Outcome{}, errDraining
 	}
-	if err := n.admission.admit(sender, len(entry), backlog, n.pressure(), clock.Now()); err != nil {
+	o.size = len(entry)
+	o.memory = n.config.Memory.Share()
+	if err := n.admission.admit(o, clock.Now()); err != nil {
 		return state.Outcome{}, err
 	}
-	defer n.admission.leave(sender, backlog)
+	defer n.admission.leave(o.agent, o.backlog)
 	return n.commit(ctx, evidencePatience, ticket, state.SentBy(caller.ID, entry))
 }
 
 func (n *Node) pressure() float64 { return max(n.host.Pressure(), n.proposals.pressure()) }
+
+// pressureOn is pressure for one agent, which another site's trouble must not hold back.
+func (n *Node) pressureOn(id evidence.BatchID) (tier.ID, float64) {
+	shard, pressure := n.host.PressureOn(id.Agent, id.Incarnation)
+	return shard, max(pressure, n.proposals.pressure())
+}
 
 // findPlan starts to fetch the sender's plan, which may be on another node, and returns a function that waits for it.
 func (n *Node) findPlan(id evidence.BatchID, from api.Sender) func() plan.Update {
@@ -175,7 +187,7 @@ func (n *Node) findPlan(id evidence.BatchID, from api.Sender) func() plan.Update
 	return n.host.Plan(id.Agent, id.Incarnation, *from.Have)
 }
 
-func (n *Node) writeAck(w http.ResponseWriter, ack api.Ack, from api.Sender, restate clock.Time) {
+func (n *Node) writeAck(w http.ResponseWriter, id evidence.BatchID, ack api.Ack, from api.Sender, restate clock.Time) {
 	// A new engine cannot ask an agent that it has never heard of.
 	if from.Have != nil && restate != 0 {
 		ack.Plan.Focus = &plan.Focus{Version: uint64(restate), Restate: restate}
@@ -183,7 +195,8 @@ func (n *Node) writeAck(w http.ResponseWriter, ack api.Ack, from api.Sender, res
 	if now, timed := n.clocks.now(); timed {
 		api.SetTime(w.Header(), api.HeaderClock, now)
 	}
-	api.SetThin(w.Header(), n.admission.thin(clock.Now()))
+	shard, pressure := n.pressureOn(id)
+	api.SetThin(w.Header(), n.admission.thin(shard, pressure, clock.Now()))
 	writeBody(w, contentBinary, ack.Append(nil))
 }
 
@@ -203,7 +216,7 @@ func (n *Node) getPlan(w http.ResponseWriter, r *http.Request, caller auth.Princ
 		return err
 	}
 	n.traces.offer(w.Header(), id.Agent)
-	n.writeAck(w, api.Ack{Plan: n.findPlan(id, from)()}, from, 0)
+	n.writeAck(w, id, api.Ack{Plan: n.findPlan(id, from)()}, from, 0)
 	return nil
 }
 
@@ -246,7 +259,8 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		return n.chargeImport(b, now)
 	})
 	if err == nil && entry != nil {
-		out, err = n.saveEvidence(r.Context(), caller, importer, true, ticket, entry)
+		o := offer{agent: importer, backlog: true, grows: true, shard: tier.Solver, pressure: n.pressure()}
+		out, err = n.saveEvidence(r.Context(), caller, o, ticket, entry)
 	}
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package server
 import (
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,7 +33,8 @@ func newMetrics(n *Node) *metrics {
 	n.addNodeMetrics(add)
 	n.addCheckpointMetrics(add)
 	n.addMemoryMetrics(add)
-	registry.MustRegister(uplinkMetrics{n, new(atomic.Pointer[seenUplinks])})
+	n.classes.addMetrics(add)
+	registry.MustRegister(&uplinkMetrics{node: n})
 	buckets := []float64{.005, .01, .025, .05, .1, .25, .5, 1, 2.5}
 	return &metrics{
 		registry: registry,
@@ -97,10 +97,10 @@ func (n *Node) addNodeMetrics(add promauto.Factory) {
 	}
 	gauge("leader", "1 on the leader.", func() float64 { return oneIf(n.IsLeader()) })
 	gauge("has_leader", "1 if this node knows a leader.", func() float64 { return oneIf(n.ledger.Status().Leader != "") })
-	gauge("pressure", "How full this node's fullest queue is. Agents are throttled from 0.3, and all refused at 1.",
+	gauge("pressure", "How far behind the slowest shard is, or this node's log. Probes are thinned from 0.15, and batches refused from 0.5.",
 		func() float64 { return n.pressure() })
-	gauge("steady_probes_thinned", "Share of their steady probes that this node tells agents to leave unsent, for want of room.",
-		func() float64 { return n.admission.thin(clock.Now()) })
+	gauge("steady_probes_thinned", "The highest share of their steady probes that this node tells any shard's agents to leave unsent.",
+		func() float64 { return n.admission.mostThinned(clock.Now()) })
 	gauge("checkpoint_seconds", "Time that the last checkpoint took.", func() float64 { return time.Duration(n.checkpoints.cost.Load()).Seconds() })
 	gauge("replay_seconds", "Inference that a restart would repeat.", func() float64 { return n.unsaved().Seconds() })
 	gauge("credential_expiry_seconds", "Time left to the first credential to expire, of those in use at this node.", n.secondsToExpiry)

@@ -90,6 +90,7 @@ type Node struct {
 	sameOrigin http.CrossOriginProtection
 	rates      requestRates
 	admission  admission
+	classes    *classes
 	seen       seen
 	proposals  proposals
 	clocks     clocks
@@ -138,6 +139,7 @@ func Open(config Config) (*Node, error) {
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
+	n.classes = newClasses(config.Engine.Shards)
 	n.checkpoints.last.Store(int64(clock.Now()))
 	n.recallTime()
 	n.archive = n.newArchive()

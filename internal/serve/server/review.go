@@ -10,6 +10,7 @@ import (
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
+	"hopscope/internal/tier/host"
 )
 
 const (
@@ -26,13 +27,13 @@ type owed struct {
 }
 
 // reviewNext reviews one record, if any is due. tried holds the watermark of each one's last try.
-func (n *Node) reviewNext(ctx context.Context, v *View, tried map[string]clock.Time) (took time.Duration, due bool) {
+func (n *Node) reviewNext(ctx context.Context, v *View, tried map[string]clock.Time) (cost time.Duration, due bool) {
 	next, due := v.dueForReview(tried)
 	if !due {
 		return 0, false
 	}
 	tried[next.id] = v.Time
-	began, crossed := time.Now(), &affected.Set{Partial: true}
+	crossed := &affected.Set{Partial: true}
 	if open := v.lastOpenVersion(next.id); open != nil {
 		until := next.Until
 		if until == 0 && open.OutOfSight() {
@@ -40,9 +41,11 @@ func (n *Node) reviewNext(ctx context.Context, v *View, tried map[string]clock.T
 		}
 		looking, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
-		if err := n.host.Look(looking, v.Time, true, func(e engine.Lookup) { crossed = e.Crossed(v.Affected[next.id].AsSurveyed(open), until) }); err != nil {
+		var err error
+		cost, err = n.host.Look(looking, v.Time, host.AtLeisure, func(e engine.Lookup) { crossed = e.Crossed(v.Affected[next.id].AsSurveyed(open), until) })
+		if err != nil {
 			n.log.Debug("could not review what an incident hurt", "verdict", next.id, "cause", err)
-			return 0, true
+			return cost, true
 		}
 		crossed.Partial = next.Until != 0 && v.Time.Sub(next.Late) > reviewWithin
 	}
@@ -51,9 +54,8 @@ func (n *Node) reviewNext(ctx context.Context, v *View, tried map[string]clock.T
 		through = through.Add(-backlogPause)
 	}
 	updates := affected.Review(next.id, v.Affected[next.id], crossed, through)
-	took = time.Since(began)
 	n.logAffected(ctx, updates, 1)
-	return took, true
+	return cost, true
 }
 
 // dueForReview returns the record that has waited longest. It forgets those that owe nothing.

@@ -85,6 +85,9 @@ func (n *Node) route() {
 // Handle mounts a handler under a pattern of http.ServeMux, for callers who may
 // act in the given role.
 func (n *Node) Handle(pattern string, role auth.Role, handle Handler) {
+	if rationed(pattern, role) {
+		handle = ration(&n.classes.readers, handle)
+	}
 	n.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		defer n.logPanic(pattern)
 		caller, err := n.authorize(r, role)

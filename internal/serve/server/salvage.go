@@ -173,7 +173,7 @@ func (n *Node) insistOnChange(ctx context.Context, c state.Change) {
 // salvageEvidence offers what is left of an import's chunk until the cluster has every record. It gives way to live evidence.
 func (n *Node) salvageEvidence(ctx context.Context, ticket state.Ticket, entry []byte) (out state.Outcome) {
 	for entry != nil {
-		if out = n.insist(ctx, ticket, entry, func() bool { return n.host.Pressure() < backlogPressure }); out.Known == nil {
+		if out = n.insist(ctx, ticket, entry, func() bool { return n.host.Pressure() < importPressure }); out.Known == nil {
 			break
 		}
 		now, _ := n.clocks.now()

@@ -1,10 +1,8 @@
 package server
 
 import (
-	"context"
 	"time"
 
-	"hopscope/internal/base/wait"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 )
@@ -18,48 +16,74 @@ const (
 	thinningEase = 0.002
 )
 
-// thinning finds the share of their steady probes that agents must leave unsent, so that their batches are not refused.
+// thinning finds the share of their steady probes that one shard's agents must leave unsent, so that their batches are not refused.
 // A refused batch is late with its trials' results too, and fetches no orders.
+//
+// One part follows the pressure, and is whole before a fresh batch is refused. The other makes room for what was refused all the same.
 type thinning struct {
-	share      float64
-	began      clock.Time
+	room  float64
+	began clock.Time
+	// refused holds each agent that has offered a batch in this round.
 	refused    map[string]bool
 	calmRounds int
+	// last is the share that was last given out, at lastAt.
+	last   float64
+	lastAt clock.Time
 }
 
-// refuse notes that an agent's batch found no room. A backlog needs room too: until it is in, its agent's
-// results name nothing, and shards keep a journal for each of its flows.
-func (t *thinning) refuse(agent string) {
+// note counts an agent that offers a batch.
+func (t *thinning) note(agent string, now clock.Time) {
+	t.advance(now)
 	if t.refused == nil {
 		t.refused = map[string]bool{}
 	}
-	t.refused[agent] = true
+	if !t.refused[agent] {
+		t.refused[agent] = false
+	}
 }
 
-// advance ends the rounds that are over. agents is how many send to this node.
-func (t *thinning) advance(agents int, now clock.Time) {
+// refuse notes that its batch found no room. A backlog needs room too: until it is in, its agent's
+// results name nothing, and shards keep a journal for each of its flows.
+func (t *thinning) refuse(agent string) { t.refused[agent] = true }
+
+// share is what to tell an agent.
+func (t *thinning) share(pressure float64, now clock.Time) float64 {
+	t.advance(now)
+	pressed := api.MaxThin * max(0, pressure-backlogPressure) / (sharePressure - backlogPressure)
+	t.last = min(api.MaxThin, pressed+t.room*max(0, 1-pressed))
+	t.lastAt = now
+	return t.last
+}
+
+// told is 0 once the shard's agents have left this node.
+func (t *thinning) told(now clock.Time) float64 {
+	if now.Sub(t.lastAt) > 2*maxRetry {
+		t.advance(now)
+		return t.room
+	}
+	return t.last
+}
+
+// advance ends the rounds that are over.
+func (t *thinning) advance(now clock.Time) {
 	for ; now.Sub(t.began) >= thinningRound; t.began = t.began.Add(thinningRound) {
 		// One agent that floods the node is held to its share, and must cost the rest nothing.
-		others := len(t.refused) - 1
+		others := -1.0
+		for _, refused := range t.refused {
+			others += oneIf(refused)
+		}
+		agents := float64(len(t.refused))
 		clear(t.refused)
 		if others > 0 {
-			t.share = min(api.MaxThin, t.share+(1-t.share)*thinningCut*float64(others)/float64(max(agents, others)))
+			t.room = min(api.MaxThin, t.room+(1-t.room)*thinningCut*others/agents)
 			t.calmRounds = 0
 			continue
 		}
 		t.calmRounds++
-		if t.share = max(0, t.share-thinningEase*float64(t.calmRounds)); t.share == 0 {
+		t.room = max(0, t.room-thinningEase*float64(t.calmRounds))
+		if t.room == 0 {
 			t.began = now
 			return
 		}
-	}
-}
-
-// yieldToEvidence follows optional work in the shards' queues. While agents are told to send less, such work gets a tenth of the time.
-func (a *admission) yieldToEvidence(ctx context.Context, took time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, restFactor*took)
-	defer cancel()
-	for a.thin(clock.Now()) > 0 && wait.Sleep(ctx, thinningRound) {
-		continue
 	}
 }

@@ -101,7 +101,7 @@ func (n *Node) getTrip(w http.ResponseWriter, r *http.Request, _ auth.Principal)
 	reading := n.trip.read(from)
 	status := n.ledger.Status()
 	reading.Leads, reading.Term = status.IsLeader, status.Term
-	reading.Pressure, reading.Thinned = n.pressure(), n.admission.thin(clock.Now())
+	reading.Pressure, reading.Thinned = n.pressure(), n.admission.mostThinned(clock.Now())
 	now, _ := n.clocks.now()
 	n.inspect(func(s *state.State) {
 		reading.Results, reading.WatermarkAge = s.Acknowledged().Results, now.Sub(s.Latest().Time)

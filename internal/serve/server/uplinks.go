@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/tier/host"
 )
 
 // These bound the series. A site's smaller providers are summed as "other", and so are the sites past the limit.
@@ -31,7 +33,9 @@ var (
 // uplinkMetrics gives loss and delay by site and provider. What is not being measured has no series, so that it never reads as 0.
 type uplinkMetrics struct {
 	node *Node
-	last *atomic.Pointer[seenUplinks]
+	last atomic.Pointer[seenUplinks]
+	// asking is held while the shards are asked, and in the rest after it.
+	asking sync.Mutex
 }
 
 type seenUplinks struct {
@@ -42,18 +46,33 @@ type seenUplinks struct {
 // scrapeWait is all that a scrape waits for the shards. The node's other metrics matter most just when those are too busy to answer.
 const scrapeWait = 250 * time.Millisecond
 
-// recent returns what the shards say now or, if they are slow, what they told an earlier scrape.
-func (m uplinkMetrics) recent(v *View) []api.Uplink {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if uplinks, at, err := glance(context.Background(), v, "uplinks", engine.Lookup.Uplinks); err == nil {
-			m.last.Store(&seenUplinks{uplinks, at})
+// longestScrapeRest keeps a large map's figures from lapsing, whatever they cost.
+const longestScrapeRest = state.StaleAfter * 2 / 3
+
+// refresh asks the shards, closes done, and rests. It ends a hold on asking.
+func (m *uplinkMetrics) refresh(cut clock.Time, done chan<- struct{}) {
+	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
+	defer cancel()
+	seen := &seenUplinks{at: cut}
+	cost, err := m.node.host.Look(ctx, cut, host.AtLeisure, func(e engine.Lookup) { seen.uplinks = e.Uplinks() })
+	if err == nil {
+		m.last.Store(seen)
+	}
+	close(done)
+	rest := m.node.classes.scrapes.spend(cost, time.Now())
+	time.AfterFunc(min(rest, longestScrapeRest), m.asking.Unlock)
+}
+
+// recent returns what the shards say now or, if they are slow or their answer is costly, what they told an earlier scrape.
+func (m *uplinkMetrics) recent(v *View) []api.Uplink {
+	last := m.last.Load()
+	if (last == nil || v.Time.Sub(last.at) > retakeAfter) && m.asking.TryLock() {
+		done := make(chan struct{})
+		go m.refresh(v.Time, done)
+		select {
+		case <-done:
+		case <-time.After(scrapeWait):
 		}
-	}()
-	select {
-	case <-done:
-	case <-time.After(scrapeWait):
 	}
 	if last := m.last.Load(); last != nil && v.Now.Sub(last.at) <= state.StaleAfter {
 		return last.uplinks
@@ -61,13 +80,13 @@ func (m uplinkMetrics) recent(v *View) []api.Uplink {
 	return nil
 }
 
-func (uplinkMetrics) Describe(out chan<- *prometheus.Desc) {
+func (*uplinkMetrics) Describe(out chan<- *prometheus.Desc) {
 	out <- uplinkLoss
 	out <- uplinkRTT
 	out <- uplinkFlows
 }
 
-func (m uplinkMetrics) Collect(out chan<- prometheus.Metric) {
+func (m *uplinkMetrics) Collect(out chan<- prometheus.Metric) {
 	v := &View{node: m.node}
 	m.node.inspect(func(s *state.State) { v.Record = s.Record() })
 	if v.Now, _ = m.node.clocks.now(); v.Fresh() != nil {

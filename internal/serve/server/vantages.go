@@ -3,10 +3,14 @@ package server
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"hopscope/internal/engine"
 	"hopscope/internal/model/api"
 )
+
+// atlasPatience is for fetching the atlas from the solver's node.
+const atlasPatience = time.Second
 
 func getVantages(r *http.Request, v *View) (any, error) {
 	if _, err := parseFilter(r); err != nil {
@@ -20,7 +24,7 @@ func (v *View) Vantages(ctx context.Context) (found api.Vantages, err error) {
 	if err := v.Fresh(); err != nil {
 		return found, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxRest+agentLossPatience)
+	ctx, cancel := context.WithTimeout(ctx, atlasPatience+agentLossPatience)
 	defer cancel()
 	atlas, err := v.Atlas(ctx)
 	if err != nil {

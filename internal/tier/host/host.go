@@ -81,8 +81,7 @@ type Host struct {
 	// disputes has when the log last said that each shard's copies differ.
 	disputes [tier.Count]time.Time
 
-	// turns holds a value for each site shard that is working.
-	turns    chan struct{}
+	cores    *cores
 	saves    saves
 	offers   wait.Signal
 	placed   wait.Beacon
@@ -92,7 +91,8 @@ type Host struct {
 	atlas     atomic.Pointer[keptAtlas]
 
 	draining            atomic.Bool
-	differed, pressure  atomic.Uint64
+	differed            atomic.Uint64
+	pressures           atomic.Pointer[pressures]
 	spread              atomic.Int32
 	busy, lastComplaint atomic.Int64
 }
@@ -102,10 +102,12 @@ func New(config Config) *Host {
 	if config.Timed == nil {
 		config.Timed = func(timing.Event) {}
 	}
-	return &Host{
+	h := &Host{
 		Config: config, Shop: &tier.Shop{Engine: config.Engine}, book: new(tier.Book), started: make(chan struct{}),
-		turns: make(chan struct{}, max(1, config.Engine.Shards)), offers: wait.NewSignal(), saves: newSaves(),
+		cores: newCores(max(1, config.Engine.Shards)), offers: wait.NewSignal(), saves: newSaves(),
 	}
+	h.pressures.Store(new(pressures))
+	return h
 }
 
 // Run hosts shards until ctx ends.
@@ -282,6 +284,19 @@ func (h *Host) others(id tier.ID) (addrs []string) {
 		}
 	}
 	return addrs
+}
+
+// speaks reports whether the log is likely to wait for this node's copy of a shard, and not for its twin.
+func (h *Host) speaks(id tier.ID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.twinLeads(id) || h.silentFor(id, standInAfter)
+}
+
+// twinLeads reports whether the shard's last output came from another node that still holds it. It needs mu.
+func (h *Host) twinLeads(id tier.ID) bool {
+	line := &h.book.Shards[id]
+	return line.Author != tier.AuthorOf(h.self) && slices.ContainsFunc(line.Hosts, func(host tier.Host) bool { return tier.AuthorOf(host.Addr) == line.Author })
 }
 
 // Differed counts the times that a copy on this node has not reproduced the log.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -19,9 +20,16 @@ import (
 	"hopscope/internal/tier"
 )
 
+// Haste is how long a copy has to answer before its twin is asked too, which doubles the work.
+type Haste time.Duration
+
 const (
-	// hedgeAfter is how long a copy has to answer before its twin is asked too.
-	hedgeAfter = 300 * time.Millisecond
+	// ForReader is for a look that somebody waits for, and AtLeisure for the rest.
+	ForReader = Haste(300 * time.Millisecond)
+	AtLeisure = Haste(5 * time.Second)
+)
+
+const (
 	// atlasLife is how long another node's atlas is used.
 	atlasLife = 3 * time.Second
 )
@@ -31,57 +39,64 @@ type keptAtlas struct {
 	at clock.Time
 }
 
-// Look lends out every shard, each as of the cut or later. Unless it returns nil, what look has seen
-// lacks some shard and must not be used. Without names, look may only ask what needs no Atlas.
-func (h *Host) Look(ctx context.Context, cut clock.Time, names bool, look func(engine.Lookup)) error {
+// Look lends out every shard, each as of the cut or later, and returns how long that kept cores busy, on all nodes together.
+// If it fails, what look has seen lacks some shard and must not be used.
+func (h *Host) Look(ctx context.Context, cut clock.Time, haste Haste, look func(engine.Lookup)) (cost time.Duration, err error) {
 	<-h.started
-	var failure error
-	l := engine.Lookup{Ask: func(q *shard.Question) []*shard.Finding {
-		findings, err := h.askAll(ctx, cut, q)
-		failure = errors.Join(failure, err)
-		return findings
-	}}
-	if names {
-		if l.Atlas, failure = h.getAtlas(ctx, cut); failure != nil {
-			return failure
-		}
+	atlas, failure := h.getAtlas(ctx, cut, haste)
+	if failure != nil {
+		return 0, failure
 	}
-	crash := survive(func() { look(l) })
+	ask := func(q *shard.Question) []*shard.Finding {
+		asked := time.Now()
+		findings, held, err := h.askAll(ctx, cut, haste, q)
+		failure = errors.Join(failure, err)
+		cost += held - time.Since(asked)
+		return findings
+	}
+	began := time.Now()
+	crash := survive(func() { look(engine.Lookup{Ask: ask, Atlas: atlas}) })
 	if crash != nil {
 		h.complain(crash)
 	}
-	return errors.Join(failure, crash)
+	return cost + time.Since(began), errors.Join(failure, crash)
 }
 
-func (h *Host) askAll(ctx context.Context, cut clock.Time, q *shard.Question) ([]*shard.Finding, error) {
+// answer is one copy's, with how long it held the copy.
+type answer struct {
+	Finding shard.Finding
+	Held    time.Duration
+}
+
+func (h *Host) askAll(ctx context.Context, cut clock.Time, haste Haste, q *shard.Question) (findings []*shard.Finding, held time.Duration, err error) {
 	ids := tier.Askable()
-	findings, errs := make([]*shard.Finding, len(ids)), make([]error, len(ids))
+	answers, errs := make([]answer, len(ids)), make([]error, len(ids))
 	body := sync.OnceValue(func() []byte {
 		var body bytes.Buffer
 		_ = gob.NewEncoder(&body).Encode(q) // A peer refuses what is cut short.
 		return body.Bytes()
 	})
+	read := func(r io.Reader) (a answer, err error) {
+		err = gob.NewDecoder(r).Decode(&a)
+		return a, err
+	}
 	var asking sync.WaitGroup
 	for i, id := range ids {
-		asking.Go(func() {
-			findings[i], errs[i] = fromAnyCopy(ctx, h, id, cut, func(ctx context.Context) (*shard.Finding, error) { return h.ownAnswer(ctx, id, cut, q) },
-				"answer", body, func(r io.Reader) (*shard.Finding, error) {
-					f := new(shard.Finding)
-					return f, gob.NewDecoder(r).Decode(f)
-				})
-			if errs[i] != nil {
-				findings[i] = new(shard.Finding)
-			}
-		})
+		own := func(ctx context.Context) (answer, error) { return h.ownAnswer(ctx, id, cut, q) }
+		asking.Go(func() { answers[i], errs[i] = fromAnyCopy(ctx, h, id, cut, haste, own, "answer", body, read) })
 	}
 	asking.Wait()
-	return findings, errors.Join(errs...)
+	for i := range answers {
+		findings = append(findings, &answers[i].Finding)
+		held += answers[i].Held
+	}
+	return findings, held, errors.Join(errs...)
 }
 
-func (h *Host) getAtlas(ctx context.Context, cut clock.Time) (*engine.Atlas, error) {
+func (h *Host) getAtlas(ctx context.Context, cut clock.Time, haste Haste) (*engine.Atlas, error) {
 	kept := h.atlas.Load()
 	if kept == nil || cut.Sub(kept.at) >= atlasLife || h.runner(tier.Solver) != nil {
-		atlas, err := fromAnyCopy(ctx, h, tier.Solver, cut, func(ctx context.Context) (*engine.Atlas, error) { return h.ownAtlas(ctx, cut) },
+		atlas, err := fromAnyCopy(ctx, h, tier.Solver, cut, haste, func(ctx context.Context) (*engine.Atlas, error) { return h.ownAtlas(ctx, cut) },
 			"atlas", func() []byte { return nil }, engine.ReadAtlas)
 		if err != nil {
 			return nil, err
@@ -93,8 +108,34 @@ func (h *Host) getAtlas(ctx context.Context, cut clock.Time) (*engine.Atlas, err
 	return kept.With(lists), err
 }
 
-// fromAnyCopy returns what the first copy to answer gives. It asks this node's, if that runs, and then the others'.
-func fromAnyCopy[T any](ctx context.Context, h *Host, id tier.ID, cut clock.Time, own func(context.Context) (T, error),
+// lookOrder lists the nodes to ask about a shard. A question waits in its copy's queue, and holds it up, so the copy
+// that the log waits for comes last, unless the other is not ready. The solver's atlas is kept apart from its queue.
+func (h *Host) lookOrder(id tier.ID) []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	line := &h.book.Shards[id]
+	addrs := []string{h.self}
+	for _, host := range line.Hosts {
+		if host.Addr != h.self {
+			addrs = append(addrs, host.Addr)
+		}
+	}
+	rank := func(addr string) int {
+		host, holds := line.Host(addr)
+		switch {
+		case !holds || !h.book.Ready(id, host):
+			return 2
+		case tier.AuthorOf(addr) == line.Author && id != tier.Solver:
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(addrs, func(a, b string) int { return rank(a) - rank(b) })
+	return addrs
+}
+
+// fromAnyCopy returns what the first copy to answer gives.
+func fromAnyCopy[T any](ctx context.Context, h *Host, id tier.ID, cut clock.Time, haste Haste, own func(context.Context) (T, error),
 	topic string, body func() []byte, read func(io.Reader) (T, error),
 ) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -103,7 +144,7 @@ func fromAnyCopy[T any](ctx context.Context, h *Host, id tier.ID, cut clock.Time
 		value T
 		err   error
 	}
-	addrs := append([]string{h.self}, h.others(id)...)
+	addrs := h.lookOrder(id)
 	results, failure := make(chan result, len(addrs)), fmt.Errorf("no copy of %v answers", id)
 	ask := func(addr string) {
 		var r result
@@ -121,7 +162,7 @@ func fromAnyCopy[T any](ctx context.Context, h *Host, id tier.ID, cut clock.Time
 		var hedge <-chan time.Time
 		if asked < len(addrs) {
 			go ask(addrs[asked])
-			asked, hedge = asked+1, time.After(hedgeAfter)
+			asked, hedge = asked+1, time.After(time.Duration(haste))
 		}
 		select {
 		case r := <-results:
@@ -157,20 +198,26 @@ func (h *Host) ownAtlas(ctx context.Context, cut clock.Time) (*engine.Atlas, err
 	return r.atlas.Load(), nil
 }
 
-func (h *Host) ownAnswer(ctx context.Context, id tier.ID, cut clock.Time, q *shard.Question) (*shard.Finding, error) {
+func (h *Host) ownAnswer(ctx context.Context, id tier.ID, cut clock.Time, q *shard.Question) (answer, error) {
 	r, err := h.reached(ctx, id, cut)
 	if err != nil {
-		return nil, err
+		return answer{}, err
 	}
-	var found *shard.Finding
-	reached := false
-	if err := r.visit(ctx, func(c *tier.Copy, _ uint64) { found, reached = c.Answer(q), c.Time >= cut }); err != nil {
-		return nil, err
+	var found *answer
+	err = r.visit(ctx, func(c *tier.Copy, _ uint64) {
+		if c.Time >= cut {
+			began := time.Now()
+			finding := c.Answer(q)
+			found = &answer{*finding, time.Since(began)}
+		}
+	})
+	if err != nil {
+		return answer{}, err
 	}
-	if !reached {
-		return nil, errNoCopy
+	if found == nil {
+		return answer{}, errNoCopy
 	}
-	return found, nil
+	return *found, nil
 }
 
 // serveLook answers with what write makes of a look at this node's copy.
@@ -195,8 +242,8 @@ func (h *Host) serveAnswer(w http.ResponseWriter, r *http.Request, id tier.ID) e
 	if err := gob.NewDecoder(r.Body).Decode(q); err != nil {
 		return err
 	}
-	return serveLook(w, r, func(ctx context.Context, cut clock.Time) (*shard.Finding, error) { return h.ownAnswer(ctx, id, cut, q) },
-		func(f *shard.Finding, to io.Writer) error { return gob.NewEncoder(to).Encode(f) })
+	return serveLook(w, r, func(ctx context.Context, cut clock.Time) (answer, error) { return h.ownAnswer(ctx, id, cut, q) },
+		func(a answer, to io.Writer) error { return gob.NewEncoder(to).Encode(&a) })
 }
 
 func (h *Host) serveAtlas(w http.ResponseWriter, r *http.Request, _ tier.ID) error {

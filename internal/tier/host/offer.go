@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"hopscope/internal/ledger/state"
@@ -101,7 +100,7 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 	}
 	line, author, now := &h.book.Shards[id], tier.AuthorOf(h.self), time.Now()
 	o.follow(h.reach(id), now)
-	twinLeads := line.Author != author && slices.ContainsFunc(line.Hosts, func(host tier.Host) bool { return tier.AuthorOf(host.Addr) == line.Author })
+	twinLeads := h.twinLeads(id)
 	room := offerBytes
 	for _, offer := range *outbox {
 		out := offer.Output

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -11,15 +10,16 @@ import (
 )
 
 const (
-	// FullWait is how long a shard may leave a cut unreported before all agents are refused. One that is being
+	// FullWait is how long a shard may leave a cut unreported before all its agents are refused. One that is being
 	// loaded gets loadingWait: the log holds its evidence meanwhile, but it must be able to catch up.
-	FullWait    = 5 * time.Second
+	FullWait    = 10 * time.Second
 	loadingWait = 30 * time.Second
 	// A slow solver first gets fewer cuts. Much of its work goes with the evidence, though, and that must stop before reads are stale.
 	solverWait = state.StaleAfter
 	// A large fleet's solver is always some seconds behind, which must not keep backlogs out for good.
 	solverSlack = 15 * time.Second
 	// fullBytes of unreported batches, for each two nodes that host, show a flood before any wait does.
+	// The first half counts for nothing, since a large fleet sends that much between the cuts of a slow solver.
 	fullBytes = 64 << 20
 	// lightPressure holds nobody back.
 	lightPressure = 0.05
@@ -86,29 +86,59 @@ func (b *backlog) skipPause(now time.Time) {
 	b.weighed = now
 }
 
-// Pressure is how far behind inference is, where 1 is as far as it should ever get.
-func (h *Host) Pressure() float64 { return math.Float64frombits(h.pressure.Load()) }
+// pressures holds how far behind each shard is, where 1 is as far as it should ever get. A site shard's includes the solver's.
+type pressures [tier.Count]float64
+
+// Pressure is that of the shard that is furthest behind.
+func (h *Host) Pressure() float64 { return slices.Max(h.pressures.Load()[:]) }
+
+// PressureOn returns the shard that counts a start of an agent, and its pressure.
+// Until that is known, any may have to, and the solver stands for them all.
+func (h *Host) PressureOn(agent string, incarnation uint64) (id tier.ID, pressure float64) {
+	var known bool
+	h.Inspect(func(b *tier.Book) { id, known = b.PlanOf(agent, incarnation) })
+	if !known {
+		return tier.Solver, h.Pressure()
+	}
+	return id, h.pressures.Load()[id]
+}
+
+// waited is how long a shard has left a cut unreported.
+func (b *backlog) waited(id tier.ID) time.Duration {
+	if b.next[id] >= len(b.cuts) {
+		return 0
+	}
+	return time.Since(b.cuts[b.next[id]].seen)
+}
 
 // weigh needs mu.
 func (h *Host) weigh() {
-	var pressure, bytes float64
 	b := &h.backlog
 	b.skipPause(time.Now())
-	if len(b.cuts) > 0 && time.Since(b.cuts[0].seen) > solverSlack {
-		pressure = time.Since(b.cuts[0].seen).Seconds() / solverWait.Seconds()
+	h.spread.Store(int32(h.book.Spread()))
+	var weighed pressures
+	if waited := b.waited(tier.Solver); waited > solverSlack {
+		weighed[tier.Solver] = waited.Seconds() / solverWait.Seconds()
 	}
+	var bytes [tier.Count]float64
+	var allBytes float64
 	for _, id := range tier.Askable() {
 		patience := loadingWait
 		if slices.ContainsFunc(h.book.Shards[id].Hosts, func(host tier.Host) bool { return h.book.Ready(id, host) }) {
 			patience = FullWait
 		}
-		if b.next[id] < len(b.cuts) {
-			pressure = max(pressure, time.Since(b.cuts[b.next[id]].seen).Seconds()/patience.Seconds())
-		}
-		bytes += float64(b.given[id]-b.reported[id]) * FullWait.Seconds() / patience.Seconds()
+		weighed[id] = max(weighed[tier.Solver], b.waited(id).Seconds()/patience.Seconds())
+		bytes[id] = float64(b.given[id]-b.reported[id]) * FullWait.Seconds() / patience.Seconds()
+		allBytes += bytes[id]
 	}
-	h.spread.Store(int32(h.book.Spread()))
-	h.pressure.Store(math.Float64bits(max(pressure, bytes/fullBytes/float64(h.Spread()))))
+	// A flood presses on the shard that has most of it, and on the others by their parts.
+	if flood := 2*allBytes/fullBytes/float64(h.Spread()) - 1; flood > 0 {
+		most := slices.Max(bytes[:])
+		for id := range weighed {
+			weighed[id] = max(weighed[id], flood*bytes[id]/most)
+		}
+	}
+	h.pressures.Store(&weighed)
 }
 
 // Spread is how many ways the work is divided, and at least 1.
