@@ -58,24 +58,47 @@ func (b *Block) End() []byte {
 	return append(b.data, 0)
 }
 
+// A network's key is its kind and its number.
+const networkKeyBytes = 5
+
 var errBadKey = errors.New("a key is cut short")
 
 // ReadBlocks visits each row of some blocks.
 func ReadBlocks(data []byte, visit func(Slot, Row)) error {
+	return ScanBlocks(data, func(slot Slot, _ []byte, at int) {
+		key, c := RowAt(data, at)
+		visit(slot, Row{Key(key), c})
+	})
+}
+
+// ScanBlocks visits each sound row's key, with the place that RowAt needs.
+func ScanBlocks(data []byte, visit func(slot Slot, key []byte, at int)) error {
 	in := fields.NewReader(data)
 	for len(in.Rest()) > 0 && in.Err() == nil {
 		in.Version(blockVersion)
-		var slot Slot
-		for key := takeSized(&in); len(key) > 0; key = takeSized(&in) {
+		for slot := Slot(0); ; {
+			at := len(data) - len(in.Rest())
+			key := takeSized(&in)
+			if len(key) == 0 {
+				break
+			}
 			slot += Slot(in.Varint())
-			row := Row{Key(key), ReadCell(&in)}
-			if row.Key.Kind() == Network && len(key) != len(Network.Of(0)) {
+			ReadCell(&in)
+			if Kind(key[0]) == Network && len(key) != networkKeyBytes {
 				in.Fail(errBadKey)
 			}
 			if in.Err() == nil {
-				visit(slot, row)
+				visit(slot, key, at)
 			}
 		}
 	}
 	return in.Err()
+}
+
+// RowAt reads a row that ScanBlocks has visited. The key lies in data.
+func RowAt(data []byte, at int) (key []byte, c Cell) {
+	in := fields.NewReader(data[at:])
+	key = takeSized(&in)
+	in.Varint()
+	return key, ReadCell(&in)
 }

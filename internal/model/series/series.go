@@ -5,6 +5,8 @@ package series
 
 import (
 	"encoding/binary"
+	"errors"
+	"math/bits"
 	"time"
 
 	"hopscope/internal/base/fields"
@@ -54,13 +56,23 @@ func AppendCell(dst []byte, c *Cell) []byte {
 	return dst
 }
 
+var errBadCell = errors.New("a cell is cut short")
+
 // ReadCell undoes AppendCell.
 func ReadCell(in *fields.Reader) Cell {
 	var n [6]uint64
-	for i, present := 0, in.Byte(); i < len(n); i++ {
-		if present>>i&1 != 0 {
-			n[i] = in.Uvarint()
+	present := in.Byte() & (1<<len(n) - 1)
+	// A node reads millions of cells a minute, so this makes no call for each field.
+	rest, used := in.Rest(), 0
+	for ; present != 0; present &= present - 1 {
+		value, size := binary.Uvarint(rest[used:])
+		if size <= 0 {
+			in.Fail(errBadCell)
+			return Cell{}
 		}
+		n[bits.TrailingZeros8(present)] = value
+		used += size
 	}
+	in.Take(used)
 	return Cell{n[0], n[1], n[2], int64(n[3]), int64(n[4]>>1) ^ -int64(n[4]&1), n[5]}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"slices"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -94,6 +93,7 @@ type chunkWriter struct {
 	limit              int
 	chunk, last, after []byte
 	err                error
+	pace               *pacer
 }
 
 func (w *chunkWriter) add(key []byte, c series.Cell) {
@@ -120,20 +120,23 @@ func (w *chunkWriter) flush(last bool) {
 		w.err = putSealed(w.bucket, w.last, append(w.chunk, mark))
 	}
 	w.chunk, w.last, w.after = nil, nil, w.last
+	w.pace.breathe()
 }
 
 // mergeRows adds rows, which are in order, to the chunks that they fall in.
-func mergeRows(bucket *bolt.Bucket, rows []series.Row) error {
+func mergeRows(bucket *bolt.Bucket, rows run, pace *pacer) error {
 	for len(rows) > 0 {
 		n := len(rows)
 		c, err := seekChunk(bucket.Cursor(), rows[0].Key)
 		if err != nil {
 			return err
 		}
-		if past := slices.IndexFunc(rows, func(r series.Row) bool { return string(r.Key) > string(c.name) }); past >= 0 && !c.last {
-			n = past
+		if !c.last {
+			for n = 0; n < len(rows) && string(rows[n].Key) <= string(c.name); {
+				n++
+			}
 		}
-		if err := mergeChunk(bucket, c, rows[:n]); err != nil {
+		if err := mergeChunk(bucket, c, rows[:n], pace); err != nil {
 			return err
 		}
 		rows = rows[n:]
@@ -141,9 +144,9 @@ func mergeRows(bucket *bolt.Bucket, rows []series.Row) error {
 	return nil
 }
 
-func mergeChunk(bucket *bolt.Bucket, old chunk, rows []series.Row) (err error) {
+func mergeChunk(bucket *bolt.Bucket, old chunk, rows run, pace *pacer) (err error) {
 	const rowBytes = 8
-	w := chunkWriter{bucket: bucket, limit: chunkBytes, after: old.after}
+	w := chunkWriter{bucket: bucket, limit: chunkBytes, after: old.after, pace: pace}
 	// Sums grow, and a chunk that was cut at the limit would shed a sliver each time.
 	if len(old.rows) < 2*chunkBytes && len(rows)*rowBytes < 2*chunkBytes {
 		w.limit = 4 * chunkBytes

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -11,63 +10,99 @@ import (
 	"hopscope/internal/tier"
 )
 
-// pile is some rows, and the stamp of the last addition that brought any.
+// A run is rows in order, with each key once. Levels share them, so none is ever changed.
+type run []series.Row
+
+// pile is some runs, and the stamp of the last addition that brought any.
 type pile struct {
 	stamp clock.Time
-	rows  []series.Row
-	// tidy is set while the rows are in order, with each key once.
-	tidy bool
+	runs  []run
 }
 
-type piles[K comparable] map[K]*pile
+type piles map[period]*pile
 
-func (p piles[K]) add(key K, stamp clock.Time, rows ...series.Row) {
-	into := p[key]
-	if into == nil {
-		into = new(pile)
-		p[key] = into
+func (p piles) add(to period, stamp clock.Time, rows run) {
+	if len(rows) == 0 {
+		return
 	}
-	*into = pile{stamp: max(into.stamp, stamp), rows: append(into.rows, rows...)}
+	if p[to] == nil {
+		p[to] = new(pile)
+	}
+	p[to].stamp = max(p[to].stamp, stamp)
+	p[to].runs = append(p[to].runs, rows)
+}
+
+// few returns the rows in at most two runs. One slot usually has nearly all, and is not worth copying.
+func (p *pile) few() []run {
+	if len(p.runs) <= 2 {
+		return p.runs
+	}
+	slices.SortFunc(p.runs, func(a, b run) int { return cmp.Compare(len(b), len(a)) })
+	return []run{p.runs[0], joinRuns(p.runs[1:])}
+}
+
+func joinRuns(runs []run) run {
+	if len(runs) == 1 {
+		return runs[0]
+	}
+	a, b := joinRuns(runs[:len(runs)/2]), joinRuns(runs[len(runs)/2:])
+	joined := make(run, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if b[0].Key < a[0].Key {
+			a, b = b, a
+		}
+		row := a[0]
+		a = a[1:]
+		if row.Key == b[0].Key {
+			row.Add(b[0].Cell)
+			b = b[1:]
+		}
+		joined = append(joined, row)
+	}
+	return append(append(joined, a...), b...)
 }
 
 // gather returns the rows that some additions bring to each period. A slot's are put in order once, for all levels.
-func gather(additions []*tier.Addition) (_ piles[period], unread error) {
-	slots, periods := piles[series.Slot]{}, piles[period]{}
-	for _, a := range additions {
-		unread = errors.Join(unread, series.ReadBlocks(a.Series, func(slot series.Slot, row series.Row) {
-			if row.Key.Kind() == series.Route {
-				periods.add(routes.at(slot.Start()), a.Stamp, row)
-			} else {
-				slots.add(slot, a.Stamp, row)
+func gather(additions []*tier.Addition, pace *pacer) (_ piles, unread error) {
+	slots, changes, periods := heaps{}, heaps{}, piles{}
+	blocks := make([][]byte, len(additions))
+	for i, a := range additions {
+		blocks[i] = a.Series
+		var into *heap
+		unread = errors.Join(unread, series.ScanBlocks(a.Series, func(slot series.Slot, key []byte, at int) {
+			if series.Kind(key[0]) == series.Route {
+				changes.of(slot, a.Stamp).add(key, i, at)
+				return
 			}
+			if into == nil || into.slot != slot {
+				into = slots.of(slot, a.Stamp)
+			}
+			into.add(key, i, at)
 		}))
-		for i := range a.Verdicts {
-			for _, asn := range a.Verdicts[i].ASNs {
-				periods.add(blames.at(a.Stamp), a.Stamp, series.Row{Key: series.Blame.Of(asn) + series.Key(a.Verdicts[i].ID)})
+		for j := range a.Verdicts {
+			for _, asn := range a.Verdicts[j].ASNs {
+				periods.add(blames.at(a.Stamp), a.Stamp, run{{Key: series.Blame.Of(asn) + series.Key(a.Verdicts[j].ID)}})
 			}
 		}
+		pace.breathe()
+	}
+	for slot, from := range changes {
+		periods.add(routes.at(slot.Start()), from.stamp, from.sum(blocks, pace))
 	}
 	for slot, from := range slots {
+		rows := from.sum(blocks, pace)
 		for l := range hours + 1 {
-			rows, p := slices.Clip(from.sorted()), l.at(slot.Start())
-			if l == tenMinutes {
-				rows = append(rows, watchedRows(slot, rows)...) // They sort last.
-			}
-			if widths[l] < slot.Width() {
-				continue
-			}
-			if periods[p] == nil {
-				periods[p] = &pile{from.stamp, rows, true}
-			} else {
-				periods.add(p, from.stamp, rows...)
+			if widths[l] >= slot.Width() {
+				periods.add(l.at(slot.Start()), from.stamp, rows)
 			}
 		}
+		periods.add(tenMinutes.at(slot.Start()), from.stamp, watchedRows(slot, rows))
 	}
 	return periods, unread
 }
 
 // watchedRows marks the slot for each network across which a probe was answered.
-func watchedRows(slot series.Slot, rows []series.Row) (watched []series.Row) {
+func watchedRows(slot series.Slot, rows run) (watched run) {
 	seen := (uint64(1)<<(slot.Width()/series.Narrow) - 1) << (slot.Start().Sub(tenMinutes.at(slot.Start()).start()) / series.Narrow)
 	for i := range rows {
 		if row := &rows[i]; row.Key.Kind() == series.Network && row.Lost < row.Sent {
@@ -76,39 +111,4 @@ func watchedRows(slot series.Slot, rows []series.Row) (watched []series.Row) {
 		}
 	}
 	return watched
-}
-
-// sorted tidies the pile. It sorts copies of the keys' first bytes, since to follow each key's pointer would miss the cache.
-func (p *pile) sorted() []series.Row {
-	if p.tidy {
-		return p.rows
-	}
-	type head struct {
-		high, low uint64
-		row       int
-	}
-	heads := make([]head, len(p.rows))
-	for i := range p.rows {
-		var start [16]byte
-		copy(start[:], p.rows[i].Key)
-		heads[i] = head{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), i}
-	}
-	slices.SortFunc(heads, func(a, b head) int {
-		if a.high != b.high {
-			return cmp.Compare(a.high, b.high)
-		} else if a.low != b.low {
-			return cmp.Compare(a.low, b.low)
-		}
-		return cmp.Compare(p.rows[a.row].Key, p.rows[b.row].Key)
-	})
-	rows := make([]series.Row, 0, len(heads))
-	for _, h := range heads {
-		if row, n := &p.rows[h.row], len(rows); n > 0 && rows[n-1].Key == row.Key {
-			rows[n-1].Add(row.Cell)
-		} else {
-			rows = append(rows, *row)
-		}
-	}
-	p.rows, p.tidy = rows, true
-	return rows
 }

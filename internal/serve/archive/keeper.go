@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hopscope/internal/base/wait"
@@ -19,9 +20,11 @@ import (
 
 const (
 	// The oldest additions beyond queueBytes are dropped, and then copied from another node. A transaction takes up to batchBytes.
-	queueBytes, batchBytes = 256 << 20, 16 << 20
+	queueBytes, batchBytes = 256 << 20, 32 << 20
 	// A write is followed by a rest of so many times its length, since a larger batch costs little more.
 	restPerWork, leastRest, mostRest = 10, time.Second, 10 * time.Second
+	// A write of largeBatch touches nearly every page of three periods. It is paced, and the longest rest follows it.
+	largeBatch = 1 << 20
 	// A read waits readWait for the additions before it. It is then served unless they are over mostLag ahead of the file.
 	readWait, mostLag = 500 * time.Millisecond, 30 * time.Second
 	// freshWait is how much longer a question about a period waits for them. It is then refused, in time for a client to ask elsewhere.
@@ -56,6 +59,10 @@ type Archive struct {
 	dropped []period
 	// released is how many bytes were in use when the free pages were last given back.
 	released int64
+	// large is set if the last step wrote a largeBatch.
+	large bool
+	// awaited counts those who wait for a write.
+	awaited atomic.Int32
 
 	unsaved unsaved
 
@@ -118,6 +125,9 @@ func (a *Archive) Run(ctx context.Context) {
 			a.Log.Warn("this node's history is not up to date", "cause", err)
 		}
 		rest := min(max(restPerWork*time.Since(began), leastRest), mostRest)
+		if a.large {
+			rest = mostRest
+		}
 		a.mu.Lock()
 		if a.trouble, a.quick = err, rest == leastRest; err != nil || a.stuck || len(a.queue) > 0 {
 			a.added.Raise()
@@ -171,6 +181,7 @@ func (a *Archive) step(ctx context.Context) (err error) {
 		}
 		a.notice(err)
 	}()
+	a.large = false
 	if a.Cluster.ShortOfDisk() {
 		return errors.Join(errShort, a.makeRoom())
 	}
@@ -209,11 +220,27 @@ func (a *Archive) step(ctx context.Context) (err error) {
 	if len(batch) == 0 {
 		return nil
 	}
-	unread, err := a.store.add(batch)
+	size := 0
+	for _, more := range batch {
+		size += len(more.Series)
+	}
+	a.large = size >= largeBatch
+	var pace *pacer
+	if a.large && !a.hasBacklog() {
+		pace = &pacer{urgent: func() bool { return a.awaited.Load() > 0 || ctx.Err() != nil }}
+	}
+	unread, err := a.store.add(batch, pace)
 	if err == nil {
 		a.next(batch[len(batch)-1].Stamp, false, func(clock.Time) bool { return false })
 	}
 	return errors.Join(unread, err)
+}
+
+// hasBacklog reports that more waits than one write takes.
+func (a *Archive) hasBacklog() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.queued > batchBytes
 }
 
 // next drops the additions that a file with this stamp has, and returns some that follow it.
@@ -291,6 +318,8 @@ func (a *Archive) view(read func(tx) error) error {
 func (a *Archive) await(ctx context.Context, patience time.Duration, insist bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	a.awaited.Add(1)
+	defer a.awaited.Add(-1)
 	for want := never; ctx.Err() == nil; {
 		moved := a.moved.Next()
 		a.mu.Lock()

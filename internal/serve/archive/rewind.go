@@ -83,10 +83,10 @@ func (t tx) rewind(to clock.Time) error {
 }
 
 func (t tx) subtract(additions []*tier.Addition) (err error) {
-	all, _ := gather(additions) // What cannot be read was not added.
+	all, _ := gather(additions, nil) // What cannot be read was not added.
 	for p, less := range all {
 		var sent uint64
-		rows := slices.Clone(less.sorted()) // Levels share them.
+		rows := slices.Clone(joinRuns(less.runs)) // Levels share them.
 		for i, row := range rows {
 			sent += row.Sent
 			rows[i].Cell = series.Cell{Sent: -row.Sent, Lost: -row.Lost, Untimed: -row.Untimed, RTT: -row.RTT, Added: -row.Added}
@@ -96,7 +96,7 @@ func (t tx) subtract(additions []*tier.Addition) (err error) {
 		case sent >= t.summary(p).Sent:
 			err = errors.Join(err, t.drop(p))
 		default:
-			err = errors.Join(err, t.merge(p, &pile{less.stamp, rows, true}))
+			err = errors.Join(err, t.merge(p, less.stamp, rows, nil))
 		}
 	}
 	return err

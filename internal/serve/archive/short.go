@@ -48,7 +48,7 @@ func (a *Archive) takeFromShort(ctx context.Context, addr string, o order) (took
 		if from := got.Additions[0].Follows; from > o.Stamp {
 			a.logGap(o.Stamp, from)
 		}
-		return true, errors.Join(a.store.add(got.Additions))
+		return true, errors.Join(a.store.add(got.Additions, nil))
 	case got.Stamp > o.Stamp || got.Stamp != 0 && o.Mixed:
 		return false, fmt.Errorf("it waits for the history of %s", addr)
 	}

@@ -308,8 +308,8 @@ func (t tx) touch(p period, more summary) (*bolt.Bucket, error) {
 }
 
 // add takes additions that follow the stamp, and each other.
-func (s *store) add(additions []*tier.Addition) (unread, _ error) {
-	all, unread := gather(additions)
+func (s *store) add(additions []*tier.Addition, pace *pacer) (unread, _ error) {
+	all, unread := gather(additions, pace)
 	return unread, s.update(func(t tx) error {
 		before, now := t.number(numStamp), additions[len(additions)-1].Stamp
 		if tenMinutes.at(before) != tenMinutes.at(now) {
@@ -318,8 +318,10 @@ func (s *store) add(additions []*tier.Addition) (unread, _ error) {
 			}
 		}
 		for p, more := range all {
-			if err := t.merge(p, more); err != nil {
-				return err
+			for _, rows := range more.few() {
+				if err := t.merge(p, more.stamp, rows, pace); err != nil {
+					return err
+				}
 			}
 		}
 		for _, a := range additions {
@@ -331,19 +333,19 @@ func (s *store) add(additions []*tier.Addition) (unread, _ error) {
 	})
 }
 
-func (t tx) merge(p period, more *pile) error {
-	added := summary{Stamp: more.stamp}
-	for i := range more.rows {
-		added.Sent += more.rows[i].Sent
+func (t tx) merge(p period, stamp clock.Time, rows run, pace *pacer) error {
+	added := summary{Stamp: stamp}
+	for i := range rows {
+		added.Sent += rows[i].Sent
 	}
 	isNew := t.summary(p) == summary{}
 	bucket, err := t.touch(p, added)
 	if err != nil {
 		return err
 	} else if isNew {
-		return mergeChunk(bucket, chunk{last: true}, more.sorted())
+		return mergeChunk(bucket, chunk{last: true}, rows, pace)
 	}
-	return blamePeriod(p, mergeRows(bucket, more.sorted()))
+	return blamePeriod(p, mergeRows(bucket, rows, pace))
 }
 
 func (t tx) life(l level) time.Duration { return min(t.keep, cmp.Or(briefly[l], t.keep)) }
