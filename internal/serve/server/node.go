@@ -83,12 +83,14 @@ type Node struct {
 	serving sync.WaitGroup
 	peers   *http.Transport
 	metrics *metrics
+	trip    *trip
 
 	mux        *http.ServeMux
 	guard      *auth.Guard
 	sameOrigin http.CrossOriginProtection
 	rates      requestRates
 	admission  admission
+	classes    *classes
 	seen       seen
 	proposals  proposals
 	clocks     clocks
@@ -137,11 +139,13 @@ func Open(config Config) (*Node, error) {
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
+	n.classes = newClasses(config.Engine.Shards)
 	n.checkpoints.last.Store(int64(clock.Now()))
 	n.recallTime()
 	n.archive = n.newArchive()
 	n.host = n.newHost()
 	n.metrics = newMetrics(n)
+	n.trip = newTrip(n.Metrics())
 	serverTLS, err := n.secure()
 	if err != nil {
 		return nil, err
