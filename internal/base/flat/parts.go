@@ -2,6 +2,7 @@ package flat
 
 import (
 	"encoding/gob"
+	"errors"
 	"io"
 	"runtime"
 	"slices"
@@ -69,13 +70,34 @@ func writeRecords[T any](enc *gob.Encoder, values []T) error {
 	return err
 }
 
+// writeInPieces is writeRecords for one value that may be large. An empty message comes before and after its pieces.
+func writeInPieces[T any](enc *gob.Encoder, value *T) error {
+	codec := record.For[T]()
+	var packed []byte
+	err := errors.Join(enc.Encode(codec.Schema), enc.Encode(packed))
+	codec.Stream(value, func(plain []byte) {
+		if err == nil {
+			packed = compress(packed, plain)
+			err = enc.Encode(packed)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return enc.Encode([]byte{})
+}
+
 // readRecords goes on for as long as take returns true.
 func readRecords[T any](dec *gob.Decoder, take func(*T) bool) error {
 	var schema, packed, plain []byte
 	err := dec.Decode(&schema)
 	for more := true; more && err == nil; {
 		value := new(T)
-		if err = dec.Decode(&packed); err == nil {
+		switch err = dec.Decode(&packed); {
+		case err != nil:
+		case len(packed) == 0:
+			plain, err = readPieces(dec)
+		default:
 			plain, err = s2.Decode(plain[:cap(plain)], packed)
 		}
 		if err == nil {
@@ -86,12 +108,42 @@ func readRecords[T any](dec *gob.Decoder, take func(*T) bool) error {
 	return err
 }
 
+func readPieces(dec *gob.Decoder) ([]byte, error) {
+	var pieces [][]byte
+	total := 0
+	for {
+		var piece []byte
+		if err := dec.Decode(&piece); err != nil {
+			return nil, err
+		}
+		if len(piece) == 0 {
+			break
+		}
+		size, err := s2.DecodedLen(piece)
+		if err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, piece)
+		total += size
+	}
+	plain := make([]byte, total)
+	room := plain
+	for _, piece := range pieces {
+		unpacked, err := s2.Decode(room, piece)
+		if err != nil {
+			return nil, err
+		}
+		room = room[len(unpacked):]
+	}
+	return plain, nil
+}
+
 // Save writes a version, what is left of a state, and the parts that were taken out of it.
 func Save[T any](w io.Writer, version int, rest *T, parts []Writer) error {
 	enc := gob.NewEncoder(w)
 	err := enc.Encode(version)
 	if err == nil {
-		err = writeRecords(enc, []T{*rest})
+		err = writeInPieces(enc, rest)
 	}
 	for i := 0; i < len(parts) && err == nil; i++ {
 		err = parts[i](enc)

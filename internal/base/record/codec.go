@@ -47,7 +47,12 @@ func For[T any]() *Codec[T] {
 
 // Append writes a value at the end of dst.
 func (c *Codec[T]) Append(dst []byte, value *T) []byte {
-	return c.own.write(dst, unsafe.Pointer(value))
+	return c.own.write(dst, unsafe.Pointer(value), nil)
+}
+
+// Stream gives take what Append would write, a piece at a time. A piece is valid only during the call.
+func (c *Codec[T]) Stream(value *T, take func([]byte)) {
+	take(c.own.write(nil, unsafe.Pointer(value), take))
 }
 
 // Decode reads into a zero value, and keeps no reference to data. An empty slice comes back as nil, and a pointer as one of its own.

@@ -15,7 +15,21 @@ type slice struct {
 
 func bytesAt(p unsafe.Pointer, n uintptr) []byte { return unsafe.Slice((*byte)(p), n) }
 
-func (s steps) write(b []byte, value unsafe.Pointer) []byte {
+// pieceBytes is about how much of a value Stream holds at a time.
+const pieceBytes = 256 << 10
+
+// A drain takes what has been written so far. A nil one takes nothing.
+type drain func([]byte)
+
+func (d drain) ifFull(b []byte) []byte {
+	if len(b) < pieceBytes || d == nil {
+		return b
+	}
+	d(b)
+	return b[:0]
+}
+
+func (s steps) write(b []byte, value unsafe.Pointer, out drain) []byte {
 	for i := range s {
 		step := &s[i]
 		switch p := unsafe.Add(value, step.offset); step.kind {
@@ -49,12 +63,12 @@ func (s steps) write(b []byte, value unsafe.Pointer) []byte {
 			if to := *(*unsafe.Pointer)(p); to == nil {
 				b = append(b, 0)
 			} else {
-				b = step.elem.write(append(b, 1), to)
+				b = step.elem.write(append(b, 1), to, out)
 			}
 		case reflect.Slice:
-			b = step.writeSlice(b, (*slice)(p))
+			b = step.writeSlice(b, (*slice)(p), out)
 		case reflect.Map:
-			b = step.writeMap(b, reflect.NewAt(step.of, p).Elem())
+			b = step.writeMap(b, reflect.NewAt(step.of, p).Elem(), out)
 		}
 	}
 	return b
@@ -84,19 +98,19 @@ func appendAddr(b []byte, a netip.Addr) []byte {
 	return b
 }
 
-func (s *step) writeSlice(b []byte, list *slice) []byte {
+func (s *step) writeSlice(b []byte, list *slice, out drain) []byte {
 	b = binary.AppendUvarint(b, uint64(list.len))
 	if s.elem.isRun(s.size) {
 		return append(b, bytesAt(list.data, uintptr(list.len)*s.size)...)
 	}
 	for i := range uintptr(list.len) {
-		b = s.elem.write(b, unsafe.Add(list.data, i*s.size))
+		b = s.elem.write(out.ifFull(b), unsafe.Add(list.data, i*s.size), out)
 	}
 	return b
 }
 
 // writeMap starts with one more than the length, or 0 for nil.
-func (s *step) writeMap(b []byte, m reflect.Value) []byte {
+func (s *step) writeMap(b []byte, m reflect.Value, out drain) []byte {
 	if m.IsNil() {
 		return append(b, 0)
 	}
@@ -105,7 +119,8 @@ func (s *step) writeMap(b []byte, m reflect.Value) []byte {
 	for entry := m.MapRange(); entry.Next(); {
 		key.Elem().SetIterKey(entry)
 		value.Elem().SetIterValue(entry)
-		b = s.elem.write(s.key.write(b, key.UnsafePointer()), value.UnsafePointer())
+		b = s.key.write(out.ifFull(b), key.UnsafePointer(), out)
+		b = s.elem.write(b, value.UnsafePointer(), out)
 	}
 	return b
 }
