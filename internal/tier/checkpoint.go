@@ -199,62 +199,94 @@ type Saved struct {
 // Empty is what stands before the first entry.
 func Empty() *Saved { return &Saved{State: state.New(), Book: new(Book)} }
 
-// ReadCheckpoint reads as far as the last of the wanted snapshots, and keeps those.
+// ReadCheckpoint reads as far as the last of the wanted snapshots, and keeps those. ReplayCheckpoint takes less memory.
 func ReadCheckpoint(r io.Reader, wanted Set) (*Saved, error) {
+	s := Empty()
+	pass := reading{head: s, wanted: wanted}
+	pass.snapshot = func(id ID, packed []byte) { s.Snapshots[id] = packed }
+	pass.entry = func(index uint64, entry []byte) error {
+		out := s.State.Apply(entry)
+		if it := s.Book.Apply(index, s.State, &out); it.For&wanted != 0 {
+			s.items = append(s.items, it)
+		}
+		return out.Err
+	}
+	if err := pass.read(r); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// reading is one pass over a checkpoint. It skips the parts that have no taker.
+type reading struct {
+	// head gets the State and the Book.
+	head *Saved
+	// entry returns the error of the entry's outcome.
+	entry    func(index uint64, entry []byte) error
+	wanted   Set
+	snapshot func(ID, []byte)
+}
+
+func (p *reading) read(r io.Reader) error {
 	var version [1]byte
-	saved := Empty()
 	_, err := io.ReadFull(r, version[:])
 	switch {
 	case err != nil:
 	case version[0] >= version3 && version[0] <= checkpointVersion:
-		err = saved.read(r, version[0], wanted)
-	case version[0] == version1:
-		saved.State, err = state.LoadVersion1(bufio.NewReader(s2.NewReader(r)))
-	default:
-		return nil, fmt.Errorf("the checkpoint has version %d, but this program reads versions %d and %d to %d", version[0], version1, version3, checkpointVersion)
+		err = p.readBlocks(r, version[0])
+	case version[0] != version1:
+		return fmt.Errorf("the checkpoint has version %d, but this program reads versions %d and %d to %d", version[0], version1, version3, checkpointVersion)
+	case p.head != nil:
+		p.head.State, err = state.LoadVersion1(bufio.NewReader(s2.NewReader(r)))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the checkpoint: %w", err)
+		return fmt.Errorf("read the checkpoint: %w", err)
 	}
-	return saved, nil
+	return nil
 }
 
-func (s *Saved) read(r io.Reader, version byte, wanted Set) error {
-	head, err := readBlock(r, true)
-	if err == nil {
-		head, err = s2.Decode(nil, head)
-	}
-	plain := bufio.NewReader(bytes.NewReader(head))
-	if err == nil {
-		s.State, err = state.Load(plain)
-	}
-	if err == nil {
-		err = gob.NewDecoder(plain).Decode(s.Book)
+func (p *reading) readBlocks(r io.Reader, version byte) error {
+	head, err := readBlock(r, p.head != nil)
+	if err == nil && p.head != nil {
+		err = p.head.decode(head)
 	}
 	if err == nil && version > version3 {
-		err = s.readEntries(r, wanted)
+		err = p.readEntries(r)
 	}
-	for _, id := range All() {
-		if err == nil && wanted>>id != 0 {
-			s.Snapshots[id], err = readBlock(r, wanted.Has(id))
+	for id := ID(0); err == nil && p.wanted>>id != 0; id++ {
+		var packed []byte
+		if packed, err = readBlock(r, p.wanted.Has(id)); err == nil && p.wanted.Has(id) {
+			p.snapshot(id, packed)
 		}
 	}
 	return err
 }
 
-func (s *Saved) readEntries(r io.Reader, wanted Set) error {
+func (s *Saved) decode(head []byte) error {
+	head, err := s2.Decode(nil, head)
+	if err != nil {
+		return err
+	}
+	plain := bufio.NewReader(bytes.NewReader(head))
+	if s.State, err = state.Load(plain); err != nil {
+		return err
+	}
+	return gob.NewDecoder(plain).Decode(s.Book)
+}
+
+func (p *reading) readEntries(r io.Reader) error {
 	for {
 		block, err := readBlock(r, true)
 		if err != nil || len(block) == 0 {
 			return err
 		}
+		if p.entry == nil {
+			continue
+		}
 		in := fields.NewReader(block)
 		index := in.Uvarint()
-		out := s.State.Apply(in.Rest())
-		if it := s.Book.Apply(index, s.State, &out); errors.Is(out.Err, state.ErrNewerEntry) {
-			return out.Err
-		} else if it.For&wanted != 0 {
-			s.items = append(s.items, it)
+		if err := p.entry(index, in.Rest()); errors.Is(err, state.ErrNewerEntry) {
+			return err
 		}
 	}
 }

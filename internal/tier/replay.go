@@ -13,8 +13,7 @@ const replayBytes = 8 << 20
 
 // Replay runs some shards over a stored log, apart from the live ones. It brings back a shard that has no copy left, and audits.
 type Replay struct {
-	State  *state.State
-	Book   *Book
+	*Saved
 	Copies []*Copy
 	// Errors are those that the copies have met.
 	Errors []error
@@ -23,31 +22,43 @@ type Replay struct {
 
 	stop    <-chan struct{}
 	workers int
-	items   []Item
 	bytes   int
 }
 
 // NewReplay starts the wanted shards from a checkpoint, which it uses up. One whose snapshot cannot be read is unsound.
 // Once ctx ends, the copies take nothing more, and are of no use.
 func NewReplay(ctx context.Context, from *Saved, wanted Set, shop *Shop) *Replay {
-	r := &Replay{State: from.State, Book: from.Book, stop: ctx.Done(), workers: shop.Engine.Shards, items: from.items}
-	ids := slices.DeleteFunc(All(), func(id ID) bool { return !wanted.Has(id) })
-	r.Copies = make([]*Copy, len(ids))
-	r.each(func(i int) (err error) {
-		id := ids[i]
-		if from.Snapshots[id] != nil {
-			r.Copies[i], err = RestoreCopy(id, shop, from.Snapshots[id])
-			from.Snapshots[id] = nil
-		}
-		if r.Copies[i] == nil {
-			r.Copies[i] = NewCopy(id, shop)
-			r.Copies[i].Unsound = err
-		}
-		return err
+	r := newReplay(ctx, from, wanted, shop, func(id ID) *Copy {
+		packed := from.Snapshots[id]
+		from.Snapshots[id] = nil
+		return startCopy(id, shop, packed)
 	})
-	from.items = nil
 	r.Flush()
 	return r
+}
+
+func newReplay(ctx context.Context, from *Saved, wanted Set, shop *Shop, start func(ID) *Copy) *Replay {
+	r := &Replay{Saved: from, stop: ctx.Done(), workers: shop.Engine.Shards}
+	ids := slices.DeleteFunc(All(), func(id ID) bool { return !wanted.Has(id) })
+	r.Copies = make([]*Copy, len(ids))
+	r.each(func(i int) error {
+		r.Copies[i] = start(ids[i])
+		return r.Copies[i].Unsound
+	})
+	return r
+}
+
+// startCopy takes nil for a shard that had yet to be born. The copy is unsound if the snapshot cannot be read.
+func startCopy(id ID, shop *Shop, packed []byte) *Copy {
+	if packed == nil {
+		return NewCopy(id, shop)
+	}
+	c, err := RestoreCopy(id, shop, packed)
+	if err != nil {
+		c = NewCopy(id, shop)
+		c.Unsound = err
+	}
+	return c
 }
 
 func (r *Replay) each(do func(i int) error) {

@@ -146,11 +146,11 @@ func (s *sim) load(id ID) *Copy {
 	if snapshot := s.snapshot(id); snapshot != nil {
 		return must(RestoreCopy(id, s.shop, snapshot))
 	}
-	from := Empty()
+	replay := NewReplay(s.Context(), Empty(), 1<<id, s.shop)
 	if s.checkpoint != nil {
-		from, s.rebuilt = must(ReadCheckpoint(bytes.NewReader(s.checkpoint), 1<<id)), s.rebuilt+1
+		open := func(read func(io.Reader) error) error { return read(bytes.NewReader(s.checkpoint)) }
+		replay, s.rebuilt = must(ReplayCheckpoint(s.Context(), open, 1<<id, s.shop)), s.rebuilt+1
 	}
-	replay := NewReplay(s.Context(), from, 1<<id, s.shop)
 	for i := s.saved; i < uint64(len(s.log)); i++ {
 		replay.Apply(i+1, s.log[i])
 	}

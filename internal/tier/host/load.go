@@ -151,11 +151,10 @@ func (h *Host) runRebuild(o origin) {
 }
 
 func (h *Host) replayFrom(from uint64, job *rebuild) (*tier.Replay, error) {
-	saved, err := h.ReadCheckpoint(from, job.wanted)
+	replay, err := h.replayCheckpoint(job.ctx, from, job.wanted)
 	if err != nil {
 		return nil, err
 	}
-	replay := tier.NewReplay(job.ctx, saved, job.wanted, h.Shop)
 	replay.Tamper = h.TamperReplay
 	err = h.ReadLog(job.ctx, from+1, job.upTo, func(index uint64, entry []byte) error {
 		replay.Apply(index, entry)
