@@ -1,7 +1,6 @@
 package tier
 
 import (
-	"context"
 	"fmt"
 
 	"hopscope/internal/ledger/state"
@@ -15,17 +14,16 @@ const maxProblems = 20
 type Audit struct {
 	replay *Replay
 	report *api.Audit
-	shop   *Shop
 	batch  evidence.Batch
 }
 
 // ReadAll is the set to read a checkpoint with for an audit.
 const ReadAll = everyShard
 
-// NewAudit starts from a checkpoint, and keeps its findings in report. They mean nothing once ctx has ended.
-func NewAudit(ctx context.Context, from *Saved, shop *Shop, report *api.Audit) *Audit {
-	report.Inherited = from.State.Acknowledged().Results
-	return &Audit{replay: NewReplay(ctx, from, everyShard, shop), report: report, shop: shop}
+// NewAudit goes on from a replay of every shard, and keeps its findings in report. They mean nothing once the replay's context has ended.
+func NewAudit(replay *Replay, report *api.Audit) *Audit {
+	report.Inherited = replay.State.Acknowledged().Results
+	return &Audit{replay: replay, report: report}
 }
 
 // Apply takes the log's next entry.
@@ -56,9 +54,8 @@ func (a *Audit) Unchecked() (set Set) {
 	return set
 }
 
-// Adopt goes on with those shards from a checkpoint of the last entry applied.
-func (a *Audit) Adopt(ctx context.Context, from *Saved, set Set) {
-	later := NewReplay(ctx, from, set, a.shop)
+// Adopt goes on with those shards from a replay of a checkpoint of the last entry applied.
+func (a *Audit) Adopt(later *Replay) {
 	for _, c := range later.Copies {
 		a.replay.Copies[c.ID] = c
 	}

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -18,13 +19,15 @@ func ReplayCheckpoint(ctx context.Context, open func(read func(io.Reader) error)
 	restores.SetLimit(restoresAtOnce)
 	first := reading{wanted: wanted, snapshot: func(id ID, packed []byte) {
 		restores.Go(func() error {
-			copies[id] = startCopy(id, shop, packed)
+			if ctx.Err() == nil {
+				copies[id] = startCopy(id, shop, packed)
+			}
 			return nil
 		})
 	}}
 	err := open(first.read)
 	_ = restores.Wait() // A copy that cannot be read is unsound.
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	r := newReplay(ctx, Empty(), wanted, shop, func(id ID) *Copy {

@@ -115,10 +115,10 @@ func TestAReleaseThatComputesOtherwiseGoesOnFromTheLast(t *testing.T) {
 	})
 
 	var report api.Audit
-	audit := NewAudit(t.Context(), Empty(), s.shop, &report)
+	audit := NewAudit(NewReplay(t.Context(), Empty(), ReadAll, s.shop), &report)
 	for i, entry := range s.log {
 		if audit.Apply(uint64(i+1), entry); uint64(i+1) == from {
-			audit.Adopt(t.Context(), must(ReadCheckpoint(bytes.NewReader(saved), ReadAll)), audit.Unchecked())
+			audit.Adopt(NewReplay(t.Context(), must(ReadCheckpoint(bytes.NewReader(saved), ReadAll)), audit.Unchecked(), s.shop))
 		}
 	}
 	if audit.Finish(s.State.Summary()); len(report.Problems) > 0 || report.Reproduced < 20 || report.Recounted != s.State.Acknowledged().Results {

@@ -53,6 +53,8 @@ func (n *Node) audit(w http.ResponseWriter, r *http.Request, caller auth.Princip
 }
 
 func (n *Node) auditLog(ctx context.Context, report *api.Audit, progress func()) {
+	ctx, stop := n.whileMemoryLasts(ctx)
+	defer stop()
 	start := *report
 	err := n.recount(ctx, report, progress)
 	// A disk that is short of room is trimmed even during an audit. What is left is quicker to read.
@@ -63,7 +65,9 @@ func (n *Node) auditLog(ctx context.Context, report *api.Audit, progress func())
 		*report = start
 		err = n.recount(ctx, report, progress)
 	}
-	if err != nil {
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, errNoMemory) {
+		report.Problems = append(report.Problems, fmt.Sprintf("cannot replay every shard: %v; audit a node with more, or check only the files with --checksums-only", cause))
+	} else if err != nil {
 		report.Problems = append(report.Problems, fmt.Sprintf("cannot read the log: %v", err))
 	}
 	if differed := n.host.Differed(); differed > 0 {
@@ -120,11 +124,11 @@ func (n *Node) auditFiles(ctx context.Context, report *api.Audit, progress func(
 }
 
 func (n *Node) replay(ctx context.Context, report *api.Audit, progress func()) (*tier.Audit, error) {
-	saved, err := n.host.ReadCheckpoint(report.From, tier.ReadAll)
+	saved, err := n.host.ReplayCheckpoint(ctx, report.From, tier.ReadAll)
 	if err != nil {
 		return nil, err
 	}
-	replay := tier.NewAudit(ctx, saved, n.host.Shop, report)
+	replay := tier.NewAudit(saved, report)
 	at := report.From
 	readTo := func(end uint64) error {
 		from := at + 1
@@ -144,8 +148,8 @@ func (n *Node) replay(ctx context.Context, report *api.Audit, progress func()) (
 		}
 		if unchecked := replay.Unchecked(); unchecked != 0 {
 			// A damaged one is reported with the files.
-			if saved, err := n.host.ReadCheckpoint(index, unchecked); err == nil {
-				replay.Adopt(ctx, saved, unchecked)
+			if saved, err := n.host.ReplayCheckpoint(ctx, index, unchecked); err == nil {
+				replay.Adopt(saved)
 			}
 		}
 	}

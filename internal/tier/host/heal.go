@@ -129,7 +129,7 @@ func (r *runner) rewind() bool {
 		return false
 	}
 	r.rewoundAt = time.Now()
-	from, err := h.ReadCheckpoint(slices.Max(saved), 1<<r.id)
+	from, err := h.ReplayCheckpoint(r.ctx, slices.Max(saved), 1<<r.id)
 	if err != nil {
 		return false
 	}
@@ -137,7 +137,7 @@ func (r *runner) rewind() bool {
 	line := h.book.Shards[r.id]
 	h.mu.Unlock()
 	// What a shard held before it started afresh has been counted as unplaced already.
-	if from.Book.Shards[r.id].Forfeit != line.Forfeit || !r.copy.Rewind(tier.NewReplay(r.ctx, from, 1<<r.id, h.Shop).Copies[0], line.Held()) {
+	if from.Book.Shards[r.id].Forfeit != line.Forfeit || !r.copy.Rewind(from.Copies[0], line.Held()) {
 		return false
 	}
 	h.Log.Error("the log makes a shard crash, so it goes on from the last checkpoint", "shard", r.id)

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -151,7 +150,7 @@ func (h *Host) runRebuild(o origin) {
 }
 
 func (h *Host) replayFrom(from uint64, job *rebuild) (*tier.Replay, error) {
-	replay, err := h.replayCheckpoint(job.ctx, from, job.wanted)
+	replay, err := h.ReplayCheckpoint(job.ctx, from, job.wanted)
 	if err != nil {
 		return nil, err
 	}
@@ -178,16 +177,4 @@ func (h *Host) ReadLog(ctx context.Context, from, to uint64, visit func(index ui
 		}
 	}
 	return h.ledger.ReadLog(ctx, from, to, visit)
-}
-
-// ReadCheckpoint reads this node's checkpoint at index, where 0 is the start of the log.
-func (h *Host) ReadCheckpoint(index uint64, wanted tier.Set) (saved *tier.Saved, err error) {
-	if <-h.started; index == 0 {
-		return tier.Empty(), nil
-	}
-	err = h.ledger.ReadCheckpoint(index, func(r io.Reader) (err error) {
-		saved, err = tier.ReadCheckpoint(r, wanted)
-		return err
-	})
-	return saved, err
 }

@@ -103,8 +103,9 @@ func (h *Host) anySnapshot(ctx context.Context, id tier.ID, index uint64) (*snap
 	return h.spool(max(index, c.Index), c.Snapshot(index))
 }
 
-// replayCheckpoint starts some shards from this node's checkpoint at index, where 0 is the start of the log.
-func (h *Host) replayCheckpoint(ctx context.Context, index uint64, wanted tier.Set) (*tier.Replay, error) {
+// ReplayCheckpoint starts some shards from this node's checkpoint at index, where 0 is the start of the log.
+func (h *Host) ReplayCheckpoint(ctx context.Context, index uint64, wanted tier.Set) (*tier.Replay, error) {
+	<-h.started
 	if index == 0 {
 		return tier.NewReplay(ctx, tier.Empty(), wanted, h.Shop), nil
 	}
