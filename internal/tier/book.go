@@ -131,6 +131,16 @@ type Presence struct {
 	Draining bool   `json:"draining,omitempty"`
 	// Beat changes every second while its disk is short, to show that it can still write to the log.
 	Beat int64 `json:"beat,omitempty"`
+	Fitness
+}
+
+// Fitness is what a node can bear.
+type Fitness struct {
+	Cores int `json:"cores,omitempty"`
+	// Slowness is how many times as long it takes over the same work as its twins, or 0 if no longer.
+	Slowness float64 `json:"slowness,omitempty"`
+	// Strained is set while it has no core to spare.
+	Strained bool `json:"strained,omitempty"`
 }
 
 // Ready reports whether a host has said that its copy runs.

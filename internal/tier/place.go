@@ -36,18 +36,18 @@ type Stalls struct{ Stuck, Overdue Set }
 // It first mends and finishes, and with nothing else to do, makes moves for balance if it may.
 func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) *Placement {
 	p := placer{Book: b, up: up, now: now, load: map[string]float64{}, changed: map[ID][]Host{}}
-	// A whole engine takes too long to rebuild, so it keeps a copy through the loss of any minority of the voters.
-	if p.copies = Copies; len(All()) == 1 {
-		voters := slices.DeleteFunc(slices.Clone(up), func(n Node) bool { return !n.Voter })
-		p.copies = max(Copies, len(voters)/2+1)
-	}
 	p.choose()
 	ids := All()
 	slices.SortStableFunc(ids, func(i, j ID) int { return cmp.Compare(b.Shards[j].Cores, b.Shards[i].Cores) })
 	var hosts [Count][]Host
+	// On a busy cluster, shards that stall together are short of cores, and more copies would take more.
+	busy := b.Inertia() > 0
+	rescuing := slices.ContainsFunc(ids, p.moving)
 	for _, id := range ids {
-		if hosts[id] = p.sift(id); stalls.Overdue.Has(id) || stalls.Stuck.Has(id) && p.settled(id) {
+		hosts[id] = p.sift(id)
+		if stalls.Overdue.Has(id) || stalls.Stuck.Has(id) && p.settled(id) && !(busy && rescuing) {
 			hosts[id] = p.rescue(id, hosts[id])
+			rescuing = true
 		}
 	}
 	settled := true
@@ -56,7 +56,7 @@ func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) 
 		if !slices.Equal(filled, b.Shards[id].Hosts) {
 			p.changed[id] = filled
 		}
-		settled = settled && (id == Solver || p.settled(id))
+		settled = settled && (id == Solver || p.movable(id))
 	}
 	if mayBalance && settled && len(p.changed) == 0 {
 		p.balance()
@@ -69,9 +69,8 @@ func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) 
 
 type placer struct {
 	*Book
-	up     []Node
-	now    clock.Time
-	copies int
+	up  []Node
+	now clock.Time
 	// fit lists the nodes that should host, and load sums the copies that stay on each.
 	fit     []string
 	load    map[string]float64
@@ -83,6 +82,27 @@ func (p *placer) weight(id ID) float64 {
 		return idleCores + solverCores*p.Shards[id].Cores
 	}
 	return idleCores + p.Shards[id].Cores
+}
+
+// cost is a copy's weight on one node, which is higher if that is slower than the rest, or has fewer cores.
+func (p *placer) cost(id ID, addr string) float64 {
+	node, most := p.Nodes[addr], 1
+	for _, n := range p.up {
+		most = max(most, p.Nodes[n.Addr].Cores)
+	}
+	return p.weight(id) * max(node.Slowness, 1) * float64(most) / float64(cmp.Or(node.Cores, most))
+}
+
+func (p *placer) moving(id ID) bool {
+	return slices.ContainsFunc(p.Shards[id].Hosts, func(h Host) bool { return h.Leaving })
+}
+
+// movable is settled, except that a strained node's copy may trail. That is the one to move.
+func (p *placer) movable(id ID) bool {
+	hosts := p.Shards[id].Hosts
+	ready := func(h Host) bool { return p.Ready(id, h) }
+	loading := func(h Host) bool { return !ready(h) && !p.Nodes[h.Addr].Strained }
+	return !p.moving(id) && slices.ContainsFunc(hosts, ready) && !slices.ContainsFunc(hosts, loading)
 }
 
 func (p *placer) settled(id ID) bool {
@@ -97,8 +117,8 @@ func (p *placer) choose() {
 		enough int
 		takes  func(Node) bool
 	}{
-		{p.copies, func(n Node) bool { return !n.Voter && p.willing(n) }},
-		{p.copies, p.willing},
+		{Copies, func(n Node) bool { return !n.Voter && p.willing(n) }},
+		{Copies, p.willing},
 		{1, func(n Node) bool { return !p.Nodes[n.Addr].Draining }},
 		{0, func(Node) bool { return true }},
 	} {
@@ -123,7 +143,7 @@ func (p *placer) sift(id ID) (hosts []Host) {
 		}
 		pinned := h.PinnedUntil > p.now && p.willing(p.up[i])
 		if h.Leaving = h.Leaving || !pinned && !slices.Contains(p.fit, h.Addr); !h.Leaving {
-			p.load[h.Addr] += p.weight(id)
+			p.load[h.Addr] += p.cost(id, h.Addr)
 		}
 		hosts = append(hosts, h)
 	}
@@ -132,7 +152,9 @@ func (p *placer) sift(id ID) (hosts []Host) {
 
 // rescue moves a copy of a shard whose hosts all seem well, since whatever stops them may be out of the leader's sight.
 func (p *placer) rescue(id ID, hosts []Host) []Host {
-	free := slices.DeleteFunc(slices.Clone(p.up), func(n Node) bool { return indexOf(hosts, n.Addr) >= 0 || !p.willing(n) })
+	free := slices.DeleteFunc(slices.Clone(p.up), func(n Node) bool {
+		return indexOf(hosts, n.Addr) >= 0 || !p.willing(n) || p.Nodes[n.Addr].Strained
+	})
 	if len(free) == 0 || len(hosts) == 0 || len(hosts) < len(p.Shards[id].Hosts) {
 		return hosts
 	}
@@ -141,7 +163,7 @@ func (p *placer) rescue(id ID, hosts []Host) []Host {
 		return cmp.Or(order(b.Voter, a.Voter), cmp.Compare(p.load[a.Addr], p.load[b.Addr]))
 	})
 	hosts[0].Leaving = true
-	p.load[to.Addr] += p.weight(id)
+	p.load[to.Addr] += p.cost(id, to.Addr)
 	return append(hosts, Host{Addr: to.Addr, Since: p.Version + 1, PinnedUntil: p.now.Add(rescueFor)})
 }
 
@@ -159,10 +181,10 @@ func order(a, b bool) int {
 func (p *placer) fill(id ID, hosts []Host) []Host {
 	staying := func() []Host { return slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Leaving }) }
 	// Moves that overlap can leave too many. The oldest go.
-	for i := 0; len(staying()) > p.copies; i++ {
+	for i := 0; len(staying()) > Copies; i++ {
 		hosts[i].Leaving = true
 	}
-	for len(staying()) < p.copies {
+	for len(staying()) < Copies {
 		free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return indexOf(staying(), addr) >= 0 })
 		if len(free) == 0 {
 			break
@@ -170,12 +192,12 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 		// A move whose new host has died is called off, since the old one needs no loading.
 		if i := slices.IndexFunc(hosts, func(h Host) bool { return slices.Contains(free, h.Addr) }); i >= 0 {
 			hosts[i].Leaving = false
-			p.load[hosts[i].Addr] += p.weight(id)
+			p.load[hosts[i].Addr] += p.cost(id, hosts[i].Addr)
 			continue
 		}
 		addr := slices.MinFunc(free, func(a, b string) int { return cmp.Compare(p.load[a], p.load[b]) })
 		hosts = append(hosts, Host{Addr: addr, Since: p.Version + 1})
-		p.load[addr] += p.weight(id)
+		p.load[addr] += p.cost(id, addr)
 	}
 	ready := func(h Host) bool { return p.Ready(id, h) }
 	if len(slices.DeleteFunc(staying(), ready)) == 0 {
@@ -183,7 +205,7 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 	}
 	// Moves that overlap would pile up leaving copies. Those that are loading go first, and the newest of them.
 	for _, mayBeReady := range []bool{false, true} {
-		for i := len(hosts) - 1; i >= 0 && len(hosts)-len(staying()) > p.copies; i-- {
+		for i := len(hosts) - 1; i >= 0 && len(hosts)-len(staying()) > Copies; i-- {
 			if hosts[i].Leaving && (mayBeReady || !ready(hosts[i])) {
 				hosts = slices.Delete(hosts, i, i+1)
 			}
@@ -192,21 +214,22 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 	return hosts
 }
 
-// balance makes the moves that most lower the sum of the squares of the loads, at most one to each node.
+// balance makes the moves that most lower the sum of the squares of the loads, at most one to each node, and none to one that is strained.
 func (p *placer) balance() {
 	var mean float64
 	for _, addr := range p.fit {
 		mean += p.load[addr] / float64(len(p.fit))
 	}
-	for free := slices.Clone(p.fit); ; {
+	free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return p.Nodes[addr].Strained })
+	for {
 		id, from, to := p.bestMove(free, worthMoving*mean)
 		if to == "" {
 			return
 		}
 		hosts := append(slices.Clone(p.Shards[id].Hosts), Host{Addr: to})
 		hosts[from].Leaving, p.changed[id] = true, hosts
-		p.load[hosts[from].Addr] -= p.weight(id)
-		p.load[to] += p.weight(id)
+		p.load[hosts[from].Addr] -= p.cost(id, hosts[from].Addr)
+		p.load[to] += p.cost(id, to)
 		free = slices.DeleteFunc(free, func(addr string) bool { return addr == to })
 	}
 }
@@ -217,8 +240,8 @@ func (p *placer) bestMove(free []string, leastRelief float64) (shard ID, from in
 		hosts, w := p.Shards[id].Hosts, p.weight(id)
 		for i, h := range hosts {
 			for _, addr := range free {
-				relief := p.load[h.Addr] - p.load[addr] - w
-				if p.changed[id] == nil && p.settled(id) && indexOf(hosts, addr) < 0 && h.PinnedUntil <= p.now && relief > leastRelief && w*relief > best {
+				relief := p.load[h.Addr] - p.load[addr] - p.cost(id, addr)
+				if p.changed[id] == nil && p.movable(id) && indexOf(hosts, addr) < 0 && h.PinnedUntil <= p.now && relief > leastRelief && w*relief > best {
 					best, shard, from, to = w*relief, id, i, addr
 				}
 			}

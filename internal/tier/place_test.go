@@ -35,7 +35,7 @@ func settle(t *testing.T, b *Book, up []Node) map[string]float64 {
 		}
 		b.place(p.Hosts)
 		for _, n := range up {
-			b.Nodes[n.Addr] = Presence{Ready: everyShard, Version: b.Version, Draining: b.Nodes[n.Addr].Draining}
+			b.Nodes[n.Addr] = Presence{Ready: everyShard, Version: b.Version, Draining: b.Nodes[n.Addr].Draining, Fitness: b.Nodes[n.Addr].Fitness}
 		}
 	}
 	t.Fatal("the placement never settled")
@@ -68,4 +68,57 @@ func TestPlacementFollowsMembersAndLoad(t *testing.T) {
 	expect("with one worker left that is willing", 4, 1.55)
 	up = up[:1]
 	expect("alone", 1, 2.91)
+}
+
+// busyCluster has five nodes that keep 1.3 cores busy each.
+func busyCluster(t *testing.T) (*Book, []Node) {
+	b := &Book{Nodes: map[string]Presence{}}
+	for i := range b.Shards {
+		b.Shards[i].Cores = 0.2
+	}
+	b.Shards[Solver].Cores /= solverCores
+	var up []Node
+	for i := range 5 {
+		up = append(up, Node{Addr: fmt.Sprint(i), Voter: true})
+	}
+	settle(t, b, up)
+	return b, up
+}
+
+func (b *Book) setFitness(addr string, f Fitness) {
+	p := b.Nodes[addr]
+	p.Fitness = f
+	b.Nodes[addr] = p
+}
+
+func TestASlowNodeGivesUpSomeShardsAndTakesThemBack(t *testing.T) {
+	b, up := busyCluster(t)
+	for _, n := range up {
+		b.setFitness(n.Addr, Fitness{Cores: 4})
+	}
+	even := settle(t, b, up)["0"]
+	for _, slow := range []Fitness{{Cores: 4, Slowness: 2, Strained: true}, {Cores: 2}} {
+		b.setFitness("0", slow)
+		if load := settle(t, b, up)["0"]; load < 0.4*even || load > 0.7*even {
+			t.Errorf("as %+v it has %.1f, and had %.1f", slow, load, even)
+		}
+		b.setFitness("0", Fitness{Cores: 4})
+		if load := settle(t, b, up)["0"]; load < 0.8*even {
+			t.Errorf("well again it has %.1f, and had %.1f", load, even)
+		}
+	}
+}
+
+func TestOverloadEarnsNoThirdCopies(t *testing.T) {
+	b, up := busyCluster(t)
+	if p := b.Place(up, Stalls{Stuck: everyShard}, epoch, true); p == nil || len(p.Hosts) != 1 {
+		t.Errorf("with cores to spare, one shard is rescued at a time: %+v", p)
+	}
+	for _, n := range up {
+		b.setFitness(n.Addr, Fitness{Strained: true})
+	}
+	b.Shards[0].Cores = 1
+	if p := b.Place(up, Stalls{Stuck: everyShard, Overdue: everyShard}, epoch, true); p != nil {
+		t.Errorf("with every node strained: %+v", p)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/tier"
 	"hopscope/internal/tier/host"
 )
 
@@ -25,16 +26,16 @@ func overload(offers []offered, capacity float64) (taken []float64, peak float64
 	const end = 60_000
 	for ms := range end {
 		queued = max(0, queued-capacity/1000)
-		for i, offer := range offers {
+		for i, o := range offers {
 			pressure := queued / capacity / host.FullWait.Seconds()
 			peak = max(peak, pressure)
 			now := clock.Time(time.Hour).Add(time.Duration(ms) * time.Millisecond)
-			if (ms+i*7)%offer.every != 0 || a.admit(offer.agent, 2000, offer.backlog, pressure, now) != nil {
+			if (ms+i*7)%o.every != 0 || a.admit(offer{agent: o.agent, size: 2000, backlog: o.backlog, pressure: pressure}, now) != nil {
 				continue
 			}
-			a.leave(offer.agent, offer.backlog)
+			a.leave(o.agent, o.backlog)
 			if queued++; ms >= end/2 {
-				taken[i] += float64(offer.every) / (end / 2)
+				taken[i] += float64(o.every) / (end / 2)
 			}
 		}
 	}
@@ -77,14 +78,14 @@ func TestFiveTimesTheCapacityIsSharedEvenly(t *testing.T) {
 func TestABacklogCostsNoFreshBatchItsShare(t *testing.T) {
 	var a admission
 	send := func(agent string, backlog bool, pressure float64) error {
-		err := a.admit(agent, 2000, backlog, pressure, clock.Time(time.Hour))
+		err := a.admit(offer{agent: agent, size: 2000, backlog: backlog, pressure: pressure}, clock.Time(time.Hour))
 		if err == nil {
 			a.leave(agent, backlog)
 		}
 		return err
 	}
-	for _, offer := range fleet(20, 0) {
-		must(0, send(offer.agent, false, 0))
+	for _, o := range fleet(20, 0) {
+		must(0, send(o.agent, false, 0))
 	}
 	for range 100 {
 		must(0, send("0", true, 0))
@@ -94,5 +95,23 @@ func TestABacklogCostsNoFreshBatchItsShare(t *testing.T) {
 	}
 	if err := send("1", true, 0.5); err == nil {
 		t.Error("a busy node took a backlog")
+	}
+}
+
+func TestANodeThatIsShortOfMemoryStopsTheMapAndNotTheResults(t *testing.T) {
+	for _, c := range []struct {
+		offer
+		taken bool
+	}{
+		{offer{grows: true, shard: tier.Solver, memory: 0.7}, true},
+		{offer{grows: true, shard: tier.Solver, memory: 0.8}, false},
+		{offer{grows: true, memory: 0.8}, true},
+		{offer{grows: true, memory: 0.9}, false},
+		{offer{memory: 1.1}, true},
+	} {
+		c.agent = "ams"
+		if err := new(admission).admit(c.offer, clock.Time(time.Hour)); (err == nil) != c.taken {
+			t.Errorf("%+v: %v", c.offer, err)
+		}
 	}
 }

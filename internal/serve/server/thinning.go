@@ -67,15 +67,18 @@ func (t *thinning) told(now clock.Time) float64 {
 // advance ends the rounds that are over.
 func (t *thinning) advance(now clock.Time) {
 	for ; now.Sub(t.began) >= thinningRound; t.began = t.began.Add(thinningRound) {
-		// One agent that floods the node is held to its share, and must cost the rest nothing.
-		others := -1.0
-		for _, refused := range t.refused {
-			others += oneIf(refused)
+		var refused float64
+		for _, was := range t.refused {
+			refused += oneIf(was)
 		}
 		agents := float64(len(t.refused))
 		clear(t.refused)
-		if others > 0 {
-			t.room = min(api.MaxThin, t.room+(1-t.room)*thinningCut*others/agents)
+		// One agent's long backlog must cost the rest nothing.
+		if refused < agents {
+			refused--
+		}
+		if refused > 0 {
+			t.room = min(api.MaxThin, t.room+(1-t.room)*thinningCut*refused/agents)
 			t.calmRounds = 0
 			continue
 		}

@@ -9,7 +9,6 @@ import (
 
 	"hopscope/internal/agent/uplink"
 	"hopscope/internal/client"
-	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/tier"
 	"hopscope/internal/tier/host"
@@ -33,8 +32,9 @@ func newObedient(agents int) *obedient {
 // run returns the share of the fleet's batches that were refused, and of the capacity that it used.
 func (f *obedient) run(seconds int, overload float64) (refused, used float64) {
 	capacity := obedientRate * float64(len(f.told)) / overload
-	offer := func(agent string, results float64) bool {
-		if f.admit(agent, int(6*results), false, f.queued/capacity/host.FullWait.Seconds(), f.now) != nil {
+	pressure := func() float64 { return f.queued / capacity / host.FullWait.Seconds() }
+	send := func(agent string, results float64) bool {
+		if f.admit(offer{agent: agent, size: int(6 * results), pressure: pressure()}, f.now) != nil {
 			return false
 		}
 		f.leave(agent, false)
@@ -44,11 +44,11 @@ func (f *obedient) run(seconds int, overload float64) (refused, used float64) {
 	for ms := range 1000 * seconds {
 		f.now, f.queued = f.now.Add(time.Millisecond), max(0, f.queued-capacity/1000)
 		if f.flooding {
-			offer("flood", capacity/200)
+			send("flood", capacity/200)
 		}
 		for i := ms * 37 % 500; i < len(f.told); i += 500 {
-			if results := (1 - f.told[i]) * obedientRate / 2; offer(fmt.Sprint(i), results) {
-				f.told[i] = f.thin(f.now)
+			if results := (1 - f.told[i]) * obedientRate / 2; send(fmt.Sprint(i), results) {
+				f.told[i] = f.thin(0, pressure(), f.now)
 				used += results / capacity / float64(seconds)
 			} else {
 				refused += 1 / float64(2*seconds*len(f.told))
@@ -69,8 +69,8 @@ func TestAnOverloadedNodeThinsProbesUntilFewBatchesAreRefused(t *testing.T) {
 		if refused > 0.06 || used < 0.9 {
 			t.Fail()
 		}
-		if f.run(40, 0.5); f.thin(f.now) != 0 {
-			t.Errorf("seed %d: %.2f is still thinned 40 s after the overload", seed, f.thin(f.now))
+		if f.run(40, 0.5); f.mostThinned(f.now) != 0 {
+			t.Errorf("seed %d: %.2f is still thinned 40 s after the overload", seed, f.mostThinned(f.now))
 		}
 	}
 }
@@ -83,29 +83,20 @@ func TestOneAgentsFloodThinsNobodysProbes(t *testing.T) {
 	}
 }
 
-func TestAnAgentHearsThatAStalledNodeHadNoRoom(t *testing.T) {
+func TestAnAgentHearsThatAStalledNodeHasNoRoomBeforeItIsRefused(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	up := must(uplink.Open(t.TempDir(), must(client.New(c.addrs(), nil)), uplink.Options{Log: slog.New(slog.DiscardHandler)}))
 	defer func() { _ = up.Close(t.Context()) }()
-	resume := c[0].stall()
+	defer c[0].stall()()
 	var seq uint64
-	var refusals int
-	eventually(t, "many refusals", func() bool {
-		seq++
-		for _, agent := range []string{"ams", "fra", "lhr", "cdg"} {
-			if codeOf(c.try(post(testBatch(agent, seq, 0)), nil)) == api.Throttled {
-				refusals++
-			}
-		}
-		time.Sleep(100 * time.Millisecond)
-		return refusals > 100
-	})
-	resume()
-	seq = 0
 	eventually(t, "the agent to be told", func() bool {
 		seq++
+		time.Sleep(100 * time.Millisecond)
 		return up.Submit(testBatch("mad", seq, 0)) == nil && up.Stats().Thin > 0
 	})
+	if up.Stats().Throttled {
+		t.Error("it was refused first")
+	}
 }
 
 func TestSteadyProbesMakeRoomForBacklogsButNotForImports(t *testing.T) {
@@ -115,25 +106,36 @@ func TestSteadyProbesMakeRoomForBacklogsButNotForImports(t *testing.T) {
 		for range 20 {
 			now = now.Add(time.Second / 2)
 			for _, sender := range waiting {
-				if a.admit(sender, 100, true, 2*backlogPressure, now) == nil {
+				if a.admit(offer{agent: sender, size: 100, backlog: true, pressure: 2 * backlogPressure}, now) == nil {
 					t.Fatal("a backlog went before fresh evidence")
 				}
 			}
 		}
-		if thinned := a.thin(now); thinned > 0 != (len(waiting) > 1) {
+		if thinned := a.thin(0, 0, now); thinned > 0 != (len(waiting) > 1) {
 			t.Errorf("while %q wait, %.2f is thinned", waiting, thinned)
 		}
 	}
 }
 
-func TestSurveysRestOnlyWhileProbesAreThinned(t *testing.T) {
-	const took = 20 * time.Millisecond
+func TestProbesAreThinnedBeforeAnyBatchIsRefused(t *testing.T) {
+	for _, overload := range []float64{1.2, 2, 5} {
+		if refused, used := newObedient(200).run(60, overload); refused > 0 || used < 0.95 {
+			t.Errorf("at %.1f times the capacity, %.3f of the batches were refused, and %.2f was used", overload, refused, used)
+		}
+	}
+}
+
+func TestOneShardsRefusalsThinNoOthersProbes(t *testing.T) {
 	var a admission
-	a.yieldToEvidence(t.Context(), time.Hour)
-	a.thinning = thinning{share: api.MaxThin, began: clock.Now()}
-	began := time.Now()
-	if a.yieldToEvidence(t.Context(), took); time.Since(began) < restFactor*took {
-		t.Errorf("it rested for %v", time.Since(began))
+	now := clock.Time(time.Hour)
+	for range 20 {
+		now = now.Add(time.Second / 2)
+		for i := range 10 {
+			_ = a.admit(offer{agent: fmt.Sprint(i), shard: 3, pressure: fullPressure}, now)
+		}
+	}
+	if hot, other := a.thin(3, 0, now), a.thin(4, 0, now); hot < 0.5 || other != 0 {
+		t.Errorf("the shard that is short is thinned by %.2f, and another by %.2f", hot, other)
 	}
 }
 

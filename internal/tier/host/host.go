@@ -74,6 +74,7 @@ type Host struct {
 	version  uint64
 	runners  [tier.Count]*runner
 	backlog  backlog
+	strain   strain
 	rebuilds [beforeNewest + 1]*rebuild
 	silences [tier.Count]silence
 	gate     tier.Gate

@@ -27,14 +27,14 @@ const (
 	// A shard that is stuck while a copy loads is moved again after loadWithin, or up to twice that on a busy cluster.
 	loadWithin    = 15 * time.Second
 	mostDoublings = 4
-	// A node whose copy is not ready within readyWithin gets no shards for shunFor. Only one at a time
-	// does, since under overload each that went would make it worse for the rest.
+	// A node whose copy is not ready within readyWithin, though it has cores to spare, gets no shards for shunFor.
+	// Only one at a time does. One that is strained gives up a few instead, if others have room.
 	readyWithin = time.Minute
 	shunFor     = 5 * time.Minute
 	// A node with a full disk follows the log, but can put no output in it. It gets no shards from
 	// muteAfter its last beat until readyWithin after its next, or until it has room.
 	muteAfter = 2500 * time.Millisecond
-	// balanceEvery spaces the moves that only even out the load.
+	// balanceEvery spaces the moves that only even out the load. A busy cluster adds twice its inertia.
 	balanceEvery = time.Second
 )
 
@@ -56,7 +56,7 @@ func (h *Host) keepPlacement(ctx context.Context) {
 		now, leads := h.Latest().Time, status.IsLeader && h.Current()
 		h.Inspect(func(b *tier.Book) {
 			if up, stalls := watch.up(b, &status, h.silent(quietAfter)), watch.stalls(b, h.stuck()); leads {
-				p = b.Place(up, stalls, now, time.Since(placed) > balanceEvery)
+				p = b.Place(up, stalls, now, time.Since(placed) > balanceEvery+2*b.Inertia())
 			}
 		})
 		if p != nil && (p.Version != lastVersion || time.Since(placed) > repeatAfter) {
@@ -132,11 +132,14 @@ func (h *Host) presence(short bool) (own tier.Presence, known bool) {
 	var lost []*runner
 	h.mu.Lock()
 	h.weigh()
-	own = tier.Presence{Addr: h.self, Version: h.book.Version, Draining: h.draining.Load()}
+	own = tier.Presence{Addr: h.self, Version: h.book.Version, Draining: h.draining.Load(), Fitness: h.fitness()}
 	if short {
 		own.Beat = time.Now().Unix()
 	}
-	known = h.book.Nodes[h.self].Draining == own.Draining && h.book.Nodes[h.self].Beat == own.Beat
+	said := h.book.Nodes[h.self]
+	known = said.Draining == own.Draining && said.Beat == own.Beat && said.Fitness == own.Fitness
+	// Each load costs both twins a core for seconds, so a node that is short of them does one at a time.
+	loading := slices.ContainsFunc(h.runners[:], func(r *runner) bool { return r != nil && !r.loaded.Load() })
 	for _, r := range h.runners {
 		if r == nil {
 			continue
@@ -152,8 +155,8 @@ func (h *Host) presence(short bool) (own tier.Presence, known bool) {
 		}
 		host, _ := line.Host(h.self)
 		known = known && h.book.Ready(r.id, host) == ready
-		if r.queued.Load() > maxQueueBytes || r.hopeless(line) {
-			lost = append(lost, r)
+		if r.hopeless(line) && !loading || r.queued.Load() > maxQueueBytes {
+			lost, loading = append(lost, r), true
 		}
 	}
 	h.mu.Unlock()
@@ -162,6 +165,19 @@ func (h *Host) presence(short bool) (own tier.Presence, known bool) {
 		h.reload(r)
 	}
 	return own, known
+}
+
+// fitness needs mu.
+func (h *Host) fitness() tier.Fitness {
+	var usual float64
+	for _, r := range h.runners {
+		if r != nil && r.loaded.Load() {
+			usual += h.book.Shards[r.id].Cores
+		}
+	}
+	cores := max(1, h.Engine.Shards)
+	h.strain.note(h.Busy(), usual, cores, time.Now())
+	return tier.Fitness{Cores: cores, Slowness: h.strain.slowness, Strained: h.strain.strained}
 }
 
 // watch is a node's memory of the members, for when it leads.
@@ -238,7 +254,7 @@ func (w *watch) up(b *tier.Book, status *ledger.Status, quiet tier.Set) (up []ti
 			// The slower of two solvers that are short of time says nothing of its node.
 			outdone = outdone || holds && id != tier.Solver && !b.Ready(id, host) && slices.ContainsFunc(line.Hosts, func(twin tier.Host) bool { return b.Ready(id, twin) })
 		}
-		if lasted(w.unready, m.Addr, outdone) > readyWithin && time.Since(w.shunnedAt) > shunFor {
+		if lasted(w.unready, m.Addr, outdone && !b.Nodes[m.Addr].Strained) > readyWithin && time.Since(w.shunnedAt) > shunFor {
 			w.shunned, w.shunnedAt = m.Addr, time.Now()
 		}
 		// Until this node has watched for long enough, a member's word of its log may only be old.

@@ -60,3 +60,31 @@ func TestRescuesLetACopyThatLoadsSlowlyFinish(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsOnlyBusyIsNotShunned(t *testing.T) {
+	for _, strained := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := &tier.Book{Nodes: map[string]tier.Presence{"quick": {Ready: 1}, "slow": {Fitness: tier.Fitness{Strained: strained}}}}
+			b.Shards[0].Hosts = []tier.Host{{Addr: "quick"}, {Addr: "slow"}}
+			w, status := newWatch(), &ledger.Status{}
+			status.Members = []ledger.Member{{Addr: "quick", Reachable: true}, {Addr: "slow", Reachable: true}}
+			w.up(b, status, 0)
+			time.Sleep(2 * readyWithin)
+			if up := w.up(b, status, 0); up[1].Shunned == strained {
+				t.Errorf("strained is %v, and shunned %v", strained, up[1].Shunned)
+			}
+		})
+	}
+}
+
+func TestLooksGoFirstToTheCopyThatDoesNotSpeak(t *testing.T) {
+	h := &Host{self: "a", book: &tier.Book{Nodes: map[string]tier.Presence{"a": {Ready: 1}, "b": {Ready: 1}}}}
+	line := &h.book.Shards[0]
+	line.Hosts = []tier.Host{{Addr: "a"}, {Addr: "b"}, {Addr: "loading"}}
+	for speaker, want := range map[string]string{"a": "[b a loading]", "b": "[a b loading]"} {
+		line.Author = tier.AuthorOf(speaker)
+		if got := fmt.Sprint(h.lookOrder(0)); got != want {
+			t.Errorf("while %s speaks, the order is %s", speaker, got)
+		}
+	}
+}

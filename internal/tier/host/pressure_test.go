@@ -29,3 +29,33 @@ func TestANodesOwnPauseIsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatIsBehindHoldsBackOnlyItsOwnAgents(t *testing.T) {
+	h := &Host{book: new(tier.Book)}
+	h.book.Router.Route("ams-1", 1, "ams")
+	h.book.Router.Route("fra-1", 1, "fra")
+	late, _ := h.book.PlanOf("ams-1", 1)
+	h.backlog.cuts = []mark{{seen: time.Now().Add(-loadingWait / 2)}}
+	for _, id := range tier.All() {
+		h.backlog.next[id] = 1
+	}
+	h.backlog.next[late] = 0
+	h.weigh()
+	for agent, want := range map[string]float64{"ams-1": 0.5, "fra-1": 0, "unknown": 0.5} {
+		if _, got := h.PressureOn(agent, 1); got < want || got > want+lightPressure {
+			t.Errorf("the pressure on %s is %.2f", agent, got)
+		}
+	}
+}
+
+func TestAFleetsEvidenceBetweenSlowCutsIsNoFlood(t *testing.T) {
+	for waiting, want := range map[uint64]float64{fullBytes / 2: 0, fullBytes: 1} {
+		h := &Host{book: &tier.Book{Nodes: map[string]tier.Presence{"a": {Ready: 1}}}}
+		h.book.Shards[0].Hosts = []tier.Host{{Addr: "a"}}
+		h.backlog.given[0] = waiting
+		h.weigh()
+		if h.Pressure() != want {
+			t.Errorf("with %d bytes waiting, the pressure is %.2f", waiting, h.Pressure())
+		}
+	}
+}

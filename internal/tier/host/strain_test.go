@@ -1,0 +1,31 @@
+package host
+
+import (
+	"testing"
+	"time"
+)
+
+func TestANodeMeasuresItsSlownessAndItsRecovery(t *testing.T) {
+	var s strain
+	var worked time.Duration
+	now := time.Unix(1, 0)
+	for _, c := range []struct {
+		busy, usual, least, most float64
+		strained                 bool
+	}{
+		{0.2, 0.05, 0, 0, false},
+		{1.6, 1.5, 0, 0, false},
+		{3.6, 1.5, 1.9, 2.5, true},
+		{2.6, 1.1, 1.9, 2.5, true},
+		{1.5, 1.5, 0, 0, false},
+	} {
+		for range 3 * time.Minute / reviewEvery {
+			now = now.Add(reviewEvery)
+			worked += time.Duration(c.busy * float64(reviewEvery))
+			s.note(worked, c.usual, 4, now)
+		}
+		if s.strained != c.strained || s.slowness < c.least || s.slowness > c.most {
+			t.Errorf("%+v: strained is %v, and the slowness %.2f", c, s.strained, s.slowness)
+		}
+	}
+}
