@@ -36,25 +36,23 @@ func (g *gauge) smallLoss() float64 {
 	return max(0, all.K-large.K) / max(1, all.N-large.N)
 }
 
-// weighLarge takes a padded flow's losses at each gauge on its path. They would have gone bad at the rate anyway for harm that is already ringing.
-func weighLarge(b *blow, anyway float64) {
+// weighLarge takes a padded flow's losses. They would have gone bad at the steepest rate anyway, for harm that is already ringing.
+func (g *gauge) weighLarge(b *blow) {
 	if b.symptom != loss || b.Flow.Tuple.Size == 0 {
 		return
 	}
 	// A flow that loses many at once has a trouble of its own, or else other flows will tell.
 	telling := min(b.weight, float64(b.Weight)*max(1.5, 2*largeRise*float64(b.Sent)))
-	for _, g := range b.on {
-		m := &g.Large
-		m.Lately.K += b.weight
-		if m.Sum == 0 {
-			m.Began, m.Run = b.At, count{}
-		}
-		likely := max(g.Meters[loss].usual, g.smallLoss(), anyway, min(float64(b.Chronic), mostChronic))
-		m.Sum, m.Run.K = m.Sum+telling*math.Log(1+largeRise/likely), m.Run.K+b.weight
-		// Chance gives every gauge its first loss all the time.
-		if m.Run.K > 1 && !slices.ContainsFunc(m.Witnesses, func(h seam.Harm) bool { return h.Flow.ID == b.Flow.ID }) {
-			m.Witnesses = append(slices.Clip(m.Witnesses[max(0, len(m.Witnesses)-keptWitnesses+1):]), *b.Harm)
-		}
+	m := &g.Large
+	m.Lately.K += b.weight
+	if m.Sum == 0 {
+		m.Began, m.Run = b.At, count{}
+	}
+	likely := max(g.Meters[loss].usual, g.smallLoss(), b.steepest, min(float64(b.Chronic), mostChronic))
+	m.Sum, m.Run.K = m.Sum+telling*math.Log(1+largeRise/likely), m.Run.K+b.weight
+	// Chance gives every gauge its first loss all the time.
+	if m.Run.K > 1 && !slices.ContainsFunc(m.Witnesses, func(h seam.Harm) bool { return h.Flow.ID == b.Flow.ID }) {
+		m.Witnesses = append(slices.Clip(m.Witnesses[max(0, len(m.Witnesses)-keptWitnesses+1):]), *b.Harm)
 	}
 }
 

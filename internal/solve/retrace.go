@@ -2,7 +2,6 @@ package solve
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"hopscope/internal/model/seam"
@@ -12,29 +11,44 @@ import (
 
 // borrowWaysBack fills in the hops whose replies a flow has not seen itself. One address answers one site by one way, as a rule.
 func (v *view) borrowWaysBack(ws []*witness) {
-	type asking struct {
-		site string
-		addr netip.Addr
+	known := v.scratch.waysBack
+	clear(known)
+	var lacking addrBits
+	for _, w := range ws {
+		for i := range w.Flow.Hops {
+			if hop := &w.Flow.Hops[i]; hop.Back == 0 {
+				lacking.add(hop.Addr)
+			}
+		}
 	}
-	known := map[asking]seam.Hop{}
 	for _, from := range [...][]*witness{v.panel, ws} {
 		for _, w := range from {
-			for _, hop := range w.Flow.Hops {
-				if hop.Back > 0 && hop.RTT > 0 {
+			for i := range w.Flow.Hops {
+				if hop := &w.Flow.Hops[i]; hop.Back > 0 && hop.RTT > 0 && lacking.has(hop.Addr) {
 					known[asking{w.Flow.Site, hop.Addr}] = hop
 				}
 			}
 		}
 	}
 	for _, w := range ws {
-		w.route = slices.Clone(w.Flow.Hops)
+		w.ownRoute = append(w.ownRoute[:0], w.Flow.Hops...)
+		w.route = w.ownRoute
 		for i := range w.route {
-			if hop := &w.route[i]; hop.Back == 0 {
-				lent := known[asking{w.Flow.Site, hop.Addr}]
+			hop := &w.route[i]
+			if hop.Back != 0 {
+				continue
+			}
+			if lent := known[asking{w.Flow.Site, hop.Addr}]; lent != nil {
 				hop.Back, hop.RTT, hop.Tunnel = lent.Back, max(hop.RTT, lent.RTT), hop.Tunnel || lent.Tunnel
 			}
 		}
 	}
+}
+
+// An asking is one site's questions to one address.
+type asking struct {
+	site string
+	addr netip.Addr
 }
 
 // wayBack returns how many hops the replies from a TTL travel, if that is known.

@@ -101,13 +101,16 @@ func mostly(hurt []step, harm func(*witness) float64) (router netip.Addr) {
 // onSameSteps returns the other flows that take one of the panel's steps. It leaves out those that show another address of the given router, and reports
 // whether any do. They clear nothing: routers whose links meet in a hidden tunnel pass for one, and each has a link of its own into it.
 func (v *view) onSameSteps(panel []step, router netip.Addr) (others []step, aliased bool) {
-	nears := make([][]netip.Addr, len(v.chart.sections))
+	nears, taken := map[int32][]netip.Addr{}, make([]bool, len(v.chart.sections.values))
 	for _, s := range panel {
-		nears[s.section()] = including(nears[s.section()], s.near().addr)
+		nears[s.section()], taken[s.section()] = including(nears[s.section()], s.near().addr), true
 	}
 	for _, w := range v.others {
-		i := slices.IndexFunc(w.legs[1:], func(l leg) bool { return nears[l.section] != nil })
-		if i < 0 || w.N == 0 {
+		if w.N == 0 {
+			continue
+		}
+		i := slices.IndexFunc(w.legs[1:], func(l leg) bool { return taken[l.section] })
+		if i < 0 {
 			continue
 		}
 		s := step{w, i + 1}
