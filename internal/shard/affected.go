@@ -198,15 +198,11 @@ func (s *Shard) beside(f *Finding, q *Question) {
 	f.Sites = from.names
 }
 
-// downstream returns the flows that pass a router after the fault.
+// downstream returns the flows that pass a router which a way across the fault may lead to.
 func (r *courses) downstream(v *Vicinity) *roaring.Bitmap {
 	var after [][]topo.FlowID
 	for id := topo.AddrID(1); int(id) < len(r.topo.Addrs); id++ {
-		if _, follows := v.After[r.router(id)]; follows {
-			for _, l := range r.topo.In(id) {
-				after = append(after, r.topo.LinkFlows(l))
-			}
-		}
+		after = r.rejoining(after, v, id)
 	}
 	return r.topo.Union(after...)
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -36,24 +35,15 @@ type Goal struct {
 type courses struct {
 	*Shard
 	egresses egresses
-	routers  []Node
+	table    *nodeTable
 	scratch  Course
 }
 
 func (s *Shard) courses() *courses {
-	return &courses{Shard: s, egresses: s.egresses(), routers: make([]Node, len(s.topo.Addrs))}
+	return &courses{Shard: s, egresses: s.egresses(), table: s.nodes()}
 }
 
-// router joins only the addresses that are surely one router's, since one of two neighbours can lie past a fault.
-func (r *courses) router(id topo.AddrID) Node {
-	if r.routers[id] == 0 {
-		addr := r.topo.Addr(id)
-		name := cmp.Or(r.Routers[addr].ID, addr).As16()
-		// Other sites may use a gateway's address too.
-		r.routers[id] = Node(xxhash.Sum64(name[:])+xxhash.Sum64String(r.topo.Sites[r.topo.Addrs[id].Site].Name)) | 1
-	}
-	return r.routers[id]
-}
+func (r *courses) router(id topo.AddrID) Node { return r.table.routers[id] }
 
 // OriginNode returns the node of a site, or of one of its egresses.
 func OriginNode(site, egress string) Node {

@@ -101,10 +101,6 @@ func (r *courses) mistraced(id topo.LinkID) bool {
 // spread walks the map away from the links, upstream or downstream.
 func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, upstream bool) {
 	const farthest = 8
-	addrs := map[Node][]topo.AddrID{}
-	for id := topo.AddrID(1); int(id) < len(r.topo.Addrs); id++ {
-		addrs[r.router(id)] = append(addrs[r.router(id)], id)
-	}
 	var queue []Node
 	reach := func(addr topo.AddrID, hops uint8) {
 		if addr != 0 && hops <= farthest && lower(distances, r.router(addr), hops) {
@@ -119,7 +115,7 @@ func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, 
 		}
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
-		for _, addr := range addrs[queue[0]] {
+		for _, addr := range r.table.addrs[queue[0]] {
 			hops := distances[queue[0]] + 1
 			if upstream {
 				for _, id := range r.topo.In(addr) {
@@ -165,25 +161,51 @@ func (v *Vicinity) cross(c Course, ttl uint8) {
 // Fork returns the last node of a course from which a way leads across the fault to a later one, or -1.
 // Such a way is one that a flow has taken, or one that just fits where its packets are sprayed.
 func (v *Vicinity) Fork(c Course) int {
-	for i, from := range slices.Backward(c) {
-		before, leads := v.Before[from.Node]
-		for j := i + 1; leads && j < len(c); j++ {
-			after, follows := v.After[c[j].Node]
-			if !follows {
-				continue
-			}
-			if v.Branches[Branch{from.Node, c[j].Node}] || j == i+1 && c[j].Sprayed && before+after == c[j].TTL-from.TTL && v.mayLeadTo(c[j].Node) {
-				return i
+	fork := -1
+	for j := len(c) - 1; j > fork+1; j-- {
+		if c[j].Sprayed && v.fitsSprayed(c[j-1], c[j]) {
+			return j - 1
+		}
+		if !v.endsAt(c[j].Node) {
+			continue
+		}
+		for i := j - 1; i > fork; i-- {
+			if v.Branches[Branch{c[i].Node, c[j].Node}] {
+				fork = i
 			}
 		}
 	}
-	return -1
+	return fork
 }
 
-// mayLeadTo reports whether a flow goes on from the fault to a node, or too few are traced across it to tell.
+// endsAt reports whether a flow goes on from the fault to a node.
+func (v *Vicinity) endsAt(node Node) bool { return v.Branches[Branch{anywhere, node}] }
+
+// mayLeadTo is endsAt, unless too few flows are traced across the fault to tell.
 func (v *Vicinity) mayLeadTo(node Node) bool {
 	const enough = 32
-	return v.Flows < enough || v.Branches[Branch{anywhere, node}]
+	_, follows := v.After[node]
+	return follows && (v.Flows < enough || v.endsAt(node))
+}
+
+// fitsSprayed reports whether a way across the fault just fits between two hops.
+func (v *Vicinity) fitsSprayed(from, to Hop) bool {
+	return v.hops(from.Node, to.Node) == int(to.TTL-from.TTL) && v.mayLeadTo(to.Node)
+}
+
+// rejoining appends lists that hold every flow which has a Fork that leads to an address.
+func (r *courses) rejoining(lists [][]topo.FlowID, v *Vicinity, addr topo.AddrID) [][]topo.FlowID {
+	if !v.mayLeadTo(r.router(addr)) {
+		return lists
+	}
+	ends := v.endsAt(r.router(addr))
+	for _, l := range r.topo.In(addr) {
+		// Sprayed hops are hidden.
+		if ends || r.topo.Links[l].Hidden > 0 {
+			lists = append(lists, r.topo.LinkFlows(l))
+		}
+	}
+	return lists
 }
 
 // Ties reports whether the map has a way across the fault between two nodes of a course that takes just as many hops, and so may cost the same.

@@ -11,7 +11,7 @@ const hiddenProviderOneIn = 50
 
 // providers returns, for each of some flows of a site, the first network that is not the site's own, or 0 if that is not known.
 // Silence may be a border that never answers, or lost replies that hide a whole network. The other flows tell which.
-func (s *Shard) providers(flows []topo.FlowID, networkOf map[topo.AddrID]uint32) []uint32 {
+func (s *Shard) providers(flows []topo.FlowID, networkOf []uint32) []uint32 {
 	firsts, adjacent, count := make([]uint32, len(flows)), map[uint32]bool{0: true}, map[uint32]int{}
 	for i, id := range flows {
 		s.eachNetwork(id, networkOf, func(asn uint32, pastSilence bool) bool {
@@ -38,16 +38,12 @@ func (s *Shard) providers(flows []topo.FlowID, networkOf map[topo.AddrID]uint32)
 }
 
 // eachNetwork gives the network of each hop outside the site's own, and whether any hop since that was silent, until more is false.
-func (s *Shard) eachNetwork(id topo.FlowID, networkOf map[topo.AddrID]uint32, give func(asn uint32, pastSilence bool) (more bool)) {
+func (s *Shard) eachNetwork(id topo.FlowID, networkOf []uint32, give func(asn uint32, pastSilence bool) (more bool)) {
 	f, pastSilence := &s.topo.Flows[id], false
 	own, _ := s.lists.Network(f.Tuple.Src.Addr())
 	for _, l := range f.Path.Links() {
 		link := &s.topo.Links[l]
-		asn, known := networkOf[link.Far]
-		if !known {
-			owner, _ := s.lists.Network(s.topo.Addr(link.Far))
-			asn, networkOf[link.Far] = owner.ASN, owner.ASN
-		}
+		asn := networkOf[link.Far]
 		switch pastSilence = pastSilence || link.Hidden > 0; asn {
 		case 0:
 		case own.ASN:

@@ -5,6 +5,7 @@ package shard
 func (s *Shard) Resume() {
 	s.Results, s.Viewed, s.Traced, s.Granted = 0, 0, true, false
 	clear(s.Routers)
+	s.named = nil
 	s.desk.CatchUp()
 	s.desk.Resume()
 	s.rollup.Resume()

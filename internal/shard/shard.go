@@ -64,7 +64,9 @@ type Shard struct {
 	// summed is built from Sums likewise, and shelved from the shelf.
 	summed  map[sumKey]int
 	shelved map[owned][]FlowName
-	inHand  inHand
+	// named is built by nodes.
+	named  *nodeTable
+	inHand inHand
 	// These are scratch space.
 	batch evidence.Batch
 	ids   []topo.FlowID
@@ -102,7 +104,7 @@ func (s *Shard) SetLists(lists *Lists) {
 	if !lists.sameForbidden(s.lists) {
 		s.planner.SetForbidden(lists.Forbidden)
 	}
-	s.lists = lists
+	s.lists, s.named = lists, nil
 	s.rollup.Rename(lists)
 }
 
@@ -158,6 +160,9 @@ func (s *Shard) Obey(d *Directive) {
 	s.tally.Grow()
 	s.desk.CatchUp()
 	for _, a := range d.Aliases {
+		if s.Routers[a.Addr].ID != a.Router.ID {
+			s.named = nil
+		}
 		if s.Routers[a.Addr] = a.Router; a.Router == (seam.Router{}) {
 			delete(s.Routers, a.Addr)
 		}

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"net/netip"
+	"runtime"
+	"slices"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/shard/tally"
@@ -17,7 +19,7 @@ const (
 // uplinks measures each site's flows to destinations, by the network that they leave it through.
 // A site is in one shard, so the lists of several can be joined.
 func (s *Shard) uplinks(owners map[netip.Addr]uint32) (all []api.Uplink) {
-	line, networkOf := s.tally.Timeline(), map[topo.AddrID]uint32{}
+	line, networkOf := s.tally.Timeline(), slices.Clone(s.nodes().networks)
 	for addr, asn := range owners {
 		for _, id := range s.topo.FindAddrs(nil, addr) {
 			networkOf[id] = asn
@@ -29,6 +31,7 @@ func (s *Shard) uplinks(owners map[netip.Addr]uint32) (all []api.Uplink) {
 		for i := range sample {
 			sample[i] = flows[i*len(flows)/len(sample)]
 		}
+		s.warm(sample)
 		providers := s.providers(sample, networkOf)
 		for i, id := range sample {
 			f, counts := &s.topo.Flows[id], &s.tally.Flows[id]
@@ -53,6 +56,17 @@ func (s *Shard) uplinks(owners map[netip.Addr]uint32) (all []api.Uplink) {
 		}
 	}
 	return all
+}
+
+// warm fetches some flows, with their counts. In a loop that only reads, the waits for memory overlap.
+func (s *Shard) warm(ids []topo.FlowID) {
+	var sum uint64
+	for _, id := range ids {
+		f, counts := &s.topo.Flows[id], &s.tally.Flows[id]
+		sum += uint64(f.Path.Len) + uint64(f.Path.Link[10]) + uint64(f.Traced) + uint64(f.Tuple.Src[15])
+		sum += uint64(counts.Newest) + uint64(counts.Tried)
+	}
+	runtime.KeepAlive(sum)
 }
 
 func roundTrip(d *tally.Delay) float64 {

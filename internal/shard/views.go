@@ -31,12 +31,11 @@ func (s *Shard) survey(f *Finding) {
 }
 
 func (s *Shard) linksAmong(links []verdict.Link) (found []api.MapLink) {
-	counts, unlisted := s.tally.CountLinks(), s.unlisted()
 	for _, l := range links {
 		for _, near := range s.topo.FindAddrs(nil, l.Near) {
 			for _, far := range s.topo.FindAddrs(nil, l.Far) {
 				if id := s.topo.FindLink(near, far, uint8(l.HiddenHops)); id != 0 {
-					found = append(found, s.linkView(id, &counts[id], unlisted[id]))
+					found = append(found, s.linkView(id, new(s.tally.CountLink(id)), s.unlistedOn(id)))
 				}
 			}
 		}
@@ -55,6 +54,15 @@ func (s *Shard) unlisted() map[topo.LinkID]int {
 		}
 	}
 	return counts
+}
+
+func (s *Shard) unlistedOn(link topo.LinkID) (n int) {
+	for _, id := range s.topo.LinkFlows(link) {
+		if !s.listed(id) {
+			n++
+		}
+	}
+	return n
 }
 
 func (s *Shard) linkView(id topo.LinkID, counts *tally.LinkCounts, unlisted int) api.MapLink {

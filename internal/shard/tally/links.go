@@ -105,26 +105,59 @@ func (t *Tally) lostOut(id topo.FlowID, c Cell) uint16 {
 
 // CountLinks returns the counts of every link, in one pass over the flows.
 func (t *Tally) CountLinks() []LinkCounts {
-	counts, line := make([]LinkCounts, len(t.Links)), t.Timeline()
+	counts, recent := make([]LinkCounts, len(t.Links)), t.recent()
 	for l := range counts {
 		counts[l].Link = t.Links[l]
 	}
-	first := line.Bin(line.Now - RecentSeconds - Stretch/2)
-	seconds := float32(t.Now.Sub(line.Start(first).Time()).Seconds())
 	for id := range topo.FlowID(len(t.Flows)) {
-		f := &t.Flows[id]
-		var sent, lost float32
-		for bin := first; bin < line.Len() && t.Usable(id); bin++ {
-			c := line.Cell(f, bin)
-			sent, lost = sent+float32(c.Sent), lost+float32(t.lostOut(id, c))
-		}
-		sent, lost = sent/seconds, lost/seconds
+		part := recent.partOf(id)
 		for _, l := range t.m.Flows[id].Path.Links() {
-			c := &counts[l]
-			if c.SentPerS, c.LostPerS = c.SentPerS+sent, c.LostPerS+lost; f.Answered {
-				c.add(int64(f.Sent), int64(f.Lost))
-			}
+			counts[l].join(part)
 		}
 	}
 	return counts
+}
+
+// CountLink returns those of one link, and reads only its flows.
+func (t *Tally) CountLink(link topo.LinkID) LinkCounts {
+	counts, recent := LinkCounts{Link: t.Links[link]}, t.recent()
+	for _, id := range t.m.LinkFlows(link) {
+		counts.join(recent.partOf(id))
+	}
+	return counts
+}
+
+func (c *LinkCounts) join(part LinkCounts) {
+	c.Sent, c.Lost = c.Sent+part.Sent, c.Lost+part.Lost
+	c.SentPerS, c.LostPerS = c.SentPerS+part.SentPerS, c.LostPerS+part.LostPerS
+}
+
+// recent is the end of the timeline that links' rates are taken from.
+type recent struct {
+	Timeline
+	first   int
+	seconds float32
+}
+
+func (t *Tally) recent() recent {
+	line := t.Timeline()
+	first := line.Bin(line.Now - RecentSeconds - Stretch/2)
+	return recent{line, first, float32(t.Now.Sub(line.Start(first).Time()).Seconds())}
+}
+
+// partOf is what a flow adds to the counts of each of its links.
+func (r *recent) partOf(id topo.FlowID) (part LinkCounts) {
+	f := &r.t.Flows[id]
+	if f.Answered {
+		part.Link = Link{uint64(f.Sent), uint64(f.Lost)}
+	}
+	var sent, lost float32
+	if r.t.Usable(id) {
+		for bin := r.first; bin < r.Len(); bin++ {
+			c := r.Cell(f, bin)
+			sent, lost = sent+float32(c.Sent), lost+float32(r.t.lostOut(id, c))
+		}
+	}
+	part.SentPerS, part.LostPerS = sent/r.seconds, lost/r.seconds
+	return part
 }

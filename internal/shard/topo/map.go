@@ -63,9 +63,11 @@ type Map struct {
 	leastHidden []uint8
 	reviewed    []AddrID
 	// free lists the unused ids, in order. Those of flows are part of the state.
-	free    IDs
-	upset   []AddrID
-	freezer flat.Freezer[Flow]
+	free IDs
+	// addrReuses counts the addresses that have lost their ids, or taken such an id.
+	addrReuses uint64
+	upset      []AddrID
+	freezer    flat.Freezer[Flow]
 	// These edits wait until the end of Retrace.
 	linkEdits, siteEdits, destEdits, endEdits []listEdit
 	retracing                                 bool
@@ -237,6 +239,9 @@ func (m *Map) addDest(ip IP) DestID {
 func (m *Map) addAddr(key addrKey) AddrID {
 	id := m.findAddr(key)
 	if id == 0 {
+		if len(m.free.Addrs) > 0 {
+			m.addrReuses++
+		}
 		id = claim(&m.Addrs, &m.free.Addrs, Addr{IP: key.ip, Site: key.site}, Grown)
 		m.Addrs[id].Home, m.Addrs[id].NextHome = id, id
 		m.indexAddr(id)
@@ -281,6 +286,9 @@ func (m *Map) FindAddr(a netip.Addr) AddrID {
 	}
 	return 0
 }
+
+// AddrReuses changes whenever an id comes to stand for another address, or for none. A checkpoint does not hold it.
+func (m *Map) AddrReuses() uint64 { return m.addrReuses }
 
 // Addr returns the address with this id, or the zero Addr for 0.
 func (m *Map) Addr(id AddrID) netip.Addr { return m.Addrs[id].IP.Addr() }

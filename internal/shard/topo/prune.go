@@ -158,6 +158,7 @@ func (m *Map) removeAddr(id AddrID) {
 	}
 	m.addrs.remove(addrKey{a.IP, a.Site}.hash(), id)
 	m.Addrs[id] = Addr{Home: id, NextHome: id, Idle: freed}
+	m.addrReuses++
 }
 
 // lastBefore returns the last router of some flow to the destination, or 0.
