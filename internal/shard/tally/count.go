@@ -45,9 +45,24 @@ func (t *Tally) warm(results []Result) {
 		// A flow may lie across four lines of the cache, and a result touches all.
 		sum += uint32(f.cells[0].sent) + uint32(f.Newest) + f.Delay.SlowSince + uint32(f.Tried)
 	}
-	for i := 0; i < len(results) && t.Journals != nil; i++ {
-		if r := &results[i]; r.Order == Backlog && int(r.Flow) < len(t.Journals) {
-			sum += t.Journals[r.Flow].Sent
+	runtime.KeepAlive(sum)
+	if t.Journals != nil {
+		t.warmJournals(results)
+	}
+}
+
+func (t *Tally) warmJournals(results []Result) {
+	var sum uint32
+	journals := make([]*Journal, 0, warmAhead)
+	for i := range results {
+		if r := &results[i]; r.Order != InOrder && r.Order != Ahead && int(r.Flow) < len(t.Journals) {
+			j := &t.Journals[r.Flow]
+			journals, sum = append(journals, j), sum+j.Sent+uint32(len(j.Shares))
+		}
+	}
+	for _, j := range journals {
+		if n := len(j.Shares); n > 0 {
+			sum += j.Shares[0].Sent + j.Shares[n-1].Sent
 		}
 	}
 	runtime.KeepAlive(sum)

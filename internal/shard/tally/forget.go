@@ -49,6 +49,9 @@ func (t *Tally) tidyPast(id topo.FlowID, gone bool) {
 	if t.tidySightings(id, gone); t.Flows[id].Journaled && (gone || !t.mayLackTraces(id)) {
 		t.closeJournal(id)
 	}
+	if t.Flows[id].Journaled {
+		t.trimJournal(&t.Journals[id])
+	}
 	p, kept := t.Pasts[id]
 	if kept && !gone {
 		t.tellReturns(id)

@@ -127,13 +127,17 @@ func (t *Tally) owedShares(id topo.FlowID) Shares {
 	return shares
 }
 
-// sharesAfter returns, in order of time, those that a flow owes beyond its journal.
+// sharesAfter returns, in order of time, those that a flow owes beyond its journal. They hold until the next call.
 func (t *Tally) sharesAfter(id topo.FlowID, j *Journal) Shares {
 	f := &t.Flows[id]
 	if f.Sent == j.Sent {
 		return nil
 	}
-	_, _, shares := t.ringShares(id).split(max(t.Pasts[id].Until, j.Through+1))
+	from := j.Through + 1
+	if SecondOf(from) <= Second(f.PastUntil) {
+		from = max(from, t.Pasts[id].Until)
+	}
+	shares := t.ringShares(id, from)
 	// The rings also hold what was paid, or never owed. That is the oldest.
 	lost := f.Lost - j.Lost
 	replies := f.Sent - j.Sent - lost
@@ -159,16 +163,16 @@ func (t *Tally) sharesAfter(id topo.FlowID, j *Journal) Shares {
 	return slices.Insert(shares, 0, rest)
 }
 
-// ringShares lays out a flow's counts in order of time, as finely as its rings hold them.
-func (t *Tally) ringShares(id topo.FlowID) (shares Shares) {
-	f := &t.Flows[id]
+// ringShares lays out a flow's counts in order of time, as finely as its rings hold them. It leaves out those that may be from before a time.
+func (t *Tally) ringShares(id topo.FlowID, from clock.Time) Shares {
+	f, shares := &t.Flows[id], t.ring[:0]
 	share := func(from, until Second, slot uint) Share {
 		c := f.cell(slot, t.Spills)
 		last := min(until.Time()-1, f.newest())
 		return Share{max(from, f.From).Time(), last, uint32(c.Sent), uint32(t.lostOut(id, c))}
 	}
 	fine := f.Newest - Slices + 1
-	for start := max(f.Newest/Stretch-Slices+1, 0) * Stretch; start <= f.Newest; start += Stretch {
+	for start := max(f.Newest/Stretch-Slices+1, SecondOf(from)/Stretch, 0) * Stretch; start <= f.Newest; start += Stretch {
 		rest, first := share(start, min(start+Stretch, fine), coarseSlot(start)), len(shares)
 		for at := max(start, fine); at < start+Stretch && at <= f.Newest; at++ {
 			if s := share(at, at+1, fineSlot(at)); s.Sent > 0 {
@@ -179,7 +183,7 @@ func (t *Tally) ringShares(id topo.FlowID) (shares Shares) {
 			shares = slices.Insert(shares, first, rest)
 		}
 	}
-	return shares
+	return slices.DeleteFunc(shares, func(s Share) bool { return s.From < from })
 }
 
 // openJournal returns a flow's journal, which is empty if it had none.
@@ -194,46 +198,73 @@ func (t *Tally) openJournal(id topo.FlowID) *Journal {
 func (t *Tally) setJournal(id topo.FlowID, owed Shares, through clock.Time) {
 	f, j := &t.Flows[id], t.openJournal(id)
 	*j = Journal{Shares: owed, Through: max(through, f.newest(), j.Through), Sent: f.Sent, Lost: f.Lost}
+	t.trimJournal(j)
+}
+
+// trimJournal lets go of what a journal took while there was more room. It may overrun its room by as much again.
+func (t *Tally) trimJournal(j *Journal) {
+	room := t.journalRoom()
+	if len(j.Shares) > 2*room {
+		j.Shares = j.Shares.condense(room)
+	}
+	// Copies of a shard may differ in this, so it must change no share.
+	if cap(j.Shares) > 2*room {
+		j.Shares = slices.Clip(slices.Clone(j.Shares))
+	}
 }
 
 // journal adds a result to what the flow owes, and notes its time.
 func (t *Tally) journal(id topo.FlowID, s Share, order Order) {
 	f := &t.Flows[id]
 	if !f.Journaled {
-		t.setJournal(id, t.sharesAfter(id, new(Journal)).coarse(), s.To)
+		t.setJournal(id, t.sharesAfter(id, new(Journal)).appendCoarse(nil), s.To)
 	}
 	j := &t.Journals[id]
+	added := t.added[:0]
 	if s.To > j.Through {
-		j.Shares = append(j.Shares, t.sharesAfter(id, j).coarse()...)
+		added = t.sharesAfter(id, j).appendCoarse(added)
 		j.Through, j.Sent, j.Lost = max(s.To, f.newest()), f.Sent, f.Lost
 	}
 	f.Sent, f.Lost, j.Sent, j.Lost = f.Sent+s.Sent, f.Lost+s.Lost, j.Sent+s.Sent, j.Lost+s.Lost
-	if order == Backlog {
-		if j.Latest.Sent > 0 && j.Latest.To <= s.From && s.To.Sub(j.Latest.From) <= backlogSpan {
-			j.Latest = j.Latest.join(s)
-			return
-		}
-		if j.Latest, s = s, j.Latest; s.Sent == 0 {
-			return
-		}
+	switch {
+	case order != Backlog:
+	case j.Latest.Sent > 0 && j.Latest.To <= s.From && s.To.Sub(j.Latest.From) <= backlogSpan:
+		j.Latest, s = j.Latest.join(s), Share{}
+	default:
+		j.Latest, s = s, j.Latest
 	}
-	if j.Shares = append(j.Shares, s); len(j.Shares) > mostShares {
-		j.Shares = j.Shares.condense(mostShares * 3 / 4)
+	if s.Sent > 0 {
+		added = append(added, s)
 	}
+	t.extendJournal(j, added)
 }
 
-// coarse joins shares that are in order of time into runs that grow longer from the newest back.
+// extendJournal joins shares once the journal's room is used up.
+func (t *Tally) extendJournal(j *Journal, added Shares) {
+	room := t.journalRoom()
+	if len(j.Shares)+len(added) > room {
+		all := append(Shares(append(t.ring[:0], j.Shares...)), added...)
+		j.Shares, added = j.Shares[:0], all.condense(room*3/4)
+	}
+	if need := len(j.Shares) + len(added); need > cap(j.Shares) {
+		j.Shares = append(make(Shares, 0, min(4*need, room)), j.Shares...)
+	}
+	j.Shares = append(j.Shares, added...)
+}
+
+// appendCoarse joins shares that are in order of time into runs that grow longer from the newest back.
 // After an outage every flow of the fleet starts a journal at once, and few of them have moved.
-func (s Shares) coarse() (joined Shares) {
-	for n := 1; len(s) > 0; n = len(joined) * len(joined) {
-		run := s[max(len(s)-n, 0):]
+func (s Shares) appendCoarse(joined Shares) Shares {
+	first := len(joined)
+	for runs := 0; len(s) > 0; runs++ {
+		run := s[max(len(s)-max(runs*runs, 1), 0):]
 		sum := run[0]
 		for _, more := range run[1:] {
 			sum = sum.join(more)
 		}
 		s, joined = s[:len(s)-len(run)], append(joined, sum)
 	}
-	slices.Reverse(joined)
+	slices.Reverse(joined[first:])
 	return joined
 }
 

@@ -40,7 +40,7 @@ func (t *Tally) sight(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 	old := t.Sighted[id].List
 	i := olderThan(old, at)
 	list := slices.Concat(old[:i], []Sighting{{At: at, Hops: topo.Shown(trace)}}, old[i:])
-	if len(list) > mostSightings {
+	for len(list) > t.sightingRoom() {
 		// More are likely to come just after the new one.
 		soonest, least := 0, forever
 		for next := 1; next < len(list); next++ {
@@ -50,6 +50,9 @@ func (t *Tally) sight(id topo.FlowID, trace *evidence.Trace, at clock.Time) {
 			}
 		}
 		list = slices.Replace(list, soonest-1, soonest+1, list[soonest-1].join(list[soonest]))
+		if soonest <= i {
+			i--
+		}
 	}
 	t.keepSightings(id, list)
 }

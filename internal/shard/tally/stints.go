@@ -77,7 +77,7 @@ type Straddle struct {
 func (s *Straddle) way() Way { return Way{s.Links, !s.Placed} }
 
 func (t *Tally) straddle(id topo.FlowID, p *Past, s Straddle) {
-	if len(p.Straddling) >= mostShares {
+	if len(p.Straddling) >= t.paidRoom(p) {
 		nearest := 0
 		for i, other := range p.Straddling {
 			if other.From.Sub(s.From).Abs() < p.Straddling[nearest].From.Sub(s.From).Abs() {
@@ -128,11 +128,11 @@ func (t *Tally) keepPast(id topo.FlowID, p Past) {
 // trimPast joins stints until few enough are left. Evidence mostly comes in order of time, so it takes
 // those that the newest trace has long passed, or else some that are well ahead of it and well before the present.
 func (t *Tally) trimPast(id topo.FlowID, newest clock.Time) {
-	p := t.past(id)
-	for len(p.Stints) > mostStints {
+	p, room := t.past(id), t.stintRoom()
+	for len(p.Stints) > room {
 		i := 0
-		if p.at(newest) < mostStints/2 {
-			i = mostStints * 3 / 4
+		if p.at(newest) < room/2 {
+			i = room * 3 / 4
 		}
 		way := p.Stints[i].way().or(p.Stints[i+1].way())
 		p.Stints = slices.Replace(p.Stints, i, i+2, Stint{From: p.Stints[i].From, Links: way.Links, Partial: way.Partial})
@@ -143,7 +143,7 @@ func (t *Tally) trimPast(id topo.FlowID, newest clock.Time) {
 func (t *Tally) mayLackTraces(id topo.FlowID) bool { return t.Lacks == nil || t.Lacks(id) }
 
 // with adds a share in place.
-func (s Shares) with(more Share) Shares { return append(s, more).condense(mostShares) }
+func (s Shares) with(more Share, room int) Shares { return append(s, more).condense(room) }
 
 // place counts results on the path of their time.
 func (t *Tally) place(id topo.FlowID, s Share, order Order) {
@@ -173,7 +173,7 @@ func (t *Tally) placeInPast(id topo.FlowID, s Share) bool {
 	switch {
 	case s.From < p.Known:
 		if t.credit(id, Way{}, s.Sent, s.Lost); !t.Flows[id].Forgot {
-			p.Early = p.Early.with(s)
+			p.Early = p.Early.with(s, t.paidRoom(&p))
 		}
 	case s.From >= p.Until:
 		return false
@@ -184,7 +184,7 @@ func (t *Tally) placeInPast(id topo.FlowID, s Share) bool {
 			t.straddle(id, &p, Straddle{Share: s, Links: way.Links})
 		} else {
 			t.credit(id, way, s.Sent, s.Lost)
-			stint.Paid = stint.Paid.with(s)
+			stint.Paid = stint.Paid.with(s, t.paidRoom(&p))
 		}
 	}
 	t.keepPast(id, p)

@@ -87,6 +87,9 @@ type Tally struct {
 	// begun counts the queued traces and results that the cut under way has started on.
 	begun struct{ traces, results int }
 	vague vague
+	// These are scratch space for journals.
+	ring  [4 * mostShares]Share
+	added [2 * Slices]Share
 	m     *topo.Map
 }
 
