@@ -154,13 +154,12 @@ func (s *Shard) addLive(b *evidence.Batch, date dating, route Route, before uint
 	for i := range b.Probes {
 		s.ids = append(s.ids, refs.Get(b.Probes[i].Flow))
 	}
-	room := -1
 	for i, id := range s.ids {
 		switch p := &b.Probes[i]; {
 		case id == 0 || date.Doubt > 0:
 			o := Orphan{Agent: agent, Incarnation: b.ID.Incarnation, Probes: *p, Everywhere: route == Everywhere}
 			o.Probes.Time, o.Presumed = date.of(p.Time), date.Presumed
-			room = s.await(o, s.orphanRoom(room))
+			s.await(o)
 		case date.Unproved:
 			s.tally.AddPresumed(agent, id, p, uint32(len(p.RTTs)), date.of(p.Time), 0)
 		default:
@@ -175,27 +174,22 @@ func (s *Shard) addLive(b *evidence.Batch, date dating, route Route, before uint
 	}
 }
 
-// await has a result wait for its definition, whole if there is room for its replies. It returns the room that is left.
-func (s *Shard) await(o Orphan, room int) int {
-	if len(s.Waiting) >= maxOrphans || len(o.Probes.RTTs) > room {
+// await has a result wait for its definition, whole if there is room for its replies.
+func (s *Shard) await(o Orphan) {
+	if len(s.Waiting) >= maxOrphans || s.waitingReplies+len(o.Probes.RTTs) > maxOrphanReplies {
 		s.sum(&o)
-		return room
+		return
 	}
 	o.Probes.RTTs = slices.Clone(o.Probes.RTTs)
 	s.Waiting = append(s.Waiting, o)
-	return room - len(o.Probes.RTTs)
+	s.waitingReplies += len(o.Probes.RTTs)
 }
 
-// orphanRoom returns how many more replies may wait, unless that is known and not negative.
-func (s *Shard) orphanRoom(known int) int {
-	if known >= 0 {
-		return known
-	}
-	room := maxOrphanReplies
+func (s *Shard) countWaitingReplies() {
+	s.waitingReplies = 0
 	for i := range s.Waiting {
-		room -= len(s.Waiting[i].Probes.RTTs)
+		s.waitingReplies += len(s.Waiting[i].Probes.RTTs)
 	}
-	return max(0, room)
 }
 
 // SiteOf returns the site that a live batch states, if it states one.
@@ -242,43 +236,62 @@ func (s *Shard) addTraces(b *evidence.Batch, refs *topo.Refs, date dating) {
 // settleOrphans queues the results whose flows have been defined since, and returns whom to ask about the rest.
 func (s *Shard) settleOrphans(now clock.Time) (overdue []start) {
 	s.settleStrays(now)
-	s.summed = nil
-	sums := len(s.Sums)
-	overdue = s.settle(&s.Sums, now, func(id topo.FlowID, o *Orphan) { s.tally.AddSum(o.Agent, id, &o.Probes, o.Replies, o.Span) },
-		func(i int, o *Orphan) bool {
-			if sums-i > maxLateSums {
-				s.giveUp(o)
-			}
-			return sums-i <= maxLateSums
-		})
-	return append(overdue, s.settle(&s.Waiting, now, func(id topo.FlowID, o *Orphan) { s.tally.AddProbes(o.Agent, id, &o.Probes, o.Probes.Time) },
-		func(_ int, o *Orphan) bool {
-			s.sum(o)
-			return false
-		})...)
+	stampArrivals(s.Sums, now)
+	stampArrivals(s.Waiting, now)
+	if s.sumsAreDue(now) {
+		overdue = s.settleSums(now)
+	}
+	queue := func(id topo.FlowID, o *Orphan) { s.tally.AddProbes(o.Agent, id, &o.Probes, o.Probes.Time) }
+	stays := func(_ int, o *Orphan) bool {
+		s.sum(o)
+		return false
+	}
+	overdue = append(overdue, s.settle(&s.Waiting, now, queue, stays)...)
+	s.countWaitingReplies()
+	return overdue
+}
+
+func stampArrivals(waiting []Orphan, now clock.Time) {
+	for i := len(waiting) - 1; i >= 0 && waiting[i].Arrived == 0; i-- {
+		waiting[i].Arrived = now
+	}
 }
 
 // hopeless reports whether a definition that has been awaited for so long will not come.
 func (s *Shard) hopeless(who start, waited time.Duration) bool {
+	if waited <= orphanWait {
+		return false
+	}
 	run := s.Shelf.Starts[who]
-	return waited > backlogWait || waited > orphanWait && !run.lacks()
+	return waited > backlogWait || !run.lacks()
+}
+
+// sender remembers the refs of the last start that was asked for, since evidence waits in runs of one batch.
+type sender struct {
+	who  start
+	refs *topo.Refs
+}
+
+func (last *sender) refsOf(m *topo.Map, who start) *topo.Refs {
+	if who != last.who {
+		*last = sender{who, m.Refs(m.FindAgent(who.Agent), who.Incarnation)}
+	}
+	return last.refs
 }
 
 // settle asks stays about each that has waited for orphanWait, if its definition may be in a missing batch.
 // One that does not stay is for it to sum up or give up.
 func (s *Shard) settle(orphans *[]Orphan, now clock.Time, queue func(topo.FlowID, *Orphan), stays func(i int, o *Orphan) bool) (overdue []start) {
 	waiting := *orphans
-	for i := len(waiting) - 1; i >= 0 && waiting[i].Arrived == 0; i-- {
-		waiting[i].Arrived = now
-	}
 	// A crash must not leave any both queued and waiting.
 	kept := waiting[:0]
 	*orphans = nil
+	var last sender
 	for i := range waiting {
 		o := &waiting[i]
 		s.inHand.orphans = [2][]Orphan{kept, waiting[i:]}
 		waited, who := now.Sub(o.Arrived), start{s.topo.Agents[o.Agent].Name, o.Incarnation}
-		if id := s.topo.Refs(o.Agent, o.Incarnation).Get(o.Probes.Flow); id != 0 {
+		if id := last.refsOf(s.topo, who).Get(o.Probes.Flow); id != 0 {
 			switch first, unsure := o.Probes.Time.Add(-o.Span), o.Doubt > 0 && s.Shelf.Starts[who].Shifted; {
 			case !o.Unproved:
 				queue(id, o)

@@ -73,8 +73,11 @@ func (s *Shard) succeeded(id topo.FlowID, who start) bool {
 
 // noteShift has a start's results wait with a move that may lie among them. Otherwise they count at once, since the watermark covers them.
 func (s *Shard) noteShift(id topo.FlowID, stray *Stray) {
+	if id == 0 || stray.Doubt == 0 {
+		return
+	}
 	run := s.Shelf.Starts[stray.Start]
-	if id == 0 || stray.Doubt == 0 || run.Shifted {
+	if run.Shifted {
 		return
 	}
 	known := s.topo.Hops(&s.topo.Flows[id].Path)

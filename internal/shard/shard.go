@@ -64,6 +64,8 @@ type Shard struct {
 	// summed is built from Sums likewise, and shelved from the shelf.
 	summed  map[sumKey]int
 	shelved map[owned][]FlowName
+	// waitingReplies counts those in Waiting.
+	waitingReplies int
 	// named is built by nodes.
 	named  *nodeTable
 	inHand inHand

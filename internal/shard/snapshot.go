@@ -113,6 +113,7 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 	m := topo.RestoreIn(s.space, s.Topo)
 	shard := &Shard{own: s.Own, config: config, lists: lists, topo: m, tally: tally.New(m, s.Tally), planner: planner.New(config.Index, s.space)}
 	shard.Routers = cloneRouters(s.Own.Routers)
+	shard.countWaitingReplies()
 	shard.chart = chart.New(m, s.Chart, shard.Routers)
 	shard.planner.Restore(s.Planner, lists.Forbidden)
 	prefix := func(dest netip.Addr) netip.Prefix { return shard.lists.Prefix(dest) }

@@ -37,9 +37,10 @@ func (s *Shard) settleStrays(now clock.Time) {
 	// A crash must not leave any both queued and waiting.
 	waiting := s.Strays
 	s.Strays = nil
+	var last sender
 	waiting = slices.DeleteFunc(waiting, func(stray Stray) bool {
 		who := stray.Start
-		refs := s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation)
+		refs := last.refsOf(s.topo, who)
 		id := refs.Get(stray.Trace.Flow)
 		s.noteShift(id, &stray)
 		switch waited := now.Sub(cmp.Or(stray.Arrived, now)); {

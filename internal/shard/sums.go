@@ -15,6 +15,8 @@ const (
 	maxSums = 1 << 18
 	// sumSpan bounds the time that one sum covers, since it is unplaced if its flow moved in that time.
 	sumSpan = clock.Time(16 * time.Second)
+	// sumsPerSecond bounds those that are checked for a definition. No verdict waits for them.
+	sumsPerSecond = 1 << 14
 )
 
 type sumKey struct {
@@ -58,6 +60,26 @@ func (s *Shard) sum(r *Orphan) {
 	o.Probes.Sent += p.Sent
 	o.Probes.Arrived += max(replies, min(p.Arrived, p.Sent))
 	o.Replies += replies
+}
+
+// sumsAreDue reports whether the cut at some time checks the sums: each does, unless they are many.
+func (s *Shard) sumsAreDue(now clock.Time) bool {
+	every := clock.Time(len(s.Sums)/sumsPerSecond) * clock.Time(time.Second)
+	return len(s.Sums) <= sumsPerSecond || now/every != s.tally.Now/every
+}
+
+// settleSums is settleOrphans for the sums.
+func (s *Shard) settleSums(now clock.Time) (overdue []start) {
+	s.summed = nil
+	sums := len(s.Sums)
+	queue := func(id topo.FlowID, o *Orphan) { s.tally.AddSum(o.Agent, id, &o.Probes, o.Replies, o.Span) }
+	stays := func(i int, o *Orphan) bool {
+		if sums-i > maxLateSums {
+			s.giveUp(o)
+		}
+		return sums-i <= maxLateSums
+	}
+	return s.settle(&s.Sums, now, queue, stays)
 }
 
 // giveUp counts a result whose flow was never defined as unplaced. Of the shards that were all given it, only its site's does.
