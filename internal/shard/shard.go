@@ -221,7 +221,7 @@ func (s *Shard) forget(prune bool) {
 		gone := s.topo.Prune()
 		s.topo.PruneSites(s.tally.Now.Add(-keepSite))
 		topo.Clear(s.tally.Links, gone.Links)
-		if s.chart.Forget(gone); len(gone.Addrs) > 0 {
+		if s.chart.Forget(gone); len(gone.Addrs)+len(gone.Dests) > 0 {
 			s.rollup.Rename(s.lists)
 		}
 		s.tidyShelf()

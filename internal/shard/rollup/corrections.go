@@ -48,7 +48,7 @@ func (r *Rollup) tidyRoutes() {
 }
 
 // completes reports whether p may be q, and shows more networks.
-func (p asPath) completes(q asPath) bool { return len(p.seen()) > len(q.seen()) && p.mayBe(q) }
+func (p asPath) completes(q asPath) bool { return p.countSeen() > q.countSeen() && p.mayBe(q) }
 
 // fullest returns a flow's path with any networks that were lately withdrawn from it.
 func (r *Rollup) fullest(id topo.FlowID, p asPath) asPath {

@@ -28,6 +28,8 @@ const (
 	mostRows = 1 << 20
 	// A sum is paid at fullAt probes, before its floats lose precision.
 	fullAt = 1 << 12
+	// warmAhead is how many flows are best fetched together.
+	warmAhead = 32
 )
 
 // Sum is one flow's probes in one slot.
@@ -82,9 +84,11 @@ type Rollup struct {
 	t     *tally.Tally
 	lists Lists
 	// These follow from the state, the map and the lists.
-	index    [kinds]map[uint64]int32
-	networks []network
-	lastRows []int32
+	index [kinds]map[uint64]int32
+	// networks and destNetworks run beside the map's addresses and destinations.
+	networks, destNetworks []network
+	// lastRows has the row that each link and each destination was last added to.
+	lastRows [ofDest + 1][]int32
 	// block is that of the cut under way.
 	block series.Block
 }
@@ -99,7 +103,7 @@ func New(m *topo.Map, t *tally.Tally, s State, lists Lists) *Rollup {
 }
 
 // Rename is called when the lists have changed, or ids of the map have been freed.
-func (r *Rollup) Rename(lists Lists) { r.lists, r.networks = lists, nil }
+func (r *Rollup) Rename(lists Lists) { r.lists, r.networks, r.destNetworks = lists, nil, nil }
 
 func (r *Rollup) liveTable(slot series.Slot) int {
 	if r.Wide {
@@ -192,6 +196,9 @@ func (r *Rollup) share(elapsed time.Duration) int {
 func (r *Rollup) sweep(flows int) {
 	open := series.SlotOf(r.t.Now, r.Wide)
 	for ; flows > 0 && r.Unswept > 0; flows-- {
+		if r.Unswept%warmAhead == 0 {
+			r.warmFlows(r.m.Flows[r.Unswept-warmAhead : r.Unswept])
+		}
 		r.Unswept--
 		for _, sums := range r.Sums {
 			if id := r.Unswept; id < len(sums) && sums[id].Sent > 0 && sums[id].Slot != open {

@@ -23,8 +23,9 @@ func (r *Rollup) asPath(flow *topo.Flow, path *topo.Path) asPath {
 
 // asPathAlong ends with the destination's network. A trace that stopped short may hide any number before that.
 func (r *Rollup) asPathAlong(flow *topo.Flow, links []topo.LinkID, ending tally.Ending) (p asPath) {
-	const stoppedShort = 8
-	unseen, last := 0, r.lists.ASN(flow.Tuple.Dst.Addr())
+	const stoppedShort, usualNetworks = 8, 8
+	unseen, last := 0, r.destNetwork(flow.Dest)
+	p = slices.Grow(p, usualNetworks)
 	var previous uint32
 	add := func(asn uint32) {
 		switch {
@@ -59,6 +60,9 @@ func (r *Rollup) asPathAlong(flow *topo.Flow, links []topo.LinkID, ending tally.
 
 // mayBe reports whether the two could be one path, given what their unseen hops may hide.
 func (p asPath) mayBe(q asPath) bool {
+	if slices.Equal(p, q) {
+		return true
+	}
 	// fits[j] says whether the part of p so far can be the first j of q.
 	fits, next := make([]bool, len(q)+1), make([]bool, len(q)+1)
 	for i := 0; i <= len(p); i++ {
@@ -70,6 +74,15 @@ func (p asPath) mayBe(q asPath) bool {
 		fits, next = next, fits
 	}
 	return fits[len(q)]
+}
+
+func (p asPath) countSeen() (n int) {
+	for _, asn := range p {
+		if asn != 0 {
+			n++
+		}
+	}
+	return n
 }
 
 func (p asPath) seen() []uint32 {
@@ -145,7 +158,7 @@ func (r *Rollup) lastWhole(id topo.FlowID, m *move) asPath {
 		if m.at.Sub(from) > lagging || s.Partial || !earlier.mayBe(before) {
 			break
 		}
-		if from = s.From; len(earlier.seen()) > len(before.seen()) {
+		if from = s.From; earlier.countSeen() > before.countSeen() {
 			before = earlier
 		}
 	}

@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"math"
+	"runtime"
 	"slices"
 
 	"hopscope/internal/model/series"
@@ -47,17 +48,40 @@ func (r *Rollup) add(row Row) int32 {
 	return int32(len(r.Rows) - 1)
 }
 
-// addToLink first tries the link's last row, which spares most look-ups in a large map.
-func (r *Rollup) addToLink(slot series.Slot, link topo.LinkID, c series.Cell) {
-	if int(link) >= len(r.lastRows) {
-		r.lastRows = topo.Grown(r.lastRows, len(r.m.Links))
+// addToLast first tries the last row of a link or a destination, which spares most look-ups in a large map.
+func (r *Rollup) addToLast(row *Row) {
+	last := &r.lastRows[row.Kind]
+	if int(row.ID) >= len(*last) {
+		*last = topo.Grown(*last, int(row.ID)+1)
 	}
-	row := Row{slot, uint32(link), ofLink, c}
-	if i := int(r.lastRows[link]); i < len(r.Rows) && r.Rows[i].Kind == ofLink && r.Rows[i].place() == row.place() {
-		r.Rows[i].Cell.Add(c)
+	if i := int((*last)[row.ID]); i < len(r.Rows) && r.Rows[i].Kind == row.Kind && r.Rows[i].place() == row.place() {
+		r.Rows[i].Cell.Add(row.Cell)
 	} else {
-		r.lastRows[link] = r.add(row)
+		(*last)[row.ID] = r.add(*row)
 	}
+}
+
+// warmFlows fetches what pay will touch. In loops that only read, the waits for memory overlap.
+func (r *Rollup) warmFlows(flows []topo.Flow) {
+	var sum uint32
+	for i := range flows {
+		sum += uint32(flows[i].Dest) + uint32(flows[i].Path.Link[10])
+	}
+	for i := range flows {
+		sum += r.warmLinks(flows[i].Path.Links())
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (r *Rollup) warmLinks(links []topo.LinkID) (sum uint32) {
+	last := r.lastRows[ofLink]
+	for _, l := range links {
+		sum += uint32(r.m.Links[l].Far)
+		if int(l) < len(last) && int(last[l]) < len(r.Rows) {
+			sum += r.Rows[last[l]].ID
+		}
+	}
+	return sum
 }
 
 func microseconds(ms float32) int64 { return int64(math.Round(float64(ms) * 1000)) }
@@ -74,18 +98,20 @@ func (r *Rollup) pay(id topo.FlowID, sum *Sum, links []topo.LinkID) {
 			RTT: microseconds(s.RTTMs), Added: microseconds(s.AddedMs),
 		}
 	}
-	outward, whole := cell(s.Lost-s.Back), cell(s.Lost)
+	runtime.KeepAlive(r.warmLinks(links))
+	outward, whole := Row{Slot: s.Slot, Kind: ofLink, Cell: cell(s.Lost - s.Back)}, cell(s.Lost)
 	for _, l := range links {
-		r.addToLink(s.Slot, l, outward)
+		outward.ID = uint32(l)
+		r.addToLast(&outward)
 	}
 	if s.Echo {
 		return
 	}
 	flow := &r.m.Flows[id]
-	r.add(Row{s.Slot, uint32(flow.Dest), ofDest, whole})
+	r.addToLast(&Row{s.Slot, uint32(flow.Dest), ofDest, whole})
 	r.add(Row{s.Slot, uint32(flow.Site), ofSite, whole})
 	var room [topo.MaxLinks + 1]uint32
-	crossed := append(room[:0], r.lists.ASN(flow.Tuple.Dst.Addr()))
+	crossed := append(room[:0], r.destNetwork(flow.Dest))
 	for _, l := range links {
 		if asn := r.networkOf(r.m.Links[l].Far); !slices.Contains(crossed, asn) {
 			crossed = append(crossed, asn)
@@ -105,12 +131,20 @@ type network struct {
 }
 
 func (r *Rollup) networkOf(addr topo.AddrID) uint32 {
-	if int(addr) >= len(r.networks) {
-		r.networks = topo.Grown(r.networks, len(r.m.Addrs))
+	return r.lookUp(&r.networks, int(addr), &r.m.Addrs[addr].IP)
+}
+
+func (r *Rollup) destNetwork(dest topo.DestID) uint32 {
+	return r.lookUp(&r.destNetworks, int(dest), &r.m.Dests[dest].IP)
+}
+
+func (r *Rollup) lookUp(networks *[]network, id int, ip *topo.IP) uint32 {
+	if id >= len(*networks) {
+		*networks = topo.Grown(*networks, id+1)
 	}
-	n := &r.networks[addr]
+	n := &(*networks)[id]
 	if !n.known {
-		*n = network{r.lists.ASN(r.m.Addr(addr)), true}
+		*n = network{r.lists.ASN(ip.Addr()), true}
 	}
 	return n.asn
 }
