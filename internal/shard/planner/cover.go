@@ -46,6 +46,18 @@ type flow struct {
 // destination returns the bucket that a flow's probes draw on.
 func (a *agent) destination(ref evidence.Ref) bucketID { return bucketID(a.to.Get(ref)) + noBucket }
 
+// placeOf returns a flow's place in Refs, or -1.
+func (a *agent) placeOf(ref evidence.Ref) int {
+	// Refs rise, mostly by one.
+	if int(ref) < len(a.Refs) && a.Refs[ref] == ref {
+		return int(ref)
+	}
+	if at, known := slices.BinarySearch(a.Refs, ref); known {
+		return at
+	}
+	return -1
+}
+
 func (a *agent) setFlows(refs []evidence.Ref, flows []flow) {
 	a.Refs, a.Flows = refs, flows
 	a.to.Clear()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -43,9 +44,11 @@ type grants struct {
 	extra   []plan.Lease
 	// These give an agent its focus, a flow and TTL their order, a bucket its purse, and an agent's lease its spare.
 	focusOf map[*agent]int32
-	orderOf map[orderKey]int32
+	orderOf map[uint64]int32
 	purseOf map[bucketID]int32
-	spareOf map[[2]int32]int32
+	spareOf map[uint64]int32
+	// located has the place of each probe of the request in hand.
+	located []located
 }
 
 // focus is one agent's orders, most urgent first.
@@ -60,10 +63,17 @@ type focus struct {
 	loans  []plan.Loan
 }
 
-type orderKey struct {
-	flow topo.FlowID
-	ttl  uint8
+// located is a probe whose flow is live, with the agent that takes its orders.
+type located struct {
+	*Probe
+	Location
+	agent *agent
+	// at is the flow's place among the agent's, or -1.
+	at int
 }
+
+// keyOf makes one word of two numbers, which a map finds much sooner than a struct.
+func keyOf(a, b uint32) uint64 { return uint64(a)<<32 | uint64(b) }
 
 type order struct {
 	plan.Order
@@ -98,7 +108,7 @@ func (p *Planner) Heeds(agent string, incarnation uint64) bool {
 
 func (g *grants) reset(p *Planner) {
 	if g.Planner == nil {
-		*g = grants{Planner: p, focusOf: map[*agent]int32{}, orderOf: map[orderKey]int32{}, purseOf: map[bucketID]int32{}, spareOf: map[[2]int32]int32{}}
+		*g = grants{Planner: p, focusOf: map[*agent]int32{}, orderOf: map[uint64]int32{}, purseOf: map[bucketID]int32{}, spareOf: map[uint64]int32{}}
 	}
 	// The first purse and the first spare are for orders that have none.
 	g.purses, g.spares = append(g.purses[:0], purse{bucket: noBucket, most: math.MaxFloat32, room: math.MaxFloat32}), append(g.spares[:0], spare{})
@@ -117,8 +127,9 @@ func (p *Planner) Grant(m Map, requests []Request, granted func(topo.FlowID, uin
 	slices.SortStableFunc(requests, func(a, b Request) int { return cmp.Compare(b.Priority, a.Priority) })
 	ends := make([]int, len(requests))
 	for i, r := range requests {
-		for _, probe := range r.Probes {
-			g.wish(m, probe)
+		g.locate(m, r.Probes)
+		for i := range g.located {
+			g.wish(&g.located[i])
 		}
 		ends[i] = len(g.wishes)
 	}
@@ -178,12 +189,40 @@ func (g *grants) serve(wishes []wish, share float32) {
 	}
 }
 
+// locate finds the probes that can be ordered. Their flows lie all over memory, and in short loops the waits for it overlap.
+func (g *grants) locate(m Map, probes []Probe) {
+	g.located = g.located[:0]
+	for i := range probes {
+		if at, live := m.Locate(probes[i].Flow, probes[i].TTL); live {
+			g.located = append(g.located, located{Probe: &probes[i], Location: at})
+		}
+	}
+	for i := range g.located {
+		g.located[i].agent = g.byName[g.located[i].Agent]
+	}
+	g.located = slices.DeleteFunc(g.located, func(l located) bool {
+		return l.agent == nil || l.agent.Incarnation != l.Incarnation || l.agent.Turns == 0
+	})
+	for i := range g.located {
+		l := &g.located[i]
+		l.at = l.agent.placeOf(l.Ref)
+	}
+	var warmth float32
+	for i := range g.located {
+		if l := &g.located[i]; l.at >= 0 && l.agent.Flows[l.at].To != noBucket {
+			b := &g.Buckets.All[l.agent.Flows[l.at].To]
+			warmth += b.Pressed + b.Pulse.Peak + b.Rule.Allowed
+		}
+	}
+	runtime.KeepAlive(warmth)
+}
+
 // wish finds or makes the order for a probe, with everything but its rate.
-func (g *grants) wish(m Map, probe Probe) {
-	key := orderKey{probe.Flow, probe.TTL}
+func (g *grants) wish(probe *located) {
+	key := keyOf(uint32(probe.Flow), uint32(probe.TTL))
 	i, ok := g.orderOf[key]
 	if !ok {
-		if i = int32(len(g.orders)); !g.addOrder(m, key) {
+		if i = int32(len(g.orders)); !g.addOrder(probe) {
 			return
 		}
 		g.orderOf[key] = i
@@ -229,30 +268,26 @@ func (g *grants) purseFor(id bucketID, target bool) int32 {
 	return place(g.purseOf, &g.purses, id, func() purse { return g.purse(id, target) })
 }
 
-func (g *grants) addOrder(m Map, key orderKey) bool {
-	at, ok := m.Locate(key.flow, key.ttl)
-	a := g.byName[at.Agent]
-	if !ok || a == nil || a.Incarnation != at.Incarnation || a.Turns == 0 {
-		return false
-	}
-	o := order{Order: plan.Order{Flow: at.Ref, TTL: key.ttl}, flow: key.flow, end: at.Addr}
+func (g *grants) addOrder(l *located) bool {
+	a := l.agent
+	o := order{Order: plan.Order{Flow: l.Ref, TTL: l.TTL}, flow: l.Flow, end: l.Addr}
 	o.focus = g.focusFor(a)
 	f := &g.focuses[o.focus]
 	if len(f.orders) == maxOrders {
 		return false
 	}
 	id := noBucket
-	switch j, known := slices.BinarySearch(a.Refs, at.Ref); {
-	case !known || key.ttl != 0:
-		id = g.bucketAt(at.Addr, key.ttl == 0)
+	switch j := l.at; {
+	case j < 0 || l.TTL != 0:
+		id = g.bucketAt(l.Addr, l.TTL == 0)
 	case a.Flows[j].To == noBucket:
 		o.end = netip.Addr{} // A peer has no cap.
 	default:
 		id = a.Flows[j].To
-		o.spare = place(g.spareOf, &g.spares, [2]int32{o.focus, int32(id)}, func() spare { return spare{a.Flows[j].Spare, a.Flows[j].Lapsing} })
+		o.spare = place(g.spareOf, &g.spares, keyOf(uint32(o.focus), uint32(id)), func() spare { return spare{a.Flows[j].Spare, a.Flows[j].Lapsing} })
 	}
 	if id != noBucket {
-		o.purse = g.purseFor(id, key.ttl == 0)
+		o.purse = g.purseFor(id, l.TTL == 0)
 	}
 	f.orders, g.orders = append(f.orders, int32(len(g.orders))), append(g.orders, o)
 	return true
