@@ -97,14 +97,21 @@ func (s *Shard) AddPresumed(data []byte, offset time.Duration, presumed evidence
 
 func (s *Shard) addRecorded(b *evidence.Batch, date dating) {
 	var refs, guests topo.Refs
+	refused := map[evidence.Ref]bool{}
 	shards, site, shard := make([]uint8, len(b.Flows)), "", 0
 	for i := range b.Flows {
 		def := &b.Flows[i]
 		if def.Site != site {
 			site, shard = def.Site, Of(def.Site)
 		}
-		if shards[i] = uint8(shard); shard == s.config.Index {
-			refs.Set(def.Ref, s.defineRecorded(def))
+		shards[i] = uint8(shard)
+		if shard != s.config.Index {
+			continue
+		}
+		if id := s.defineRecorded(def); id != 0 {
+			refs.Set(def.Ref, id)
+		} else {
+			refused[def.Ref] = true
 		}
 	}
 	if len(s.topo.Flows) == 1 {
@@ -126,6 +133,8 @@ func (s *Shard) addRecorded(b *evidence.Batch, date dating) {
 		p := &b.Probes[i]
 		if id := refs.Get(p.Flow); id != 0 {
 			s.tally.AddOrdered(s.topo.Flows[id].Agent, id, p, date.of(p.Time), order)
+		} else if p.TTL == 0 && refused[p.Flow] {
+			s.tally.Unplace(p.Sent)
 		}
 		s.inHand.taken++
 	}

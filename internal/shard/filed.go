@@ -45,6 +45,9 @@ func (s *Shard) file(id topo.FlowID) {
 // defineRecorded gives a flow back what was filed of it.
 func (s *Shard) defineRecorded(def *evidence.FlowDef) topo.FlowID {
 	id := s.topo.DefineRecorded(def)
+	if id == 0 {
+		return 0
+	}
 	if kept, found := s.Shelf.Filed[s.filedName(id)]; found && !def.Loose {
 		delete(s.Shelf.Filed, s.filedName(id))
 		s.unpack(id, &kept.Shelved)

@@ -95,8 +95,9 @@ func (s *Shard) host(mirrors []Mirror) {
 func (s *Shard) overhear(def *evidence.FlowDef, shard uint8, guests *topo.Refs) {
 	s.topo.NoteElsewhere(def.Flow.Dst, shard)
 	if out := s.topo.FindTuple(topo.TupleOf(def.Flow.Mirror())); out != 0 && !def.Loose && !s.topo.Flows[out].Guest {
-		id := s.topo.DefineRecorded(def)
-		s.topo.Reflect(id, true)
-		guests.Set(def.Ref, id)
+		if id := s.topo.DefineRecorded(def); id != 0 {
+			s.topo.Reflect(id, true)
+			guests.Set(def.Ref, id)
+		}
 	}
 }

@@ -64,6 +64,8 @@ type Shard struct {
 	// summed is built from Sums likewise, and shelved from the shelf.
 	summed  map[sumKey]int
 	shelved map[owned][]FlowName
+	// fullUntil is when Full ends.
+	fullUntil clock.Time
 	// waitingReplies counts those in Waiting.
 	waitingReplies int
 	// named is built by nodes.
@@ -128,6 +130,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	s.desk.CatchUp()
 	s.desk.FindPinned()
 	s.tally.Cut(now)
+	s.noteRefusals()
 	overdue = append(overdue, s.markUnsure()...)
 	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)
 

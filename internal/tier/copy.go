@@ -40,6 +40,7 @@ type core interface {
 	plan(agent string, incarnation uint64, have plan.Versions) plan.Update
 	answer(*shard.Question) *shard.Finding
 	atlas() *engine.Atlas
+	full() bool
 }
 
 // Offer is an output that the log has yet to hold.
@@ -201,6 +202,9 @@ func (c *Copy) Answer(q *shard.Question) *shard.Finding { return (*c.core.Load()
 
 // Atlas is for the solver.
 func (c *Copy) Atlas() *engine.Atlas { return (*c.core.Load()).atlas() }
+
+// Full reports whether a site shard's map is refusing flows.
+func (c *Copy) Full() bool { return (*c.core.Load()).full() }
 
 // Askable lists the shards that hold flows.
 func Askable() []ID {

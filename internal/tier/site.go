@@ -103,3 +103,5 @@ func (s *siteCore) plan(agent string, incarnation uint64, have plan.Versions) pl
 func (s *siteCore) answer(q *shard.Question) *shard.Finding { return s.shard.Answer(q) }
 
 func (s *siteCore) atlas() *engine.Atlas { return nil }
+
+func (s *siteCore) full() bool { return s.shard.Full() }

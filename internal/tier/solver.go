@@ -140,3 +140,5 @@ func (s *solverCore) plan(string, uint64, plan.Versions) plan.Update { return pl
 func (s *solverCore) answer(*shard.Question) *shard.Finding { return new(shard.Finding) }
 
 func (s *solverCore) atlas() *engine.Atlas { return s.hub.Atlas() }
+
+func (s *solverCore) full() bool { return false }

@@ -57,6 +57,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is throttling agents, so verdicts come later."
+      - alert: HopscopeMapFull
+        expr: hopscope_maps_full > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard on {{ $labels.instance }} holds as many flows as it can, so new ones are not watched."
       - alert: HopscopeInferenceFault
         expr: increase(hopscope_answers_differed_total[10m]) > 0 or increase(hopscope_solver_errors_total[10m]) > 0
         labels: {severity: warning}

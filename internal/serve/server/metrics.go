@@ -120,6 +120,8 @@ func (n *Node) addNodeMetrics(add promauto.Factory) {
 		return count
 	})
 	gauge("results_unplaced", "Probes that links' totals lack, since their path is not known.", func() float64 { return float64(unplaced(n.host.Shards())) })
+	gauge("maps_full", "Copies of site shards on this node that have refused a new flow in the last two minutes.",
+		func() float64 { return float64(n.host.FullMaps()) })
 	gauge("shards_down", "Shards with no copy running. The watermark waits for them.", func() (count float64) {
 		for _, s := range n.host.Shards() {
 			count += oneIf(len(s.Loading) == len(s.Nodes))

@@ -24,7 +24,7 @@ func (m *Map) Refs(agent AgentID, incarnation uint64) *Refs {
 }
 
 // Define returns the flow that a live agent's definition names, adding it if its tuple is new for the agent.
-// It returns 0 if the agent has too many.
+// It returns 0 if the agent or the map has too many.
 //
 // A clone numbers its own flows under the same incarnation, until one of the two meets a conflict. So a ref follows its last
 // definition. Traces that were put down to a flow with another destination would join unrelated routers for good.
@@ -86,6 +86,9 @@ func (m *Map) findRecorded(agent AgentID, t Tuple, loose bool) FlowID {
 }
 
 func (m *Map) addFlow(f Flow) FlowID {
+	if !m.admits(f.Recorded) {
+		return 0
+	}
 	f.Site, f.Dest = m.Agents[f.Agent].Site, m.addDest(f.Tuple.Dst)
 	if n := len(m.Free); n > 0 {
 		m.edit(m.Free[n-1])

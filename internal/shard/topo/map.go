@@ -40,6 +40,9 @@ type Map struct {
 	State
 	// Space holds the large tables, and those that others keep beside them.
 	Space *flat.Space
+	// MostFlows bounds the map. Refused is set when it turns a flow away, and is for the reader to clear.
+	MostFlows int
+	Refused   bool
 
 	sites  map[string]SiteID
 	agents map[string]AgentID
@@ -102,7 +105,7 @@ func Restore(s State) *Map { return RestoreIn(new(flat.Space), s) }
 // RestoreIn is Restore for tables that lie in the given space.
 func RestoreIn(space *flat.Space, s State) *Map {
 	m := &Map{
-		State: s, Space: space, sites: map[string]SiteID{}, agents: map[string]AgentID{},
+		State: s, Space: space, MostFlows: DefaultMostFlows, sites: map[string]SiteID{}, agents: map[string]AgentID{},
 		sessions: map[sessionKey]*Refs{}, sources: map[IP]map[AgentID]int{},
 	}
 	for id := range s.Sites {
