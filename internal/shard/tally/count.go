@@ -97,9 +97,7 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 		c.Back, f.Peer, f.Echo = r.Arrived-r.Replies, true, f.Echo || r.Agent == 0
 	}
 	t.owe(r, c, rtts)
-	if t.vague.flows.Test(uint(r.Flow)) {
-		t.vague.owed += f.owedUnplaced() - owed
-	}
+	t.recountVague(r.Flow, owed)
 	if at < f.From || r.Sum || r.Order == Presumed {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // It follows from the map and the counts, so no checkpoint holds it.
 type vague struct {
 	flows bitset.BitSet
-	// owed sums their owedUnplaced. Whatever changes that for a flow must take it out first, and put it back after.
+	// owed sums their owedUnplaced.
 	owed uint64
 }
 
@@ -28,6 +28,13 @@ func (t *Tally) dropVague(id topo.FlowID) {
 	if t.vague.flows.Test(uint(id)) {
 		t.vague.flows.Clear(uint(id))
 		t.vague.owed -= t.Flows[id].owedUnplaced()
+	}
+}
+
+// recountVague follows a result, and is given the flow's owedUnplaced from before it.
+func (t *Tally) recountVague(id topo.FlowID, before uint64) {
+	if t.vague.flows.Test(uint(id)) {
+		t.vague.owed += t.Flows[id].owedUnplaced() - before
 	}
 }
 
