@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +20,7 @@ const (
 // Spool holds bytes on their way to a checkpoint or to another node. Its files are checksummed, but not durable: a start deletes them.
 type Spool struct {
 	store *Store
-	head  []byte
+	head  bytes.Buffer
 	parts []string
 	size  int64
 	users atomic.Int32
@@ -62,7 +63,7 @@ func (p *Spool) CopyTo(w io.Writer) error { return p.copyTo(w, false) }
 func (p *Spool) MoveTo(w io.Writer) error { return p.copyTo(w, true) }
 
 func (p *Spool) copyTo(w io.Writer, last bool) error {
-	if _, err := w.Write(p.head); err != nil {
+	if _, err := w.Write(p.head.Bytes()); err != nil {
 		return err
 	}
 	for _, path := range p.parts {
@@ -102,10 +103,8 @@ func (w *spoolWriter) Write(b []byte) (int, error) {
 
 func (w *spoolWriter) writeSome(b []byte) (int, error) {
 	p := w.spool
-	if room := spoolHead - len(p.head); room > 0 {
-		b = b[:min(len(b), room)]
-		p.head = append(p.head, b...)
-		return len(b), nil
+	if room := spoolHead - p.head.Len(); room > 0 {
+		return p.head.Write(b[:min(len(b), room)])
 	}
 	used := int((p.size - spoolHead) % spoolPart)
 	if used == 0 {

@@ -36,8 +36,8 @@ func TestASpoolHoldsLittleMemoryAndLeavesNoFile(t *testing.T) {
 		fs, content := vfs.NewMem(), noise(size)
 		p, err := started(t, fs).Spool(writing(content))
 		check(t, err)
-		if got := len(temporaries(t, fs)); got != files || len(p.head) > spoolHead || p.Size() != int64(size) {
-			t.Errorf("%d bytes made %d files and a head of %d, and count as %d", size, got, len(p.head), p.Size())
+		if got := len(temporaries(t, fs)); got != files || p.head.Len() > spoolHead || p.Size() != int64(size) {
+			t.Errorf("%d bytes made %d files and a head of %d, and count as %d", size, got, p.head.Len(), p.Size())
 		}
 		// The first of two users must leave the files for the second, which deletes them as it reads.
 		p.Share()

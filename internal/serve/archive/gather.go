@@ -32,13 +32,14 @@ func (p piles) add(to period, stamp clock.Time, rows run) {
 	p[to].runs = append(p[to].runs, rows)
 }
 
-// few returns the rows in at most two runs. One slot usually has nearly all, and is not worth copying.
-func (p *pile) few() []run {
-	if len(p.runs) <= 2 {
-		return p.runs
+// joined returns the rows as one run. Even a short one falls in most chunks, so each more would write the period again.
+func (p *pile) joined() run {
+	if len(p.runs) == 1 {
+		return p.runs[0]
 	}
+	// One slot usually has nearly all, and is copied only once.
 	slices.SortFunc(p.runs, func(a, b run) int { return cmp.Compare(len(b), len(a)) })
-	return []run{p.runs[0], joinRuns(p.runs[1:])}
+	return joinRuns([]run{p.runs[0], joinRuns(p.runs[1:])})
 }
 
 func joinRuns(runs []run) run {

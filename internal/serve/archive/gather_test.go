@@ -34,7 +34,7 @@ func TestGatherSumsEachKeyOnceAndInOrder(t *testing.T) {
 	}
 	all, unread := gather(additions, nil)
 	must(0, unread)
-	got := joinRuns(all[hours.at(epoch)].few())
+	got := all[hours.at(epoch)].joined()
 	keys := slices.Sorted(maps.Keys(want))
 	if len(got) != len(keys) {
 		t.Fatalf("%d rows for %d keys", len(got), len(keys))

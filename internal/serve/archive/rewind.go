@@ -86,7 +86,7 @@ func (t tx) subtract(additions []*tier.Addition) (err error) {
 	all, _ := gather(additions, nil) // What cannot be read was not added.
 	for p, less := range all {
 		var sent uint64
-		rows := slices.Clone(joinRuns(less.runs)) // Levels share them.
+		rows := slices.Clone(less.joined()) // Levels share them.
 		for i, row := range rows {
 			sent += row.Sent
 			rows[i].Cell = series.Cell{Sent: -row.Sent, Lost: -row.Lost, Untimed: -row.Untimed, RTT: -row.RTT, Added: -row.Added}

@@ -318,10 +318,8 @@ func (s *store) add(additions []*tier.Addition, pace *pacer) (unread, _ error) {
 			}
 		}
 		for p, more := range all {
-			for _, rows := range more.few() {
-				if err := t.merge(p, more.stamp, rows, pace); err != nil {
-					return err
-				}
+			if err := t.merge(p, more.stamp, more.joined(), pace); err != nil {
+				return err
 			}
 		}
 		for _, a := range additions {
