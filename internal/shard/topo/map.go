@@ -40,6 +40,9 @@ type Map struct {
 	State
 	// Space holds the large tables, and those that others keep beside them.
 	Space *flat.Space
+	// MostFlows bounds the map. Refused is set when it turns a flow away, and is for the reader to clear.
+	MostFlows int
+	Refused   bool
 
 	sites  map[string]SiteID
 	agents map[string]AgentID
@@ -63,9 +66,11 @@ type Map struct {
 	leastHidden []uint8
 	reviewed    []AddrID
 	// free lists the unused ids, in order. Those of flows are part of the state.
-	free    IDs
-	upset   []AddrID
-	freezer flat.Freezer[Flow]
+	free IDs
+	// addrReuses counts the addresses that have lost their ids, or taken such an id.
+	addrReuses uint64
+	upset      []AddrID
+	freezer    flat.Freezer[Flow]
 	// These edits wait until the end of Retrace.
 	linkEdits, siteEdits, destEdits, endEdits []listEdit
 	retracing                                 bool
@@ -100,7 +105,7 @@ func Restore(s State) *Map { return RestoreIn(new(flat.Space), s) }
 // RestoreIn is Restore for tables that lie in the given space.
 func RestoreIn(space *flat.Space, s State) *Map {
 	m := &Map{
-		State: s, Space: space, sites: map[string]SiteID{}, agents: map[string]AgentID{},
+		State: s, Space: space, MostFlows: DefaultMostFlows, sites: map[string]SiteID{}, agents: map[string]AgentID{},
 		sessions: map[sessionKey]*Refs{}, sources: map[IP]map[AgentID]int{},
 	}
 	for id := range s.Sites {
@@ -237,6 +242,9 @@ func (m *Map) addDest(ip IP) DestID {
 func (m *Map) addAddr(key addrKey) AddrID {
 	id := m.findAddr(key)
 	if id == 0 {
+		if len(m.free.Addrs) > 0 {
+			m.addrReuses++
+		}
 		id = claim(&m.Addrs, &m.free.Addrs, Addr{IP: key.ip, Site: key.site}, Grown)
 		m.Addrs[id].Home, m.Addrs[id].NextHome = id, id
 		m.indexAddr(id)
@@ -281,6 +289,9 @@ func (m *Map) FindAddr(a netip.Addr) AddrID {
 	}
 	return 0
 }
+
+// AddrReuses changes whenever an id comes to stand for another address, or for none. A checkpoint does not hold it.
+func (m *Map) AddrReuses() uint64 { return m.addrReuses }
 
 // Addr returns the address with this id, or the zero Addr for 0.
 func (m *Map) Addr(id AddrID) netip.Addr { return m.Addrs[id].IP.Addr() }
