@@ -10,6 +10,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -48,7 +49,7 @@ type twins struct {
 	shops    [2]*tier.Shop
 	copies   [tier.Count][2]*tier.Copy
 	// A snapshot may be packed long after it was taken, and the copy then takes the items since.
-	packs [tier.Count]func() ([]byte, error)
+	packs [tier.Count]func(io.Writer) error
 	since [tier.Count][]*tier.Item
 	index uint64
 	now   clock.Time
@@ -223,10 +224,11 @@ func (w *twins) restore(id tier.ID) {
 	if w.packs[id] == nil || w.IntN(2) == 0 {
 		w.snapshot(id)
 	}
-	packed, err := w.packs[id]()
+	var packed bytes.Buffer
+	w.check(w.packs[id](&packed))
+	restored, err := tier.ReadCopy(id, w.shops[1], &packed)
 	w.check(err)
-	w.copies[id][1], err = tier.RestoreCopy(id, w.shops[1], packed)
-	w.check(err)
+	w.copies[id][1] = restored
 	for _, it := range w.since[id] {
 		w.give(id, it)
 	}
@@ -253,9 +255,9 @@ func (w *twins) compare(id tier.ID) {
 }
 
 func (w *twins) saved(id tier.ID, twin int) any {
-	packed, err := w.copies[id][twin].Snapshot(w.index)()
-	w.check(err)
-	r := bufio.NewReader(s2.NewReader(bytes.NewReader(packed)))
+	var packed bytes.Buffer
+	w.check(w.copies[id][twin].Snapshot(w.index)(&packed))
+	r := bufio.NewReader(s2.NewReader(&packed))
 	// The copy's position, and what the tier keeps beside the core.
 	w.check(errors.Join(gob.NewDecoder(r).DecodeValue(reflect.Value{}), gob.NewDecoder(r).DecodeValue(reflect.Value{})))
 	if id == tier.Solver {
