@@ -33,13 +33,19 @@ func (v *View) Roster() []api.Agent { return v.node.Agents() }
 
 // Agents adds each agent's state, and its loss if the shards give that in time.
 func (v *View) Agents(ctx context.Context) []api.Agent {
-	agents := v.Roster()
 	var loss map[string]float64
 	if v.Fresh() == nil {
 		ctx, cancel := context.WithTimeout(ctx, agentLossPatience)
 		defer cancel()
-		loss, _, _ = glance(ctx, v, "agents", func(e engine.Lookup) map[string]float64 { return e.AgentLoss(v.Verdicts) }) // Without it, no agent has a Loss.
+		loss, _, _ = glance(ctx, v, "agents", v.agentLoss) // Without it, no agent has a Loss.
 	}
+	return v.agentsWith(loss)
+}
+
+func (v *View) agentLoss(e engine.Lookup) map[string]float64 { return e.AgentLoss(v.Verdicts) }
+
+func (v *View) agentsWith(loss map[string]float64) []api.Agent {
+	agents := v.Roster()
 	for i := range agents {
 		if share, measured := loss[agents[i].Name]; measured {
 			agents[i].Loss = &share

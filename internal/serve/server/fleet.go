@@ -22,14 +22,17 @@ var (
 )
 
 // fleetMetrics gives each agent's version and state.
-type fleetMetrics struct{ node *Node }
+type fleetMetrics struct {
+	node *Node
+	loss scraped[map[string]float64]
+}
 
-func (fleetMetrics) Describe(out chan<- *prometheus.Desc) {
+func (*fleetMetrics) Describe(out chan<- *prometheus.Desc) {
 	out <- agentCounts
 	out <- agentInfo
 }
 
-func (m fleetMetrics) Collect(out chan<- prometheus.Metric) {
+func (m *fleetMetrics) Collect(out chan<- prometheus.Metric) {
 	v := &View{node: m.node}
 	v.Now, _ = m.node.clocks.now()
 	var current bool
@@ -37,10 +40,12 @@ func (m fleetMetrics) Collect(out chan<- prometheus.Metric) {
 	if !current {
 		return // To a node that is cut off, every agent seems silent.
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), scrapeWait)
-	defer cancel()
+	var loss map[string]float64
+	if v.Fresh() == nil {
+		loss = m.loss.recent(v, v.agentLoss)
+	}
 	counts, listed := map[[2]string]float64{}, map[string]bool{}
-	for _, a := range v.Agents(ctx) {
+	for _, a := range v.agentsWith(loss) {
 		if evidence.IsEgress(a.Name) {
 			continue
 		}

@@ -176,7 +176,7 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.stopServing())
 	}
 	n.host.Attach(n.ledger)
-	n.Metrics().MustRegister(fleetMetrics{n})
+	n.Metrics().MustRegister(&fleetMetrics{node: n})
 	n.route()
 	return n, nil
 }

@@ -2,22 +2,16 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hopscope/internal/engine"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
-	"hopscope/internal/tier/host"
 )
 
 // These bound the series. A site's smaller providers are summed as "other", and so are the sites past the limit.
@@ -32,52 +26,8 @@ var (
 
 // uplinkMetrics gives loss and delay by site and provider. What is not being measured has no series, so that it never reads as 0.
 type uplinkMetrics struct {
-	node *Node
-	last atomic.Pointer[seenUplinks]
-	// asking is held while the shards are asked, and in the rest after it.
-	asking sync.Mutex
-}
-
-type seenUplinks struct {
-	uplinks []api.Uplink
-	at      clock.Time
-}
-
-// scrapeWait is all that a scrape waits for the shards. The node's other metrics matter most just when those are too busy to answer.
-const scrapeWait = 250 * time.Millisecond
-
-// longestScrapeRest keeps a large map's figures from lapsing, whatever they cost.
-const longestScrapeRest = state.StaleAfter * 2 / 3
-
-// refresh asks the shards, closes done, and rests. It ends a hold on asking.
-func (m *uplinkMetrics) refresh(cut clock.Time, done chan<- struct{}) {
-	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
-	defer cancel()
-	seen := &seenUplinks{at: cut}
-	cost, err := m.node.host.Look(ctx, cut, host.AtLeisure, func(e engine.Lookup) { seen.uplinks = e.Uplinks() })
-	if err == nil {
-		m.last.Store(seen)
-	}
-	close(done)
-	rest := m.node.classes.scrapes.spend(cost, time.Now())
-	time.AfterFunc(min(rest, longestScrapeRest), m.asking.Unlock)
-}
-
-// recent returns what the shards say now or, if they are slow or their answer is costly, what they told an earlier scrape.
-func (m *uplinkMetrics) recent(v *View) []api.Uplink {
-	last := m.last.Load()
-	if (last == nil || v.Time.Sub(last.at) > retakeAfter) && m.asking.TryLock() {
-		done := make(chan struct{})
-		go m.refresh(v.Time, done)
-		select {
-		case <-done:
-		case <-time.After(scrapeWait):
-		}
-	}
-	if last := m.last.Load(); last != nil && v.Now.Sub(last.at) <= state.StaleAfter {
-		return last.uplinks
-	}
-	return nil
+	node    *Node
+	uplinks scraped[[]api.Uplink]
 }
 
 func (*uplinkMetrics) Describe(out chan<- *prometheus.Desc) {
@@ -92,7 +42,7 @@ func (m *uplinkMetrics) Collect(out chan<- prometheus.Metric) {
 	if v.Now, _ = m.node.clocks.now(); v.Fresh() != nil {
 		return
 	}
-	for labels, u := range boundUplinks(m.recent(v)) {
+	for labels, u := range boundUplinks(m.uplinks.recent(v, engine.Lookup.Uplinks)) {
 		gauge := func(desc *prometheus.Desc, value float64) {
 			out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels[:]...)
 		}
