@@ -2,7 +2,6 @@ package server
 
 import (
 	"hash/maphash"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +20,7 @@ var seenSeed = maphash.MakeSeed()
 // taken. Only the rest count against an agent's allowances, so that a repeat is free.
 type seen struct {
 	mu    sync.RWMutex
-	keys  map[uint64]uint64
+	keys  hashes
 	since clock.Time
 	// logged is scratch space for follow.
 	logged evidence.Batch
@@ -32,33 +31,55 @@ type seen struct {
 	}
 }
 
-// news returns what is new in a batch, as keys that are each followed by what they now stand for.
+// usualHashes is enough for most batches, whose hashes then need no memory of their own.
+const usualHashes = 256
+
+// news returns what is new in a batch, as keys and what they now stand for.
 // A ref that is given to another flow is new each time, as it is to the map.
-func (s *seen) news(b *evidence.Batch) (news []uint64, growth state.Growth) {
+func (s *seen) news(b *evidence.Batch) (news []hashPair, growth state.Growth) {
+	all := appendLinks(appendFlows(make([]hashPair, 0, usualHashes), b), b)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	s.keys.warm(all)
 	var fresh map[uint64]uint64
-	note := func(key, value uint64, count *int) {
-		old, known := fresh[key]
+	for i, p := range all {
+		old, known := fresh[p.key]
 		if !known {
-			old, known = s.keys[key]
+			old, known = s.keys.get(p.key)
 		}
-		if known && old == value {
-			return
-		} else if fresh == nil {
+		if known && old == p.value {
+			continue
+		}
+		if fresh == nil {
 			fresh = map[uint64]uint64{}
 		}
-		fresh[key], news, *count = value, append(news, key, value), *count+1
+		fresh[p.key] = p.value
+		news = append(news, p)
+		if i < len(b.Flows) {
+			growth.Flows++
+		} else {
+			growth.Links++
+		}
 	}
+	return news, growth
+}
+
+// appendFlows gives each live flow's ref a key, which stands for the flow. A recorded flow is its own key.
+func appendFlows(pairs []hashPair, b *evidence.Batch) []hashPair {
 	for _, def := range b.Flows {
 		if b.Recorded {
 			def.Ref = 0
-			note(maphash.Comparable(seenSeed, def), 0, &growth.Flows)
-		} else {
-			key, value := hashFlow(b.ID, &def)
-			note(key, value, &growth.Flows)
+			pairs = append(pairs, hashPair{key: maphash.Comparable(seenSeed, def)})
+			continue
 		}
+		id := b.ID
+		id.Seq = uint64(def.Ref)
+		pairs = append(pairs, hashPair{maphash.Comparable(seenSeed, id), maphash.Comparable(seenSeed, def.Flow)})
 	}
+	return pairs
+}
+
+func appendLinks(pairs []hashPair, b *evidence.Batch) []hashPair {
 	type step struct {
 		near, far [16]byte
 		length    uint8
@@ -71,22 +92,19 @@ func (s *seen) news(b *evidence.Batch) (news []uint64, growth state.Growth) {
 		var last evidence.Hop
 		for _, hop := range hops {
 			if hop.Addr.IsValid() {
-				note(maphash.Comparable(seenSeed, step{last.Addr.As16(), hop.Addr.As16(), hop.TTL - last.TTL}), 0, &growth.Links)
+				pairs = append(pairs, hashPair{key: maphash.Comparable(seenSeed, step{last.Addr.As16(), hop.Addr.As16(), hop.TTL - last.TTL})})
 				last = hop
 			}
 		}
 	}
 	for i := range b.Asks {
-		note(maphash.Comparable(seenSeed, step{far: b.Asks[i].Addr.As16()}), 0, &growth.Links)
+		pairs = append(pairs, hashPair{key: maphash.Comparable(seenSeed, step{far: b.Asks[i].Addr.As16()})})
 	}
-	return news, growth
+	return pairs
 }
 
-// hashFlow returns the key of a live flow's ref, and what that stands for.
-func hashFlow(id evidence.BatchID, def *evidence.FlowDef) (key, value uint64) {
-	id.Seq = uint64(def.Ref)
-	return maphash.Comparable(seenSeed, id), maphash.Comparable(seenSeed, def.Flow)
-}
+// noFlow is what a forgotten ref stands for.
+const noFlow = 0
 
 // follow is given the log's work in order, and forgets the refs that now stand for other flows, whichever node took the batch.
 func (s *seen) follow(w *state.Work) {
@@ -94,27 +112,29 @@ func (s *seen) follow(w *state.Work) {
 	if w.From.Agent == "" || evidence.DecodeFlows(w.Batch, b) != nil || len(b.Flows) == 0 {
 		return
 	}
+	flows := appendFlows(make([]hashPair, 0, usualHashes), b)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := range b.Flows {
-		if key, value := hashFlow(b.ID, &b.Flows[i]); s.keys[key] != value {
-			delete(s.keys, key)
+	s.keys.warm(flows)
+	for _, p := range flows {
+		if old, known := s.keys.get(p.key); known && old != p.value {
+			s.keys.set(hashPair{p.key, noFlow})
 		}
 	}
 }
 
 // add takes the news of a batch that was counted.
-func (s *seen) add(news []uint64, now clock.Time) {
+func (s *seen) add(news []hashPair, now clock.Time) {
 	if len(news) == 0 {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now.Sub(s.since) > seenFor {
-		s.keys, s.since = map[uint64]uint64{}, now
+		s.keys, s.since = hashes{}, now
 	}
-	for pair := range slices.Chunk(news, 2) {
-		s.keys[pair[0]] = pair[1]
+	for _, p := range news {
+		s.keys.set(p)
 	}
 }
 

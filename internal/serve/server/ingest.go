@@ -97,7 +97,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		ticket  = newTicket()
 		held    = n.clocks.stalled(clock.Now()) || clock.Now().Sub(began) > stallAfter
 		receipt state.Receipt
-		news    []uint64
+		news    []hashPair
 		entry   []byte
 	)
 	err = n.withScratch(w, r, batchBody, func(body []byte, b *evidence.Batch) error {
