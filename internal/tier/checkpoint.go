@@ -35,7 +35,7 @@ const (
 
 var errOutrun = errors.New("the log grows far faster than the shards can be fetched")
 
-// Checkpoint is the replicated state as it stood after one entry, the entries since, and the shards' snapshots.
+// Checkpoint is the replicated state as it stood after one entry, the entries since, and where the shards' snapshots wait.
 type Checkpoint struct {
 	state func(io.Writer) error
 	book  bytes.Buffer
@@ -47,8 +47,14 @@ type Checkpoint struct {
 	// unheld is the first entry that is only in the log, or 0.
 	unheld                    uint64
 	entryBytes, snapshotBytes int64
-	snapshots                 [Count][]byte
+	snapshots                 [Count]packed
 	failure                   error
+}
+
+// packed is a snapshot that waits elsewhere.
+type packed struct {
+	size  int64
+	write func(io.Writer) error
 }
 
 type logged struct {
@@ -73,11 +79,12 @@ func (c *Checkpoint) Add(index uint64, entry []byte) {
 	}
 }
 
-// AddSnapshot takes a shard's, once.
-func (c *Checkpoint) AddSnapshot(id ID, packed []byte) {
+// AddSnapshot takes a shard's, once. Write calls write for its size bytes.
+func (c *Checkpoint) AddSnapshot(id ID, size int64, write func(io.Writer) error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.snapshots[id], c.snapshotBytes = packed, c.snapshotBytes+int64(len(packed))
+	c.snapshots[id] = packed{size, write}
+	c.snapshotBytes += size
 }
 
 // Skip says that some entries will never be added, so that Write must fail.
@@ -127,8 +134,10 @@ func (c *Checkpoint) Write(w io.Writer, last uint64, readLog LogReader) error {
 		return err
 	}
 	err := writeBlock(w, s2.Encode(nil, append(head.Bytes(), c.book.Bytes()...))) //nolint:staticcheck // The snapshots are S2 too.
+	var block []byte
 	writeEntry := func(index uint64, entry []byte) error {
-		return writeBlock(w, append(binary.AppendUvarint(nil, index), entry...))
+		block = append(binary.AppendUvarint(block[:0], index), entry...)
+		return writeBlock(w, block)
 	}
 	for _, e := range entries {
 		if err == nil && e.index <= last {
@@ -138,16 +147,26 @@ func (c *Checkpoint) Write(w io.Writer, last uint64, readLog LogReader) error {
 	if err == nil && unheld != 0 && unheld <= last {
 		err = readLog(unheld, last, writeEntry)
 	}
-	for _, block := range append([][]byte{nil}, snapshots[:]...) {
+	if err == nil {
+		err = writeBlock(w, nil)
+	}
+	for _, snapshot := range snapshots {
 		if err == nil {
-			err = writeBlock(w, block)
+			err = writeLength(w, snapshot.size)
+		}
+		if err == nil {
+			err = snapshot.write(w)
 		}
 	}
 	return err
 }
 
+func writeLength(w io.Writer, size int64) error {
+	return binary.Write(w, binary.LittleEndian, uint64(size))
+}
+
 func writeBlock(w io.Writer, block []byte) error {
-	if err := binary.Write(w, binary.LittleEndian, uint64(len(block))); err != nil {
+	if err := writeLength(w, int64(len(block))); err != nil {
 		return err
 	}
 	_, err := w.Write(block)
@@ -180,62 +199,94 @@ type Saved struct {
 // Empty is what stands before the first entry.
 func Empty() *Saved { return &Saved{State: state.New(), Book: new(Book)} }
 
-// ReadCheckpoint reads as far as the last of the wanted snapshots, and keeps those.
+// ReadCheckpoint reads as far as the last of the wanted snapshots, and keeps those. ReplayCheckpoint takes less memory.
 func ReadCheckpoint(r io.Reader, wanted Set) (*Saved, error) {
+	s := Empty()
+	pass := reading{head: s, wanted: wanted}
+	pass.snapshot = func(id ID, packed []byte) { s.Snapshots[id] = packed }
+	pass.entry = func(index uint64, entry []byte) error {
+		out := s.State.Apply(entry)
+		if it := s.Book.Apply(index, s.State, &out); it.For&wanted != 0 {
+			s.items = append(s.items, it)
+		}
+		return out.Err
+	}
+	if err := pass.read(r); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// reading is one pass over a checkpoint. It skips the parts that have no taker.
+type reading struct {
+	// head gets the State and the Book.
+	head *Saved
+	// entry returns the error of the entry's outcome.
+	entry    func(index uint64, entry []byte) error
+	wanted   Set
+	snapshot func(ID, []byte)
+}
+
+func (p *reading) read(r io.Reader) error {
 	var version [1]byte
-	saved := Empty()
 	_, err := io.ReadFull(r, version[:])
 	switch {
 	case err != nil:
 	case version[0] >= version3 && version[0] <= checkpointVersion:
-		err = saved.read(r, version[0], wanted)
-	case version[0] == version1:
-		saved.State, err = state.LoadVersion1(bufio.NewReader(s2.NewReader(r)))
-	default:
-		return nil, fmt.Errorf("the checkpoint has version %d, but this program reads versions %d and %d to %d", version[0], version1, version3, checkpointVersion)
+		err = p.readBlocks(r, version[0])
+	case version[0] != version1:
+		return fmt.Errorf("the checkpoint has version %d, but this program reads versions %d and %d to %d", version[0], version1, version3, checkpointVersion)
+	case p.head != nil:
+		p.head.State, err = state.LoadVersion1(bufio.NewReader(s2.NewReader(r)))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the checkpoint: %w", err)
+		return fmt.Errorf("read the checkpoint: %w", err)
 	}
-	return saved, nil
+	return nil
 }
 
-func (s *Saved) read(r io.Reader, version byte, wanted Set) error {
-	head, err := readBlock(r, true)
-	if err == nil {
-		head, err = s2.Decode(nil, head)
-	}
-	plain := bufio.NewReader(bytes.NewReader(head))
-	if err == nil {
-		s.State, err = state.Load(plain)
-	}
-	if err == nil {
-		err = gob.NewDecoder(plain).Decode(s.Book)
+func (p *reading) readBlocks(r io.Reader, version byte) error {
+	head, err := readBlock(r, p.head != nil)
+	if err == nil && p.head != nil {
+		err = p.head.decode(head)
 	}
 	if err == nil && version > version3 {
-		err = s.readEntries(r, wanted)
+		err = p.readEntries(r)
 	}
-	for _, id := range All() {
-		if err == nil && wanted>>id != 0 {
-			s.Snapshots[id], err = readBlock(r, wanted.Has(id))
+	for id := ID(0); err == nil && p.wanted>>id != 0; id++ {
+		var packed []byte
+		if packed, err = readBlock(r, p.wanted.Has(id)); err == nil && p.wanted.Has(id) {
+			p.snapshot(id, packed)
 		}
 	}
 	return err
 }
 
-func (s *Saved) readEntries(r io.Reader, wanted Set) error {
+func (s *Saved) decode(head []byte) error {
+	head, err := s2.Decode(nil, head)
+	if err != nil {
+		return err
+	}
+	plain := bufio.NewReader(bytes.NewReader(head))
+	if s.State, err = state.Load(plain); err != nil {
+		return err
+	}
+	return gob.NewDecoder(plain).Decode(s.Book)
+}
+
+func (p *reading) readEntries(r io.Reader) error {
 	for {
 		block, err := readBlock(r, true)
 		if err != nil || len(block) == 0 {
 			return err
 		}
+		if p.entry == nil {
+			continue
+		}
 		in := fields.NewReader(block)
 		index := in.Uvarint()
-		out := s.State.Apply(in.Rest())
-		if it := s.Book.Apply(index, s.State, &out); errors.Is(out.Err, state.ErrNewerEntry) {
-			return out.Err
-		} else if it.For&wanted != 0 {
-			s.items = append(s.items, it)
+		if err := p.entry(index, in.Rest()); errors.Is(err, state.ErrNewerEntry) {
+			return err
 		}
 	}
 }

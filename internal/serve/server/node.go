@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"hopscope/internal/base/express"
+	"hopscope/internal/base/memory"
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/engine"
@@ -58,6 +59,8 @@ type Config struct {
 	Started time.Time
 	// RemoteWrite is used if it has a URL.
 	RemoteWrite archive.Remote
+	// Memory is the process's budget. Without one, its Share is always 0.
+	Memory *memory.Budget
 
 	// The rest have defaults.
 	Engine             engine.Config
@@ -89,6 +92,7 @@ type Node struct {
 	sameOrigin http.CrossOriginProtection
 	rates      requestRates
 	admission  admission
+	classes    *classes
 	seen       seen
 	proposals  proposals
 	clocks     clocks
@@ -137,6 +141,7 @@ func Open(config Config) (*Node, error) {
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
+	n.classes = newClasses(config.Engine.Shards)
 	n.checkpoints.last.Store(int64(clock.Now()))
 	n.recallTime()
 	n.archive = n.newArchive()
@@ -174,7 +179,7 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.stopServing())
 	}
 	n.host.Attach(n.ledger)
-	n.Metrics().MustRegister(fleetMetrics{n})
+	n.Metrics().MustRegister(&fleetMetrics{node: n})
 	n.route()
 	return n, nil
 }

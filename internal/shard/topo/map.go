@@ -40,6 +40,9 @@ type Map struct {
 	State
 	// Space holds the large tables, and those that others keep beside them.
 	Space *flat.Space
+	// MostFlows bounds the map. Refused is set when it turns a flow away, and is for the reader to clear.
+	MostFlows int
+	Refused   bool
 
 	sites  map[string]SiteID
 	agents map[string]AgentID
@@ -59,10 +62,15 @@ type Map struct {
 
 	in, out [][]LinkID
 	prev    [][]AddrID
+	// leastHidden is the fewest hidden hops of any link into each address. It has changed at those in reviewed.
+	leastHidden []uint8
+	reviewed    []AddrID
 	// free lists the unused ids, in order. Those of flows are part of the state.
-	free    IDs
-	upset   []AddrID
-	freezer flat.Freezer[Flow]
+	free IDs
+	// addrReuses counts the addresses that have lost their ids, or taken such an id.
+	addrReuses uint64
+	upset      []AddrID
+	freezer    flat.Freezer[Flow]
 	// These edits wait until the end of Retrace.
 	linkEdits, siteEdits, destEdits, endEdits []listEdit
 	retracing                                 bool
@@ -97,7 +105,7 @@ func Restore(s State) *Map { return RestoreIn(new(flat.Space), s) }
 // RestoreIn is Restore for tables that lie in the given space.
 func RestoreIn(space *flat.Space, s State) *Map {
 	m := &Map{
-		State: s, Space: space, sites: map[string]SiteID{}, agents: map[string]AgentID{},
+		State: s, Space: space, MostFlows: DefaultMostFlows, sites: map[string]SiteID{}, agents: map[string]AgentID{},
 		sessions: map[sessionKey]*Refs{}, sources: map[IP]map[AgentID]int{},
 	}
 	for id := range s.Sites {
@@ -123,6 +131,7 @@ func RestoreIn(space *flat.Space, s State) *Map {
 		}
 	})
 	m.indexPaths()
+	m.reviewed = nil
 	return m
 }
 
@@ -168,7 +177,7 @@ func (m *Map) indexDest(id DestID) {
 func (m *Map) indexAddr(id AddrID) {
 	n := len(m.Addrs)
 	m.endFlows = Grown(m.endFlows, n)
-	m.prev = Grown(m.prev, n)
+	m.prev, m.leastHidden = Grown(m.prev, n), Grown(m.leastHidden, n)
 	m.in, m.out = Grown(m.in, n), Grown(m.out, n)
 	if a := &m.Addrs[id]; a.Idle.Free() {
 		m.free.Addrs = append(m.free.Addrs, id)
@@ -188,6 +197,9 @@ func (m *Map) indexLink(id LinkID) {
 	}
 	m.links.add(l.key().hash(), id)
 	m.in[l.Far] = with(m.in[l.Far], id)
+	if len(m.in[l.Far]) == 1 || l.Hidden < m.leastHidden[l.Far] {
+		m.reviewHoles(l.Far)
+	}
 	if l.Near != 0 {
 		m.out[l.Near] = with(m.out[l.Near], id)
 	}
@@ -230,6 +242,9 @@ func (m *Map) addDest(ip IP) DestID {
 func (m *Map) addAddr(key addrKey) AddrID {
 	id := m.findAddr(key)
 	if id == 0 {
+		if len(m.free.Addrs) > 0 {
+			m.addrReuses++
+		}
 		id = claim(&m.Addrs, &m.free.Addrs, Addr{IP: key.ip, Site: key.site}, Grown)
 		m.Addrs[id].Home, m.Addrs[id].NextHome = id, id
 		m.indexAddr(id)
@@ -274,6 +289,9 @@ func (m *Map) FindAddr(a netip.Addr) AddrID {
 	}
 	return 0
 }
+
+// AddrReuses changes whenever an id comes to stand for another address, or for none. A checkpoint does not hold it.
+func (m *Map) AddrReuses() uint64 { return m.addrReuses }
 
 // Addr returns the address with this id, or the zero Addr for 0.
 func (m *Map) Addr(id AddrID) netip.Addr { return m.Addrs[id].IP.Addr() }

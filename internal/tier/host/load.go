@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -68,20 +67,6 @@ func (h *Host) hasTwin(id tier.ID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return !h.stuck().Has(id) && slices.ContainsFunc(h.book.Shards[id].Hosts, func(host tier.Host) bool { return host.Addr != h.self && h.book.Ready(id, host) })
-}
-
-// copyTwin returns another node's copy, as of index or later, or nil.
-func (r *runner) copyTwin(index uint64) *tier.Copy {
-	s, err := r.host.fetchSnapshot(r.ctx, urgent, r.host.others(r.id), r.id, index)
-	if err != nil {
-		r.host.Log.Debug("cannot copy a shard", "error", err)
-		return nil
-	}
-	c, err := tier.RestoreCopy(r.id, r.host.Shop, s.packed)
-	if err != nil {
-		r.host.complain(err)
-	}
-	return c
 }
 
 // origin is the checkpoint that a rebuild starts from, counted back from the newest.
@@ -165,11 +150,10 @@ func (h *Host) runRebuild(o origin) {
 }
 
 func (h *Host) replayFrom(from uint64, job *rebuild) (*tier.Replay, error) {
-	saved, err := h.ReadCheckpoint(from, job.wanted)
+	replay, err := h.ReplayCheckpoint(job.ctx, from, job.wanted)
 	if err != nil {
 		return nil, err
 	}
-	replay := tier.NewReplay(job.ctx, saved, job.wanted, h.Shop)
 	replay.Tamper = h.TamperReplay
 	err = h.ReadLog(job.ctx, from+1, job.upTo, func(index uint64, entry []byte) error {
 		replay.Apply(index, entry)
@@ -193,16 +177,4 @@ func (h *Host) ReadLog(ctx context.Context, from, to uint64, visit func(index ui
 		}
 	}
 	return h.ledger.ReadLog(ctx, from, to, visit)
-}
-
-// ReadCheckpoint reads this node's checkpoint at index, where 0 is the start of the log.
-func (h *Host) ReadCheckpoint(index uint64, wanted tier.Set) (saved *tier.Saved, err error) {
-	if <-h.started; index == 0 {
-		return tier.Empty(), nil
-	}
-	err = h.ledger.ReadCheckpoint(index, func(r io.Reader) (err error) {
-		saved, err = tier.ReadCheckpoint(r, wanted)
-		return err
-	})
-	return saved, err
 }
