@@ -89,6 +89,9 @@ func (c *Client) Intercept(wrap func(http.RoundTripper) http.RoundTripper) {
 	c.network = wrap(c.network)
 }
 
+// Prefer has calls go first to a node, if it is among the client's. The client still leaves it when it is slow or down, and moves to it at most once a minute.
+func (c *Client) Prefer(node string) { c.nodes.prefer(node) }
+
 // Close gives back the client's idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 

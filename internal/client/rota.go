@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A client goes back to its first node now and then, so that a node that
+	// A client goes back to its home now and then, so that a node that
 	// has returned gets its share again.
 	homeAfter = time.Minute
 	// A node is slow once the quickest of slowRun answers in a row took over slowAnswer, as when its disk or its cores are.
@@ -23,10 +23,13 @@ const (
 type rota struct {
 	addrs []string
 
-	mu      sync.Mutex
-	current int
-	moved   time.Time
-	usual   time.Duration
+	mu sync.Mutex
+	// home is the first node, until the cluster names another.
+	home, current int
+	moved         time.Time
+	// comparing is set while the client is away only to see whether other nodes are quicker.
+	comparing bool
+	usual     time.Duration
 	// run holds the times of the current node's answers since its speed was last noted.
 	run    []time.Duration
 	speeds []speed
@@ -54,8 +57,8 @@ func newRota(addrs []string) *rota {
 func (r *rota) next(now time.Time) (order []string, patience time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.current != 0 && now.Sub(r.moved) > homeAfter && !r.outpaced(0, r.current, now) {
-		r.move(0, now)
+	if r.current != r.home && now.Sub(r.moved) > homeAfter && !r.outpaced(r.home, r.current, now) {
+		r.move(r.home, now)
 	}
 	return slices.Concat(r.addrs[r.current:], r.addrs[:r.current]), min(max(3*r.usual, minPatience), maxPatience)
 }
@@ -81,8 +84,21 @@ func (r *rota) answered(asked, node string, took time.Duration, now time.Time) {
 			// If it gives no answers, this keeps it from being tried again at once.
 			r.speeds[other] = own
 			r.move(other, now)
+			r.comparing = true
 			return
 		}
+	}
+	if r.comparing && !r.outpaced(r.home, r.current, now) {
+		r.move(r.home, now)
+	}
+}
+
+// prefer makes a node home, if it is one of the client's.
+func (r *rota) prefer(node string) {
+	if i := slices.Index(r.addrs, node); i >= 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.home = i
 	}
 }
 
@@ -95,4 +111,5 @@ func (r *rota) move(to int, now time.Time) {
 	if to != r.current {
 		r.current, r.moved, r.run = to, now, r.run[:0]
 	}
+	r.comparing = false
 }

@@ -185,12 +185,8 @@ func (l *saveLoad) run(b *testing.B) {
 	var acks, reads timings
 	connections := min(l.agents, mostConnections)
 	for i := range connections {
-		conn, err := net.Dial("tcp", l.addrs[i%len(l.addrs)])
+		conn, err := l.dial(l.addrs[i%len(l.addrs)])
 		check(b, err)
-		defer conn.Close()
-		if l.secure {
-			conn = tls.Client(conn, l.credential.ClientTLS())
-		}
 		group.Go(func() error { return l.post(ctx, conn, i, l.agents/connections, &acks) })
 	}
 	var nodes []*client.Client
@@ -204,7 +200,7 @@ func (l *saveLoad) run(b *testing.B) {
 		}
 		return nil
 	})
-	time.Sleep(4 * time.Second)
+	time.Sleep(6 * time.Second)
 	acks.reset()
 	reads.reset()
 	for i, node := range nodes {
@@ -226,6 +222,14 @@ func (l *saveLoad) run(b *testing.B) {
 	b.ReportMetric(all/results*1e6, "cpu-s/million")
 	b.ReportMetric(all/batches*1e6, "cpu-µs/batch")
 	b.ReportMetric(busiest/saveFor.Seconds(), "busiest-cores")
+}
+
+func (l *saveLoad) dial(addr string) (net.Conn, error) {
+	conn, err := net.Dial("tcp", addr)
+	if err == nil && l.secure {
+		conn = tls.Client(conn, l.credential.ClientTLS())
+	}
+	return conn, err
 }
 
 func saveProfile(ctx context.Context, node *client.Client, number int) error {
@@ -255,6 +259,7 @@ func cpuSeconds(b *testing.B, servers []*proc.Process) (each []float64) {
 func (l *saveLoad) post(ctx context.Context, conn net.Conn, number, agents int, acks *timings) error {
 	const request = "POST " + api.PathBatches + " HTTP/1.1\r\nHost: %s\r\nUser-Agent: Go-http-client/1.1\r\nContent-Length: %d\r\n%s" +
 		api.HeaderClock + ": %d\r\n" + api.HeaderNotBefore + ": %[4]d\r\n" + api.HeaderPlan + ": 0,0,0\r\n" + api.HeaderVersion + ": 636a9491\r\nAccept-Encoding: gzip\r\n\r\n%s"
+	defer func() { conn.Close() }()
 	header, token := http.Header{}, new(strings.Builder)
 	l.credential.Authorize(header)
 	if err := header.Write(token); err != nil {
@@ -278,6 +283,15 @@ func (l *saveLoad) post(ctx context.Context, conn net.Conn, number, agents int, 
 			return err
 		}
 		acks.add(began, accepted(response))
+		if home := response.Header.Get(api.HeaderHome); home != "" && agents == 1 {
+			moved, err := l.dial(home)
+			if err != nil {
+				return err
+			}
+			conn.Close()
+			conn = moved
+			in.Reset(conn)
+		}
 	}
 	return nil
 }

@@ -109,9 +109,10 @@ func (u *Uplink) stamp(sender api.Sender) func(http.Header) {
 	}
 }
 
-// hear notes the cluster's time from an answer, any order for a trace, and how far to thin the probes.
+// hear notes the cluster's time from an answer, any order for a trace, which node to use, and how far to thin the probes.
 func (u *Uplink) hear(h http.Header) {
 	u.hearTrace(h)
+	u.client.Prefer(h.Get(api.HeaderHome))
 	if at, _ := api.TimeOf(h, api.HeaderClock); at != 0 {
 		u.offset.Store(new(at.Sub(clock.Now())))
 	}

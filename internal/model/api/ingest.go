@@ -98,6 +98,9 @@ func ParseSender(h http.Header) (s Sender, err error) {
 	return s, nil
 }
 
+// HeaderHome may come with an Ack. It has the address of another node, which holds the agent's plan and so serves it for less.
+const HeaderHome = "Hopscope-Home"
+
 // HeaderThin comes with an Ack from an overloaded node. It holds the share of its steady probes that the agent should leave unsent.
 const HeaderThin = "Hopscope-Thin"
 

@@ -124,7 +124,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		return err
 	}
 	var out state.Outcome
-	awaitPlan := n.findPlan(receipt.ID, from)
+	awaitPlan := n.findPlan(w, receipt.ID, from)
 	if entry != nil {
 		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog, grows: receipt.Growth != state.Growth{}}
 		o.shard, o.pressure = n.pressureOn(receipt.ID)
@@ -188,11 +188,15 @@ func (n *Node) pressureOn(id evidence.BatchID) (tier.ID, float64) {
 }
 
 // findPlan starts to fetch the sender's plan, which may be on another node, and returns a function that waits for it.
-func (n *Node) findPlan(id evidence.BatchID, from api.Sender) func() plan.Update {
+func (n *Node) findPlan(w http.ResponseWriter, id evidence.BatchID, from api.Sender) func() plan.Update {
 	if from.Have == nil {
 		return func() plan.Update { return plan.Update{} }
 	}
-	return n.host.Plan(id.Agent, id.Incarnation, *from.Have)
+	await, home := n.host.Plan(id.Agent, id.Incarnation, *from.Have)
+	if home != "" {
+		w.Header().Set(api.HeaderHome, home)
+	}
+	return await
 }
 
 func (n *Node) writeAck(w http.ResponseWriter, id evidence.BatchID, ack api.Ack, from api.Sender, restate clock.Time) {
@@ -224,7 +228,7 @@ func (n *Node) getPlan(w http.ResponseWriter, r *http.Request, caller auth.Princ
 		return err
 	}
 	n.traces.offer(w.Header(), id.Agent)
-	n.writeAck(w, id, api.Ack{Plan: n.findPlan(id, from)()}, from, 0)
+	n.writeAck(w, id, api.Ack{Plan: n.findPlan(w, id, from)()}, from, 0)
 	return nil
 }
 

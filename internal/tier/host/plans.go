@@ -5,17 +5,21 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"hopscope/internal/base/fields"
+	"hopscope/internal/ledger"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/tier"
 )
 
 const (
-	// An agent's plan is on the nodes that host its site. They are asked while its batch is being committed, and for
-	// many agents at once: at most every askEvery, which is less than a commit takes.
+	// An agent's plan is on the nodes that host its site, and it is told to come to one. Until it does, they are asked
+	// while its batch is being committed, and for many agents at once: at most every askEvery, which is less than a commit takes.
 	askEvery = 10 * time.Millisecond
 	// An acknowledgement goes without a plan after planWait. The agent's next batch asks again.
 	planWait = 250 * time.Millisecond
@@ -24,6 +28,8 @@ const (
 	restFor    = time.Second
 	// Each assignment holds the do-not-probe list. So once an answer is this large, other agents' wait for their next batch.
 	bundleBytes = 2 << 20
+	// A copy that is this far behind its twin would hold up its agents' orders, so the twin is asked.
+	askTwinAfter = 250 * time.Millisecond
 	// A plan that came too late for its acknowledgement is kept this long for the agent's next.
 	keepLate = 2 * askTimeout
 )
@@ -51,19 +57,42 @@ type planner struct {
 }
 
 // Plan starts to find the parts of an agent's plan that differ from those it has, and returns a function that waits for them.
-func (h *Host) Plan(agent string, incarnation uint64, have plan.Versions) func() plan.Update {
+// If the agent would do better to come to another node, home names it.
+func (h *Host) Plan(agent string, incarnation uint64, have plan.Versions) (await func() plan.Update, home string) {
 	<-h.started
 	ask := planAsk{agent: agent, incarnation: incarnation, have: have}
 	var known bool
-	if h.Inspect(func(b *tier.Book) { ask.shard, known = b.PlanOf(agent, incarnation) }); !known {
-		return func() plan.Update { return h.ownPlan(ask) }
+	h.Inspect(func(b *tier.Book) {
+		ask.shard, known = b.PlanOf(agent, incarnation)
+		home = homeOf(agent, b.Shards[ask.shard].Hosts)
+	})
+	if !known {
+		return func() plan.Update { return h.ownPlan(ask) }, ""
 	}
-	return h.findPlan(ask, h.ledger.Status().Leader)
+	status := h.ledger.Status()
+	// A few workers would get the whole fleet, on top of all inference.
+	votes := slices.ContainsFunc(status.Members, func(m ledger.Member) bool { return m.Addr == home && m.Voter })
+	if home == h.self || !votes {
+		home = ""
+	}
+	return h.findPlan(ask, status.Leader), home
+}
+
+// homeOf deals a shard's agents evenly to its hosts. One that gains or loses a copy moves only its own share of them.
+func homeOf(agent string, hosts []tier.Host) (home string) {
+	var best uint64
+	for _, host := range hosts {
+		draw := xxhash.Sum64String(agent) * (xxhash.Sum64String(host.Addr) | 1)
+		if !host.Leaving && draw >= best {
+			home, best = host.Addr, draw
+		}
+	}
+	return home
 }
 
 // findPlan asks the leader if no host answers. Shards are placed where the leader can reach them, which this node may not.
 func (h *Host) findPlan(ask planAsk, leader string) func() plan.Update {
-	if h.planning(ask.shard) == nil {
+	if h.planning(ask.shard, askTwinAfter) == nil {
 		if late := h.latePlan(ask); late != (plan.Update{}) {
 			return func() plan.Update { return late }
 		}
@@ -116,18 +145,18 @@ func (t *ticket) await() plan.Update {
 	return plan.Update{}
 }
 
-// planning returns this node's copy, if it may give plans. One that trails would undo a newer plan that the agent got elsewhere.
-func (h *Host) planning(id tier.ID) *tier.Copy {
+// planning returns this node's copy, unless it trails by so much. One that does would undo a newer plan that the agent got elsewhere.
+func (h *Host) planning(id tier.ID, trail time.Duration) *tier.Copy {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r := h.runners[id]; r != nil && r.current.Load() && !r.trails(&h.book.Shards[id], trailAfter) {
+	if r := h.runners[id]; r != nil && r.current.Load() && !r.trails(&h.book.Shards[id], trail) {
 		return r.sound.Load()
 	}
 	return nil
 }
 
 func (h *Host) ownPlan(ask planAsk) plan.Update {
-	if c := h.planning(ask.shard); c != nil {
+	if c := h.planning(ask.shard, trailAfter); c != nil {
 		return c.Plan(ask.agent, ask.incarnation, ask.have)
 	}
 	return plan.Update{}

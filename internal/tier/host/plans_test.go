@@ -1,11 +1,13 @@
 package host
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/tier"
 )
@@ -41,5 +43,38 @@ func TestTheLeaderIsAskedForAPlanIfNoHostAnswers(t *testing.T) {
 	h.latePlans.Store(planAsk{agent: "a"}, &ticket{bundle: new(bundle)})
 	if h.findPlan(planAsk{agent: "a"}, "leader"); leader.next == nil {
 		t.Error("nobody was asked")
+	}
+}
+
+func TestAShardsAgentsAreDealtEvenlyAndStayWithAHostThatStays(t *testing.T) {
+	before := []tier.Host{{Addr: "a:1"}, {Addr: "b:1"}}
+	after := []tier.Host{{Addr: "b:1", Leaving: true}, {Addr: "a:1"}}
+	homes := map[string]int{}
+	for i := range 1000 {
+		agent := fmt.Sprint("ams-", i)
+		homes[homeOf(agent, before)]++
+		if home := homeOf(agent, after); home != "a:1" {
+			t.Fatalf("%s is sent to %s", agent, home)
+		}
+	}
+	if homes["a:1"] < 440 || homes["b:1"] < 440 {
+		t.Error(homes)
+	}
+}
+
+func TestTheTwinIsAskedForAPlanWhileThisCopyTrails(t *testing.T) {
+	for trail, asked := range map[time.Duration]bool{askTwinAfter: false, 2 * askTwinAfter: true} {
+		h, twin := New(Config{}), &planner{asked: time.Now().Add(time.Hour)}
+		h.planners.Store("twin", twin)
+		line := &h.book.Shards[0]
+		line.Hosts = []tier.Host{{Addr: "twin"}}
+		line.Seq, line.Cut = 5, clock.Time(trail)
+		h.runners[0] = newRunner(t.Context(), h, 0)
+		h.runners[0].current.Store(true)
+		h.runners[0].sound.Store(tier.NewCopy(0, h.Shop))
+		h.findPlan(planAsk{agent: "a"}, "")
+		if (twin.next != nil) != asked {
+			t.Errorf("%v behind, it asked: %v", trail, !asked)
+		}
 	}
 }
