@@ -1,0 +1,94 @@
+package solve
+
+import (
+	"testing"
+	"time"
+
+	"hopscope/internal/model/clock"
+)
+
+const budgetStart = clock.Time(time.Hour)
+
+// crowdOfTrials returns a solver whose trials are in turn young and leaning, named, and quiet.
+func crowdOfTrials(trials, members int) *Solver {
+	s := New(Defaults())
+	s.Now = budgetStart
+	for i := range trials {
+		t := &trial{Live: true, Suspect: place{Kind: arrival}, Members: make([]*member, members), Opened: s.Now - 1, Aimed: s.Now - 1, Looked: s.Now}
+		switch i % 3 {
+		case 0:
+			t.Leaning = true
+		case 1:
+			t.Finding, t.Problem = finding{Kind: inNetwork, Final: true}, "v-1"
+		default:
+			t.Finding = finding{Kind: atEnd, Final: true}
+		}
+		s.Trials = append(s.Trials, t)
+	}
+	return s
+}
+
+// lookFor offers every trial at each step, and returns each one's looks and their cost in all.
+func lookFor(s *Solver, span, step time.Duration) (looks map[*trial]int, cost float64) {
+	looks = map[*trial]int{}
+	for end := s.Now.Add(span); s.Now < end; {
+		before := s.Now
+		s.Now = s.Now.Add(step)
+		for _, t := range s.afford(s.court(), append([]*trial(nil), s.Trials...), before) {
+			t.Looked = s.Now
+			looks[t]++
+			cost += t.lookCost()
+		}
+	}
+	return looks, cost
+}
+
+func TestLooksUseTheirBudgetWhateverAStepCovers(t *testing.T) {
+	const span = time.Minute
+	for _, step := range []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second} {
+		s := crowdOfTrials(300, 400)
+		looks, cost := lookFor(s, span, step)
+		if share := cost / span.Seconds() / s.params.Looks; share < 0.95 || share > 1.05 {
+			t.Errorf("steps of %v: looks took %.2f of their budget", step, share)
+		}
+		if len(looks) < len(s.Trials) {
+			t.Errorf("steps of %v: %d trials were never looked at", step, len(s.Trials)-len(looks))
+		}
+	}
+}
+
+func TestAShortBudgetGoesFirstToTrialsThatMayNameAFault(t *testing.T) {
+	s := crowdOfTrials(90, 400)
+	looks, _ := lookFor(s, 2*s.params.Patience, slotLength/2)
+	leaning, named, quiet := looks[s.Trials[0]], looks[s.Trials[1]], looks[s.Trials[2]]
+	if leaning < 4*named || named <= quiet {
+		t.Errorf("a leaning trial had %d looks, a named one %d and a quiet one %d", leaning, named, quiet)
+	}
+}
+
+func TestASmallFleetAndARecordingHaveEveryLook(t *testing.T) {
+	const steps = 40
+	recorded := crowdOfTrials(300, 400)
+	for _, trial := range recorded.Trials {
+		trial.Live = false
+	}
+	for name, s := range map[string]*Solver{"small": crowdOfTrials(15, 400), "recorded": recorded} {
+		looks, _ := lookFor(s, steps*slotLength/2, slotLength/2)
+		for _, trial := range s.Trials {
+			if looks[trial] != steps {
+				t.Fatalf("%s: a trial had %d of %d looks", name, looks[trial], steps)
+			}
+		}
+	}
+}
+
+func TestAnEvictedTrialRaisesTheThresholdOfAlarms(t *testing.T) {
+	for _, evicted := range []bool{false, true} {
+		s := New(Defaults())
+		s.Trials = []*trial{{Live: true, Evicted: evicted, end: wasUnplaced}}
+		s.conclude()
+		if raised := s.Wary > 0; raised != evicted {
+			t.Errorf("evicted %v: the threshold rose by %v", evicted, s.Wary)
+		}
+	}
+}
