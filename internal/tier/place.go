@@ -13,7 +13,7 @@ const (
 	Copies = 2
 	// idleCores stands for a copy's memory, and spreads idle shards by their number.
 	idleCores = 0.005
-	// solverCores is about how many the solver uses while it is busy. A site shard uses one.
+	// solverCores is about how many the solver uses while it is busy, if it has them. A site shard uses one.
 	solverCores = 2
 	// A move for balance must leave the busier node lighter by this share of the mean, or loads that wander would cause moves without end.
 	worthMoving = 0.1
@@ -36,16 +36,20 @@ type Stalls struct{ Stuck, Overdue Set }
 // It first mends and finishes, and with nothing else to do, makes moves for balance if it may.
 func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) *Placement {
 	p := placer{Book: b, up: up, now: now, load: map[string]float64{}, changed: map[ID][]Host{}}
+	for _, n := range up {
+		p.mostCores = max(p.mostCores, b.Nodes[n.Addr].Cores)
+	}
 	p.choose()
 	ids := All()
 	slices.SortStableFunc(ids, func(i, j ID) int { return cmp.Compare(b.Shards[j].Cores, b.Shards[i].Cores) })
 	var hosts [Count][]Host
 	// On a busy cluster, shards that stall together are short of cores, and more copies would take more.
-	busy := b.Inertia() > 0
+	busy := b.Inertia() > 0 || slices.ContainsFunc(up, func(n Node) bool { return b.Nodes[n.Addr].Strained })
 	rescuing := slices.ContainsFunc(ids, p.moving)
 	for _, id := range ids {
 		hosts[id] = p.sift(id)
-		if stalls.Overdue.Has(id) || stalls.Stuck.Has(id) && p.settled(id) && !(busy && rescuing) {
+		stuck := stalls.Stuck.Has(id) && p.settled(id) && (!busy || !rescuing)
+		if stuck || stalls.Overdue.Has(id) {
 			hosts[id] = p.rescue(id, hosts[id])
 			rescuing = true
 		}
@@ -71,6 +75,8 @@ type placer struct {
 	*Book
 	up  []Node
 	now clock.Time
+	// mostCores are those of the largest node, or 0 until one has said.
+	mostCores int
 	// fit lists the nodes that should host, and load sums the copies that stay on each.
 	fit     []string
 	load    map[string]float64
@@ -79,18 +85,19 @@ type placer struct {
 
 func (p *placer) weight(id ID) float64 {
 	if id == Solver {
-		return idleCores + solverCores*p.Shards[id].Cores
+		return idleCores + float64(min(solverCores, cmp.Or(p.mostCores, solverCores)))*p.Shards[id].Cores
 	}
 	return idleCores + p.Shards[id].Cores
 }
 
 // cost is a copy's weight on one node, which is higher if that is slower than the rest, or has fewer cores.
 func (p *placer) cost(id ID, addr string) float64 {
-	node, most := p.Nodes[addr], 1
-	for _, n := range p.up {
-		most = max(most, p.Nodes[n.Addr].Cores)
+	node := p.Nodes[addr]
+	cost := p.weight(id) * max(node.Slowness, 1)
+	if node.Cores > 0 {
+		cost *= float64(p.mostCores) / float64(node.Cores)
 	}
-	return p.weight(id) * max(node.Slowness, 1) * float64(most) / float64(cmp.Or(node.Cores, most))
+	return cost
 }
 
 func (p *placer) moving(id ID) bool {
@@ -155,7 +162,9 @@ func (p *placer) rescue(id ID, hosts []Host) []Host {
 	free := slices.DeleteFunc(slices.Clone(p.up), func(n Node) bool {
 		return indexOf(hosts, n.Addr) >= 0 || !p.willing(n) || p.Nodes[n.Addr].Strained
 	})
-	if len(free) == 0 || len(hosts) == 0 || len(hosts) < len(p.Shards[id].Hosts) {
+	// Hosts that are all strained are working, and a new copy would start further behind than they are.
+	working := !slices.ContainsFunc(hosts, func(h Host) bool { return !p.Nodes[h.Addr].Strained })
+	if len(free) == 0 || working || len(hosts) < len(p.Shards[id].Hosts) {
 		return hosts
 	}
 	// A voter is the likeliest to be in touch.

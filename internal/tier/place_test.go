@@ -114,11 +114,30 @@ func TestOverloadEarnsNoThirdCopies(t *testing.T) {
 	if p := b.Place(up, Stalls{Stuck: everyShard}, epoch, true); p == nil || len(p.Hosts) != 1 {
 		t.Errorf("with cores to spare, one shard is rescued at a time: %+v", p)
 	}
+	for _, h := range b.Shards[0].Hosts {
+		b.setFitness(h.Addr, Fitness{Strained: true})
+	}
+	if p := b.Place(up, Stalls{Stuck: 1}, epoch, false); p != nil {
+		t.Errorf("with its hosts strained: %+v", p)
+	}
 	for _, n := range up {
 		b.setFitness(n.Addr, Fitness{Strained: true})
 	}
 	b.Shards[0].Cores = 1
 	if p := b.Place(up, Stalls{Stuck: everyShard, Overdue: everyShard}, epoch, true); p != nil {
 		t.Errorf("with every node strained: %+v", p)
+	}
+}
+
+func TestTheSolverWeighsNoMoreCoresThanANodeHas(t *testing.T) {
+	b, up := busyCluster(t)
+	b.Shards[Solver].Cores = 0.6
+	for _, n := range up {
+		b.setFitness(n.Addr, Fitness{Cores: 1})
+	}
+	for addr, load := range settle(t, b, up) {
+		if load < 1.3 || load > 1.7 {
+			t.Errorf("%s has %.1f", addr, load)
+		}
 	}
 }
