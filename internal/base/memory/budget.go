@@ -57,12 +57,11 @@ func (b *Budget) Share() float64 {
 func (b *Budget) Run(ctx context.Context, ownPercent bool) {
 	ceiling := debug.SetMemoryLimit(-1)
 	defer debug.SetMemoryLimit(ceiling)
-	// Each change stops the world, so both go in steps, and are set only when they change.
 	limit, percent := ceiling, 0
 	for ok := true; ok; ok = wait.Sleep(ctx, measureEvery) {
 		use := measure()
 		b.use.Store(&use)
-		if next := min(runtimeLimit(b.limit, use), ceiling); next != limit {
+		if next := min(runtimeLimit(b.limit, limit, use), ceiling); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}

@@ -21,10 +21,11 @@ func TestOnlyALargeHeapGetsMoreRoomForGarbage(t *testing.T) {
 
 func TestGarbageStaysWithinTheLimitAndAlwaysHasRoom(t *testing.T) {
 	const limit, step = 8 << 30, 128 << 20
+	var got int64
 	for heap := int64(0); heap < 2*limit; heap += step {
 		for outside := int64(0); outside < 2*limit; outside += step {
 			use := Use{Heap: heap, Runtime: heap / 20, Outside: outside}
-			got := runtimeLimit(limit, use)
+			got = runtimeLimit(limit, got, use)
 			if room := got - use.Heap - use.Runtime; room < max(heap/leastRoomParts, leastRoom) {
 				t.Fatalf("%+v leaves the collector %d bytes", use, room)
 			}
@@ -32,6 +33,20 @@ func TestGarbageStaysWithinTheLimitAndAlwaysHasRoom(t *testing.T) {
 				t.Fatalf("%+v may grow to %d bytes", use, got+outside)
 			}
 		}
+	}
+}
+
+func TestWobblingUseSeldomStopsTheWorld(t *testing.T) {
+	present, changes := int64(math.MaxInt64), 0
+	for i := range int64(1000) {
+		next := runtimeLimit(8<<30, present, Use{Heap: 3 << 30, Outside: 1<<30 + i%2*200<<20})
+		if next != present {
+			changes++
+		}
+		present = next
+	}
+	if changes > 2 {
+		t.Errorf("the runtime's limit changed %d times", changes)
 	}
 }
 

@@ -3,20 +3,26 @@ package memory
 const (
 	// One part in marginParts of the limit is left for the program's text, and for growth between measurements.
 	marginParts = 32
-	// The runtime's limit moves in steps of one part in stepParts.
+	// The runtime's limit falls in steps of one part in stepParts, and rises only by stepsUp of them, unless the collector needs room.
+	// Each change stops the world, which can take as long as the largest copy of memory that is under way.
 	stepParts = 128
+	stepsUp   = 8
 	// The collector always has room for garbage of a sixth of the live heap, or leastRoom. With less it would run without
 	// pause, and take the cores that could work off what is held. The process then passes its limit, and Share says so.
 	leastRoomParts = 6
 	leastRoom      = 16 << 20
 )
 
-// runtimeLimit is what is left of the limit for Go's own memory.
-func runtimeLimit(limit int64, use Use) int64 {
+// runtimeLimit is what is left of the limit for Go's own memory. It keeps to the present one if it can.
+func runtimeLimit(limit, present int64, use Use) int64 {
 	left := limit - limit/marginParts - use.Outside
 	least := use.Heap + use.Runtime + max(use.Heap/leastRoomParts, leastRoom)
 	step := max(limit/stepParts, 1)
-	return max(left/step, least/step+1) * step
+	wanted := max(left/step, least/step+1) * step
+	if least <= present && present <= wanted && wanted < present+stepsUp*step {
+		return present
+	}
+	return wanted
 }
 
 // garbagePercent gives most heaps about the same room for garbage. With more, a flood adds over 1 GiB to a node.
