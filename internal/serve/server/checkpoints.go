@@ -105,7 +105,11 @@ func (n *Node) considerCheckpoint(before, now clock.Time) {
 	n.checkpoints.late.Store(late)
 	age := n.checkpoints.age()
 	period := checkpointPeriod(n.checkpoints.size.Load(), time.Duration(n.checkpoints.cost.Load()), n.config.CheckpointInterval)
-	if now/clock.Time(period) == before/clock.Time(period) || !n.clocks.caughtUp.Load() || n.checkpoints.underWay.Load() || late {
+	if now/clock.Time(period) == before/clock.Time(period) || !n.clocks.caughtUp.Load() || n.checkpoints.underWay.Load() {
+		return
+	}
+	// A slow machine is always late. Unless its link is the cause, it must save some time, or its rebuilds grow ever longer.
+	if late && (age < n.config.CheckpointInterval || n.checkpoints.trail.trails.Load() || n.ledger.Status().Leader == "") {
 		return
 	}
 	// After a restart, the shards need every core until the watermark has passed it.

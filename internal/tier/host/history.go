@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,8 +19,9 @@ import (
 // After a loss, nodes of one cluster may hold different entries at one index. A snapshot from the wrong history
 // would miscount, or skip entries for ever. So one is used only once this node has applied its entry, to the same effect.
 
-// keptPrints is far more entries than a node applies while a snapshot is packed.
-const keptPrints = 1 << 17
+// keptPrints outlasts a snapshot that is shared, or is of a copy that is behind: two minutes of 3,000 agents' entries, in 32 MiB.
+// The oldest are forgotten a page at a time.
+const keptPrints, pagePrints = 1 << 21, 1 << 12
 
 var errOtherHistory = errors.New("the two nodes hold different histories of the cluster")
 
@@ -37,7 +39,12 @@ func (h *Host) noteApplied(index uint64, s *state.State) {
 	for _, n := range []uint64{summary.Results, uint64(summary.Fingerprint), uint64(summary.Cut), s.Commands, uint64(h.book.Generation), outputs} {
 		text = binary.LittleEndian.AppendUint64(text, n)
 	}
-	h.applied, h.imprints = index, append(h.imprints[max(0, len(h.imprints)-keptPrints):], imprint{index, xxhash.Sum64(text)})
+	h.applied = index
+	if n := len(h.imprints); n == 0 || len(h.imprints[n-1]) == pagePrints {
+		h.imprints = append(slices.Delete(h.imprints, 0, max(0, n-keptPrints/pagePrints)), make([]imprint, 0, pagePrints))
+	}
+	page := &h.imprints[len(h.imprints)-1]
+	*page = append(*page, imprint{index, xxhash.Sum64(text)})
 }
 
 // historyAt waits for an entry, and returns the sum of its imprint.
@@ -53,11 +60,14 @@ func (h *Host) historyAt(ctx context.Context, index uint64) (string, error) {
 
 // sumAt needs mu.
 func (h *Host) sumAt(index uint64) (uint64, error) {
-	at, found := slices.BinarySearchFunc(h.imprints, index, func(p imprint, index uint64) int { return cmp.Compare(p.index, index) })
-	if !found {
-		return 0, fmt.Errorf("this node has not lately applied an entry %d", index)
+	n := sort.Search(len(h.imprints), func(n int) bool { return h.imprints[n][0].index > index })
+	if n > 0 {
+		page := h.imprints[n-1]
+		if at, found := slices.BinarySearchFunc(page, index, func(p imprint, index uint64) int { return cmp.Compare(p.index, index) }); found {
+			return page[at].sum, nil
+		}
 	}
-	return h.imprints[at].sum, nil
+	return 0, fmt.Errorf("this node has not lately applied an entry %d", index)
 }
 
 func (h *Host) checkHistory(ctx context.Context, index uint64, theirs string) error {
@@ -75,7 +85,9 @@ func (h *Host) stampApplied(header http.Header) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if n := len(h.imprints); n > 0 {
-		header.Set(headerApplied, fmt.Sprint(h.imprints[n-1].index, h.imprints[n-1].sum))
+		page := h.imprints[n-1]
+		last := page[len(page)-1]
+		header.Set(headerApplied, fmt.Sprint(last.index, last.sum))
 	}
 }
 

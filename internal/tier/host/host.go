@@ -69,7 +69,7 @@ type Host struct {
 	mu       sync.Mutex
 	book     *tier.Book
 	applied  uint64
-	imprints []imprint
+	imprints [][]imprint
 	// version is that of the book when runners last matched it.
 	version  uint64
 	runners  [tier.Count]*runner

@@ -6,14 +6,19 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"hopscope/internal/tier"
 )
 
-// fetchAhead snapshots are made and fetched at once for a checkpoint. The sooner all have come, the fewer entries it must hold.
-const fetchAhead = 3
+const (
+	// fetchAhead snapshots are made and fetched at once for a checkpoint. The sooner all have come, the fewer entries it must hold.
+	fetchAhead = 3
+	// mostTries at a shard's two copies outlast a solver that is two minutes behind.
+	mostTries = 3
+)
 
 // Save writes a checkpoint that starts from the entry at index, with every shard, wherever it runs.
 // It returns the bytes of the shards that it fetched, even if it then failed. They wait on disk until the last has come.
@@ -65,7 +70,7 @@ func (h *Host) gather(ctx context.Context, index uint64, c *tier.Checkpoint) ([]
 			if err := cmp.Or(ctx.Err(), h.undecided()); err != nil {
 				return err
 			}
-			s, err := h.anySnapshot(ctx, id, index)
+			s, err := h.awaitSnapshot(ctx, id, index)
 			if err != nil {
 				return err
 			}
@@ -76,6 +81,17 @@ func (h *Host) gather(ctx context.Context, index uint64, c *tier.Checkpoint) ([]
 	}
 	err := fetches.Wait()
 	return slices.DeleteFunc(snapshots, func(s *snapshot) bool { return s == nil }), err
+}
+
+// awaitSnapshot asks again if the copies only took too long to reach index. To give up would waste all the other shards.
+func (h *Host) awaitSnapshot(ctx context.Context, id tier.ID, index uint64) (*snapshot, error) {
+	for tries := 1; ; tries++ {
+		began := time.Now()
+		s, err := h.anySnapshot(ctx, id, index)
+		if err == nil || ctx.Err() != nil || tries == mostTries || time.Since(began) < stallAfter || h.isStuck(id) {
+			return s, err
+		}
+	}
 }
 
 // clearShelves lets a checkpoint take the room of this node's own snapshots.

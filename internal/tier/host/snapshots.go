@@ -111,7 +111,7 @@ func (h *Host) ownSnapshot(ctx context.Context, id tier.ID, index uint64) (*snap
 		return s, nil
 	}
 	r.kept.clear()
-	endTurn, err := h.awaitPackingTurn(ctx, r)
+	endTurn, err := h.awaitPackingTurn(ctx, r, index)
 	if err != nil {
 		return nil, err
 	}
@@ -127,10 +127,10 @@ func (h *Host) ownSnapshot(ctx context.Context, id tier.ID, index uint64) (*snap
 	return s, err
 }
 
-// awaitPackingTurn first lets the copy work off its queue, so that one that is behind holds up no other. endTurn may be called twice.
-func (h *Host) awaitPackingTurn(ctx context.Context, r *runner) (endTurn func(), _ error) {
+// awaitPackingTurn first lets the copy reach index, so that one that is behind holds up no other. endTurn may be called twice.
+func (h *Host) awaitPackingTurn(ctx context.Context, r *runner, index uint64) (endTurn func(), _ error) {
 	h.awaitCut(ctx)
-	if err := r.visit(ctx, func(*tier.Copy, uint64) {}); err != nil {
+	if err := r.visitFrom(ctx, index, func(*tier.Copy, uint64) {}); err != nil {
 		return nil, err
 	}
 	if err := h.saves.packs.Acquire(ctx, 1); err != nil {
@@ -150,10 +150,10 @@ func (h *Host) freeze(ctx context.Context, r *runner, index uint64) (at uint64, 
 	var covered uint64
 	var write func(io.Writer) error
 	var pause time.Duration
-	err := r.visit(ctx, func(c *tier.Copy, applied uint64) {
+	err := r.visitFrom(ctx, index, func(c *tier.Copy, reached uint64) {
 		began := time.Now()
-		covered = max(applied, c.Index)
-		write = c.Snapshot(applied)
+		covered = reached
+		write = c.Snapshot(covered)
 		pause = time.Since(began)
 	})
 	if err != nil {

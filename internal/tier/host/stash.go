@@ -128,14 +128,15 @@ func (h *Host) keepStash(ctx context.Context, id tier.ID, s *stash) error {
 }
 
 func (h *Host) saveStash(ctx context.Context, r *runner, s *stash) error {
-	endTurn, err := h.awaitPackingTurn(ctx, r)
+	index := h.lastApplied()
+	endTurn, err := h.awaitPackingTurn(ctx, r, index)
 	if err != nil {
 		return err
 	}
 	defer endTurn()
 	began := time.Now()
 	defer func() { s.cost = time.Since(began) }()
-	index, pack, err := h.freeze(ctx, r, h.lastApplied())
+	index, pack, err := h.freeze(ctx, r, index)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (h *Host) serveSnapshot(w http.ResponseWriter, r *http.Request, id tier.ID)
 	// A new copy loads as the snapshot is packed, and needs neither node's disk.
 	if priority(r.FormValue("priority")) == urgent {
 		h.awaitCut(r.Context())
-		index, pack, err := h.freeze(r.Context(), h.runner(id), index)
+		index, pack, err := h.freeze(r.Context(), h.runner(id), max(index, h.lastApplied()))
 		if err != nil {
 			return err
 		}
