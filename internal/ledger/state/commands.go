@@ -50,7 +50,8 @@ func (c Command) Entry(inner []byte) []byte {
 	if c.Partial {
 		partial = 1
 	}
-	entry := newEntry(kindCommand, ticketOf(inner), len(inner))
+	const numbersSize = 5 * binary.MaxVarintLen64
+	entry := newEntry(kindCommand, ticketOf(inner), len(c.Author)+len(c.Subject)+numbersSize+len(inner))
 	entry = appendNumbers(appendText(appendText(entry, c.Author), c.Subject), int64(c.After), int64(c.Origin), partial)
 	return append(entry, inner...)
 }
@@ -94,10 +95,13 @@ func (s *State) applyCommand(body []byte) Outcome {
 	case s.Overtaken(c):
 		return Outcome{Err: api.Errorf(api.Throttled, "another command changed %s while this one was on its way; repeat this one if it should still hold", c.Subject)}
 	}
+	if c.Partial {
+		return s.applyBody(inner)
+	}
 	lineage := s.lineage(c.Subject)
 	out := s.applyBody(inner)
 	// One that changed nothing counts too: an earlier one must not undo it.
-	if out.Err == nil && !c.Partial {
+	if out.Err == nil {
 		s.Commands++
 		lineage = appendBounded(lineage, c.name(ticketOf(inner)), rememberedCommands)
 		last := overwrite{Number: s.Commands, Ticket: ticketOf(inner), Author: c.Author, Lineage: lineage}

@@ -34,7 +34,8 @@ func (t *Transport) serve(limit time.Duration, receive func(*decoder) error) htt
 			return
 		}
 		body := &ackingReader{ctx: t.ctx, body: r.Body, w: w, control: control, limit: limit}
-		err := receive(&decoder{in: bufio.NewReaderSize(body, 256<<10), to: t.Addr})
+		// With a small buffer, a large message is read straight into place.
+		err := receive(&decoder{in: bufio.NewReader(body), to: t.Addr})
 		if err == nil {
 			_, _ = w.Write([]byte{replyDone})
 		} else {

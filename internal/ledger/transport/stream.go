@@ -102,13 +102,14 @@ type streamBody struct {
 	closed <-chan struct{}
 	close  func()
 	used   time.Time
+	quiet  *time.Timer
 	taken  []replica.Envelope // not yet encoded
 	buf    bytes.Buffer
 }
 
 func (s *stream) newBody() *streamBody {
 	ctx, cancel := context.WithCancel(s.transport.ctx)
-	return &streamBody{stream: s, closed: ctx.Done(), close: cancel}
+	return &streamBody{stream: s, closed: ctx.Done(), close: cancel, quiet: time.NewTimer(keepAliveEvery)}
 }
 
 func (b *streamBody) Close() error {
@@ -121,11 +122,12 @@ func (b *streamBody) fill() error {
 	if b.used.IsZero() {
 		b.used = time.Now() // run has taken the signal for what is queued.
 	} else if len(b.taken) == 0 {
+		b.quiet.Reset(keepAliveEvery)
 		select {
 		case <-b.closed:
 			return io.ErrClosedPipe
 		case <-b.stream.wake:
-		case <-time.After(keepAliveEvery):
+		case <-b.quiet.C:
 		}
 	}
 	if b.buf.Cap() > keepBuffer {

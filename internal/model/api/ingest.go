@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -23,8 +22,14 @@ const (
 	HeaderVersion   = "Hopscope-Version"
 )
 
-// Any other version is taken for none, since to refuse the batch would lose evidence.
-var plainVersion = regexp.MustCompile(`^[\w.+~:-]{1,64}$`)
+// plainVersion takes an odd version for none, since to refuse the batch would lose evidence.
+func plainVersion(text string) string {
+	const longest, allowed = 64, "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz_.+~:-"
+	if len(text) > longest || strings.TrimLeft(text, allowed) != "" {
+		return ""
+	}
+	return text
+}
 
 // NotYetHeard is the NotBefore of an agent that has had no answer yet.
 const NotYetHeard clock.Time = 1
@@ -76,7 +81,7 @@ func TimeOf(h http.Header, name string) (clock.Time, error) {
 
 // ParseSender reads what SetHeaders wrote. Every header is optional.
 func ParseSender(h http.Header) (s Sender, err error) {
-	s.Backlog, s.Version = h.Get(HeaderBacklog) != "", plainVersion.FindString(h.Get(HeaderVersion))
+	s.Backlog, s.Version = h.Get(HeaderBacklog) != "", plainVersion(h.Get(HeaderVersion))
 	if s.Clock, err = TimeOf(h, HeaderClock); err != nil {
 		return s, err
 	}
