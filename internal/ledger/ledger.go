@@ -2,9 +2,10 @@
 // directory on each node, and HTTP between them.
 //
 // The logic is in replica, which does no I/O. Whichever goroutine has an event
-// for it steps it under a lock. Besides the transport's goroutines there are six:
+// for it steps it under a lock. Besides the transport's goroutines there are seven:
 //
-//   - the ticker keeps time and flushes proposals;
+//   - the ticker keeps time;
+//   - the proposer flushes proposals, once a beat;
 //   - the writer fsyncs what the core asks for, many requests at a time;
 //   - the applier feeds the state machine;
 //   - the trimmer deletes what is no longer needed;

@@ -30,8 +30,6 @@ const (
 	trimEvery = 250 * time.Millisecond
 	// A state machine that has been behind for this long should not lead.
 	lagLimit = 3 * time.Second
-	// A stall of this length is half of what would cost a leader its lead.
-	stallLimit = 400 * time.Millisecond
 )
 
 // run is one life of the core and the store. Damage found on the way ends it,
@@ -48,7 +46,7 @@ type run struct {
 	core      *replica.Core // nil once the run has ended
 	writes    []replica.Write
 	reads     []*readRound
-	lastTick  time.Time
+	stalls    stallWatch
 	lagTarget uint64
 	lagSince  time.Time
 	waiting   string
@@ -98,7 +96,7 @@ func (l *Ledger) supervise(ctx context.Context) {
 	for l.err == nil {
 		r, began := l.run.Load(), time.Now()
 		group, ctx := errgroup.WithContext(ctx)
-		for _, job := range []func(context.Context) error{r.keepTime, r.write, r.apply, r.trim, r.vetOrders, r.backfill} {
+		for _, job := range []func(context.Context) error{r.keepTime, r.propose, r.write, r.apply, r.trim, r.vetOrders, r.backfill} {
 			group.Go(func() error { return job(ctx) })
 		}
 		if l.err = errors.Join(group.Wait(), r.disk.Close()); errors.Is(l.err, ErrStray) {
@@ -142,28 +140,39 @@ func (r *run) keepTime(ctx context.Context) error {
 	}()
 	ticker := time.NewTicker(replica.TickEvery)
 	defer ticker.Stop()
-	// After a flush, proposals gather until the window ends, and wake nobody.
-	window, proposals := time.NewTimer(0), wait.Signal(nil)
-	for r.step(r.tick); r.disk.Fault() == nil && r.ending.Load() == nil; {
+	for r.tick(); r.disk.Fault() == nil && r.ending.Load() == nil; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			r.step(r.tick)
+			r.tick()
 		case <-r.read:
 			r.step(r.startRead)
-		case <-window.C:
-			proposals = r.flush
-		case <-proposals:
-			proposals = nil
-			window.Reset(rounds.Until(r.phase()))
-			r.step(r.flushProposals)
 		}
 	}
 	if cause := r.ending.Load(); cause != nil {
 		return *cause
 	}
 	return r.disk.Fault()
+}
+
+// propose is apart from keepTime, and judges entries outside the core's lock, so that no heartbeat waits for the state machine.
+func (r *run) propose(ctx context.Context) error {
+	for r.flush.Wait(ctx) {
+		// After a flush, proposals gather until the window ends, and wake nobody.
+		window := time.Now().Add(rounds.Until(r.phase()))
+		r.mu.Lock()
+		queue := r.queue
+		r.queue, r.queuedBytes = nil, 0
+		r.mu.Unlock()
+		queue = slices.DeleteFunc(queue, r.needless)
+		r.step(func(core *replica.Core) {
+			core.Propose(clock.Now(), queue)
+			core.Flush(clock.Now())
+		})
+		time.Sleep(time.Until(window))
+	}
+	return nil
 }
 
 func (r *run) phase() time.Duration {
@@ -173,12 +182,16 @@ func (r *run) phase() time.Duration {
 	return followerPhase
 }
 
-func (r *run) tick(core *replica.Core) {
-	now := time.Now()
-	if gap := now.Sub(r.lastTick); gap > stallLimit && !r.lastTick.IsZero() {
-		r.cfg.Logger.Warn("this process stood still; it may be short of cores or memory", "for", gap.Round(time.Millisecond))
-	}
-	r.lastTick = now
+func (r *run) tick() {
+	asked := time.Now()
+	r.step(func(core *replica.Core) {
+		now := time.Now()
+		r.stalls.tick(r.cfg.Logger, now, now.Sub(asked))
+		r.tickCore(core, now)
+	})
+}
+
+func (r *run) tickCore(core *replica.Core, now time.Time) {
 	if r.applied.get() >= r.lagTarget {
 		r.lagTarget, r.lagSince = core.Committed(), now
 	}
@@ -205,15 +218,6 @@ func (r *run) publish() {
 	r.refusal = refusal
 	r.mu.Unlock()
 	r.status.Store(new(r.core.Status()))
-}
-
-func (r *run) flushProposals(core *replica.Core) {
-	r.mu.Lock()
-	queue := r.queue
-	r.queue, r.queuedBytes = nil, 0
-	r.mu.Unlock()
-	core.Propose(clock.Now(), slices.DeleteFunc(queue, r.needless))
-	core.Flush(clock.Now())
 }
 
 // dispatch hands the core's output to the other goroutines.
