@@ -13,6 +13,7 @@ type labCommands struct {
 	Watch    labWatchCommand    `cmd:"" help:"Give a cluster a scenario's targets, then follow and score its verdicts."`
 	Sample   labSampleCommand   `cmd:"" help:"Note each second how nodes and machines spend their time."`
 	Trip     labTripCommand     `cmd:"" help:"Make the table of where the time goes, from the files of lab sample."`
+	Replay   labReplayCommand   `cmd:"" help:"Run the solver or one site shard alone, on a tape from lab run."`
 	Load     labLoadCommand     `cmd:"" help:"Load a cluster with results drawn from a scenario, without packets."`
 	Chaos    labChaosCommand    `cmd:"" help:"Crash, stall and split clusters under load, and check every promise."`
 	Gen      labGenCommand      `cmd:"" help:"Generate a scenario from a seed."`

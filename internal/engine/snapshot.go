@@ -135,28 +135,34 @@ func (e *Engine) Restore(r io.Reader) error {
 	if _, ok := r.(io.ByteReader); !ok {
 		r = bufio.NewReader(r)
 	}
-	dec := gob.NewDecoder(r)
-	var version int
-	err := dec.Decode(&version)
-	if err == nil && version != snapshotVersion {
-		err = fmt.Errorf("it has version %d, but this build reads version %d", version, snapshotVersion)
-	}
-	if err == nil {
-		err = e.restore(dec, r)
-	}
-	if err != nil {
+	if err := e.restore(r); err != nil {
 		return fmt.Errorf("read engine snapshot: %w", err)
 	}
 	return nil
 }
 
-func (e *Engine) restore(dec *gob.Decoder, r io.Reader) error {
+// readUpToShards reads the first part of an engine's snapshot from an io.ByteReader. The shards follow in their order.
+func readUpToShards(r io.Reader, config Config) (*Hub, shard.Router, error) {
 	var s saved
-	if err := flat.Load(dec, &s, s.parts(), nil); err != nil {
-		return err
+	var version int
+	dec := gob.NewDecoder(r)
+	err := dec.Decode(&version)
+	if err == nil && version != snapshotVersion {
+		err = fmt.Errorf("it has version %d, but this build reads version %d", version, snapshotVersion)
+	}
+	if err == nil {
+		err = flat.Load(dec, &s, s.parts(), nil)
+	}
+	if err != nil {
+		return nil, s.Router, err
 	}
 	lists := s.Lists.WithTargets(s.Lists.Targets).WithNetworks(s.Lists.Networks)
-	hub, err := RestoreHub(r, e.config, func() *shard.Lists { return lists })
+	hub, err := RestoreHub(r, config, func() *shard.Lists { return lists })
+	return hub, s.Router, err
+}
+
+func (e *Engine) restore(r io.Reader) error {
+	hub, router, err := readUpToShards(r, e.config)
 	states := make([]*shard.Saved, shard.Count)
 	for i := 0; i < len(states) && err == nil; i++ {
 		states[i], err = shard.Read(r)
@@ -165,8 +171,8 @@ func (e *Engine) restore(dec *gob.Decoder, r io.Reader) error {
 		return err
 	}
 	shards := make([]*shard.Shard, len(states))
-	parallel.Each(e.config.Shards, len(states), func(_, i int) { shards[i] = states[i].Start(shard.Config{Index: i}, lists) })
-	e.router = s.Router
+	parallel.Each(e.config.Shards, len(states), func(_, i int) { shards[i] = states[i].Start(shard.Config{Index: i}, hub.lists) })
+	e.router = router
 	e.start(hub, shards)
 	return nil
 }
