@@ -11,6 +11,9 @@ import (
 
 // borrowWaysBack fills in the hops whose replies a flow has not seen itself. One address answers one site by one way, as a rule.
 func (v *view) borrowWaysBack(ws []*witness) {
+	if len(ws) == 0 {
+		return
+	}
 	known := v.scratch.waysBack
 	clear(known)
 	var lacking addrBits
