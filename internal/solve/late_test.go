@@ -6,6 +6,7 @@ import (
 
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/score"
 )
 
@@ -47,7 +48,7 @@ func TestANameIsNotClearedByTheWitnessesOfEarlierHarm(t *testing.T) {
 	}
 	for _, f := range score.NewJudge(net.Scenario).Score(result.History.Lines).Faults {
 		if f.FalseAllClear != "" {
-			t.Error(f.What, f.FalseAllClear)
+			t.Error(pooled.FalseAllClear, f.What, f.FalseAllClear)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/model/evidence"
 )
@@ -57,7 +58,7 @@ func TestRareFaultsThatGiveThePlainOnesEvidence(t *testing.T) {
 				t.Error("the plain fault:", report.Problems())
 			}
 			if rare, _ := digestOf(t, c.network+"\n"+c.rare); rare != plain {
-				t.Error("the agents' batches differ, so a probe may tell the two apart")
+				t.Error(pooled.Broken, "the agents' batches differ, so a probe may tell the two apart")
 			}
 		})
 	}

@@ -17,6 +17,7 @@ import (
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/even"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/recount"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
@@ -165,7 +166,7 @@ func (s *script) play(t *testing.T, sc *scenario.Scenario) []verdict.Line {
 	case s.contradicted:
 		knownbug.MayShow(t, s.shows, contradicted)
 	case contradicted != nil:
-		t.Error("the raw evidence contradicts", contradicted)
+		t.Error(pooled.Broken, "the raw evidence contradicts", contradicted)
 	}
 	return result.History.Lines
 }
@@ -244,6 +245,16 @@ func (s *script) check(t *testing.T, sc *scenario.Scenario) {
 	}
 	if err := joined(blames); err != nil {
 		t.Error(err)
+		logAllClears(t, report)
+	}
+}
+
+// logAllClears has a script that failed count as a false all-clear, if it had one.
+func logAllClears(t *testing.T, report score.Report) {
+	for _, f := range report.Faults {
+		if f.FalseAllClear != "" {
+			t.Log(pooled.FalseAllClear, f.What, f.FalseAllClear)
+		}
 	}
 }
 

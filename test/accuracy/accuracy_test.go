@@ -7,14 +7,18 @@ package accuracy
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"runtime"
-	"strings"
+	"sync"
 	"testing"
 
 	"hopscope/internal/base/knownbug"
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/lab/bench"
+	"hopscope/internal/lab/fleet"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/peers"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/score"
 )
 
@@ -26,23 +30,63 @@ const (
 	leastNamedInLoop = 0.64
 )
 
-// run runs each class twice, and allows no false blame.
-func run(t *testing.T, cfg bench.Config) ([]*bench.Result, score.Summary) {
-	t.Helper()
-	cfg.Classes, cfg.Runs, cfg.Families, cfg.Seed, cfg.Jobs = gen.Classes, 2, gen.FamilyNames(), 1, runtime.GOMAXPROCS(0)
-	var all score.Report
-	results, err := bench.Run(t.Context(), cfg, func(r *bench.Result) {
-		all.Add(r.Report)
-		if r.Report.Summary().FalseBlame > 0 {
-			t.Errorf("%s\n%s", r.Replay, strings.Join(r.Problems(), "\n"))
-		}
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Log("\n" + bench.Tables(results))
-	return results, all.Summary()
+// A benchmark makes each of its runs when that is first asked for, so one run can be played again without the rest.
+type benchmark struct {
+	names []string
+	runs  []func() (*bench.Result, error)
 }
+
+func newBenchmark(t *testing.T, cfg bench.Config) (b benchmark) {
+	cfg.Families, cfg.Seed = gen.FamilyNames(), 1
+	count := len(cfg.Classes) * cfg.Runs
+	for n := range count {
+		one := cfg
+		one.Share = fleet.Share{Part: n + 1, Parts: count}
+		b.names = append(b.names, fmt.Sprint(cfg.Classes[n%len(cfg.Classes)].Name, "-", n/len(cfg.Classes)))
+		b.runs = append(b.runs, sync.OnceValues(func() (*bench.Result, error) {
+			results, err := bench.Run(t.Context(), one, func(*bench.Result) {})
+			if err != nil {
+				return nil, err
+			}
+			return results[0], nil
+		}))
+	}
+	return b
+}
+
+func (b benchmark) results(t *testing.T) []*bench.Result {
+	t.Helper()
+	results, errs := make([]*bench.Result, len(b.runs)), make([]error, len(b.runs))
+	parallel.Each(runtime.GOMAXPROCS(0), len(b.runs), func(_, i int) { results[i], errs[i] = b.runs[i]() })
+	check(t, errors.Join(errs...))
+	return results
+}
+
+func (b benchmark) summary(t *testing.T) score.Summary {
+	t.Helper()
+	var all score.Report
+	for _, r := range b.results(t) {
+		all.Add(r.Report)
+	}
+	s := all.Summary()
+	t.Logf("%d of %d faults named", s.InTime, s.Faults)
+	return s
+}
+
+// blameless makes a case of each run, which allows no false blame.
+func (b benchmark) blameless(t *testing.T) {
+	for i, name := range b.names {
+		t.Run(name, func(t *testing.T) {
+			r, err := b.runs[i]()
+			check(t, err)
+			if r.Report.Summary().FalseBlame > 0 {
+				t.Errorf("%s\n%v", r.Replay, matching(falseBlame, r.Problems()))
+			}
+		})
+	}
+}
+
+var falseBlame = regexp.MustCompile(pooled.FalseBlame)
 
 func underFloor(s score.Summary, share float64) error {
 	if float64(s.InTime) < share*float64(s.Faults) {
@@ -52,28 +96,37 @@ func underFloor(s score.Summary, share float64) error {
 }
 
 func TestClosedLoop(t *testing.T) {
-	_, all := run(t, bench.Config{Size: "tiny", Loop: true})
-	t.Run("as many as were reached", func(t *testing.T) { check(t, underFloor(all, leastNamedInLoop)) })
-	t.Run("the floor", func(t *testing.T) { knownbug.MayShow(t, `\d+ of \d+ faults named`, underFloor(all, leastNamed)) })
+	b := newBenchmark(t, bench.Config{Classes: gen.Classes, Runs: 2, Size: "tiny", Loop: true})
+	t.Run("as many as were reached", func(t *testing.T) { check(t, underFloor(b.summary(t), leastNamedInLoop)) })
+	t.Run("the floor", func(t *testing.T) {
+		knownbug.MayShow(t, `\d+ of \d+ faults named`, underFloor(b.summary(t), leastNamed))
+	})
+	b.blameless(t)
 }
 
 func TestEvenRecordings(t *testing.T) {
-	results, all := run(t, bench.Config{Size: "small", LinkRate: 60, Peers: peers.Tuned})
-	// behind returns the peers that make fewer than so many times our errors. As in the bench's table, false blame counts once a run.
-	behind := func(times float64) (err error) {
-		wrong := func(s score.Summary) int { return s.Faults - s.InTime + min(s.FalseBlame, 1) }
-		for i, peer := range peers.Tuned {
-			ours, theirs := 0, 0
-			for _, r := range results {
-				ours, theirs = ours+wrong(r.Report.Summary()), theirs+wrong(r.Peers[i])
-			}
-			if times*float64(ours) > float64(theirs) {
-				err = errors.Join(err, fmt.Errorf("%d errors against %s's %d", ours, peer.Name, theirs))
-			}
+	b := newBenchmark(t, bench.Config{Classes: gen.Classes, Runs: 2, Size: "small", LinkRate: 60, Peers: peers.Tuned})
+	t.Run("as many as were reached", func(t *testing.T) {
+		check(t, errors.Join(underFloor(b.summary(t), leastNamedInRecordings), behind(b.results(t), 1.3)))
+	})
+	t.Run("the floor", func(t *testing.T) {
+		knownbug.Shows(t, `\d+ of \d+ faults named`, underFloor(b.summary(t), leastNamed))
+	})
+	t.Run("half the errors of any peer", func(t *testing.T) { knownbug.Shows(t, `\d+ errors against`, behind(b.results(t), 2)) })
+	b.blameless(t)
+}
+
+// behind returns the peers that make fewer than so many times our errors. As in the bench's table, false blame counts once a run.
+func behind(results []*bench.Result, times float64) (err error) {
+	wrong := func(s score.Summary) int { return s.Faults - s.InTime + min(s.FalseBlame, 1) }
+	for i, peer := range peers.Tuned {
+		ours, theirs := 0, 0
+		for _, r := range results {
+			ours, theirs = ours+wrong(r.Report.Summary()), theirs+wrong(r.Peers[i])
 		}
-		return err
+		if times*float64(ours) > float64(theirs) {
+			err = errors.Join(err, fmt.Errorf("%d errors against %s's %d", ours, peer.Name, theirs))
+		}
 	}
-	t.Run("as many as were reached", func(t *testing.T) { check(t, errors.Join(underFloor(all, leastNamedInRecordings), behind(1.3))) })
-	t.Run("the floor", func(t *testing.T) { knownbug.Shows(t, `\d+ of \d+ faults named`, underFloor(all, leastNamed)) })
-	t.Run("half the errors of any peer", func(t *testing.T) { knownbug.Shows(t, `\d+ errors against`, behind(2)) })
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"hopscope/internal/agent"
 	"hopscope/internal/agent/packet"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
@@ -45,6 +46,6 @@ func TestAPeerOnAnAgentsOwnListGetsNoPacketAndNoVerdict(t *testing.T) {
 		t.Errorf("a well network got a verdict:%s", told)
 	}
 	if forbidden > 0 || calledBefore == 0 || calledAfter > 0 {
-		t.Errorf("it sent %d forbidden packets, and was called %d times before and %d after", forbidden, calledBefore, calledAfter)
+		t.Errorf(pooled.Broken+": it sent %d forbidden packets, and was called %d times before and %d after", forbidden, calledBefore, calledAfter)
 	}
 }

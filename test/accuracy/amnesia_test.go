@@ -12,6 +12,7 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/solve"
@@ -38,7 +39,7 @@ func (a *amnesiac) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 	for _, was := range a.last {
 		same := func(v verdict.Verdict) bool { return v.ID == was.ID && v.Open() && v.Since == was.Since }
 		if cut.Afresh && was.Open() && !slices.ContainsFunc(verdicts, same) {
-			a.t.Errorf("%s did not outlast the cut at %v", was.ID, cut.Now.Sub(lab.VirtualStart))
+			a.t.Errorf(pooled.Broken+": %s did not outlast the cut at %v", was.ID, cut.Now.Sub(lab.VirtualStart))
 		}
 	}
 	a.last = verdicts

@@ -12,6 +12,7 @@ import (
 	"hopscope/internal/agent"
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
@@ -141,7 +142,7 @@ func (b blackHole) run(t *testing.T) error {
 	story := narrate(&run)
 	_, err := run.Run(t.Context())
 	if check(t, err); hard != "" {
-		t.Errorf("%s:%s", hard, story)
+		t.Errorf("%s:%s", strings.Replace(hard, blamed, pooled.FalseBlame+": "+blamed, 1), story)
 	}
 	if known != "" {
 		return fmt.Errorf("%s:%s", known, story)

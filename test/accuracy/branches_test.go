@@ -10,6 +10,7 @@ import (
 
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
@@ -44,7 +45,7 @@ func TestADrainedBranchIsNotNamedAfterTwoMovesInACut(t *testing.T) {
 	run := lab.Virtual{Scenario: sc, Cores: 1, Down: cut, Answered: func(a verdict.Answer) {
 		drained := func(v verdict.Verdict) bool { return v.State == verdict.Named && lists(v, viaM0[1]) }
 		if named = someNamed(a.Verdicts); wrong == nil && (!namesOnly(viaM1)(a.Verdicts) || slices.ContainsFunc(a.Verdicts, drained)) {
-			wrong = fmt.Errorf("at %.0f s a healthy branch is named", a.Watermark.Sub(lab.VirtualStart).Seconds())
+			wrong = fmt.Errorf("at %.0f s a healthy branch is named: "+pooled.FalseBlame, a.Watermark.Sub(lab.VirtualStart).Seconds())
 		}
 	}}
 	_, err := run.Run(t.Context())

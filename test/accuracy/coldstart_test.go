@@ -9,6 +9,7 @@ import (
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/model/verdict"
 )
 
@@ -26,7 +27,7 @@ func TestALimitedHostIsNotNamedAsAFleetStarts(t *testing.T) {
 			until := 40.0
 			_, err = lab.Virtual{Scenario: net.Scenario, Cores: 1, Until: &until, Answered: func(a verdict.Answer) {
 				if someNamed(a.Verdicts) {
-					t.Fatalf("a place is named at %v", a.Watermark.Sub(lab.VirtualStart))
+					t.Fatalf(pooled.FalseBlame+": a place is named at %v", a.Watermark.Sub(lab.VirtualStart))
 				}
 			}}.Run(t.Context())
 			check(t, err)

@@ -17,6 +17,7 @@ import (
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
@@ -89,10 +90,11 @@ func runDay(t *testing.T, seed uint64, judge func(testing.TB, error)) {
 		lines = append(lines, result.History.Lines[len(result.History.Lines)-1])
 		var wrong error
 		for _, f := range score.NewJudge(run.Scenario).Score(lines).Faults {
-			for _, ending := range []string{f.FalseAllClear, f.Stuck} {
-				if ending != "" {
-					wrong = errors.Join(wrong, fmt.Errorf("%s: %s%s", f.What, ending, told))
-				}
+			if f.FalseAllClear != "" {
+				wrong = errors.Join(wrong, fmt.Errorf(pooled.FalseAllClear+" %s: %s%s", f.What, f.FalseAllClear, told))
+			}
+			if f.Stuck != "" {
+				wrong = errors.Join(wrong, fmt.Errorf("%s: %s%s", f.What, f.Stuck, told))
 			}
 		}
 		judge(t, wrong)

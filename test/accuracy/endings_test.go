@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
@@ -186,12 +187,13 @@ func TestARehashOfUnequalWaysBackStaysUndetermined(t *testing.T) {
 // run returns the first answer that is not as wanted.
 func (e ending) run(t *testing.T) (wrong error) {
 	t.Helper()
-	judged := false
+	judged, allClear := false, false
 	run := lab.Virtual{Scenario: e.scenario(t), Cores: 1, Answered: func(a verdict.Answer) {
 		at := a.Watermark.Sub(lab.VirtualStart).Seconds()
 		judged = judged || at >= e.from && (!e.repaired || at >= e.to+60)
 		if wrong == nil && (at >= e.from && at <= e.to && !e.want(a.Verdicts) || at >= e.to+60 && someOpen(a.Verdicts)) {
 			wrong = fmt.Errorf("at %.0f s the verdicts are not as wanted", at)
+			allClear = at <= e.to && len(a.Verdicts) > 0 && !someOpen(a.Verdicts)
 		}
 	}}
 	told := narrate(&run)
@@ -203,6 +205,9 @@ func (e ending) run(t *testing.T) (wrong error) {
 		if report := score.NewJudge(run.Scenario).Score(result.History.Lines); report.Summary().FalseBlame > 0 {
 			t.Fatalf("a healthy place is named: %v%s", report.Problems(), told)
 		}
+	}
+	if allClear {
+		return fmt.Errorf("%w:%s (%s)", wrong, told, pooled.FalseAllClear)
 	}
 	if wrong != nil {
 		return fmt.Errorf("%w:%s", wrong, told)

@@ -13,6 +13,7 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
@@ -27,7 +28,10 @@ func namesUplink(t *testing.T, fault object, edit func(*scenario.Scenario)) {
 	run := lab.Virtual{Scenario: sc, Cores: 1, Answered: func(a verdict.Answer) {
 		text, err := json.Marshal(a.Verdicts)
 		check(t, err)
-		wrong, open = wrong || strings.Contains(string(text), "::ffff:"), someOpen(a.Verdicts)
+		if strings.Contains(string(text), "::ffff:") {
+			t.Fatalf(pooled.Broken+": an IPv4 address is shown as IPv6: %s", text)
+		}
+		open = someOpen(a.Verdicts)
 		for _, v := range a.Verdicts {
 			uplink := v.Scope == verdict.ScopeLink && v.Links[0].Near == sc.Sites[0].Gateway
 			named = named || v.State == verdict.Named && uplink && slices.Equal(v.Evidence.Sites, []string{sc.Sites[0].ID})

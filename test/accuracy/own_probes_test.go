@@ -9,6 +9,7 @@ import (
 
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/model/verdict"
 )
 
@@ -32,7 +33,7 @@ func TestAPolicerThatAColdFleetKeepsFullIsNotNamed(t *testing.T) {
 	var wrong error
 	_, err = lab.Virtual{Scenario: net.Scenario, Cores: 1, Until: new(50.0), Answered: func(a verdict.Answer) {
 		if someNamed(a.Verdicts) {
-			wrong = errors.New("a place is named with no fault")
+			wrong = errors.New("a place is named with no fault: " + pooled.FalseBlame)
 		}
 	}}.Run(t.Context())
 	check(t, err)

@@ -12,6 +12,7 @@ import (
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/verdict"
 )
@@ -76,7 +77,7 @@ func TestKnownAHiddenPolicerThatTipsOverInOneStepGetsAVerdict(t *testing.T) {
 	_, err = lab.Virtual{Scenario: sc, Cores: 1, Until: new(80.0), Answered: func(a verdict.Answer) {
 		for _, v := range a.Verdicts {
 			if wrong = fmt.Errorf("a loss of %.2f is %s", v.Loss, v.State); v.State == verdict.Named {
-				t.Fatal(wrong)
+				t.Fatal(pooled.FalseBlame, wrong)
 			}
 		}
 	}}.Run(t.Context())

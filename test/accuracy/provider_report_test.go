@@ -17,6 +17,7 @@ import (
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
@@ -115,7 +116,7 @@ func checkReports(t *testing.T, past *archive.Archive, now archive.Present, faul
 			})
 			switch delete(named, in.Verdict.ID); {
 			case !slices.ContainsFunc(faults[asn], within):
-				t.Errorf("AS%d is charged from %.0f s to %.0f s with %s at %v of %v, with the doubts %v",
+				t.Errorf(pooled.FalseBlame+": AS%d is charged from %.0f s to %.0f s with %s at %v of %v, with the doubts %v",
 					asn, from, to, in.Verdict.ID, in.Verdict.Links, in.Verdict.ASNs, in.Verdict.Doubts)
 			case at < 0:
 				short = errors.Join(short, fmt.Errorf("AS%d is charged only from %.0f s to %.0f s with %s", asn, from, to, in.Verdict.ID))

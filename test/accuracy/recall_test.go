@@ -9,6 +9,7 @@ import (
 	"hopscope/internal/agent"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/solve"
@@ -61,7 +62,7 @@ func TestAnInheritedVerdictOnSomeDeadFlowsOutlastsARestartOfTheAgents(t *testing
 	t.Parallel()
 	const repair = 150
 	if at := inheritDeadFlows(t, 0, repair, true); at < repair {
-		t.Errorf("cleared at %.0f s, and repaired at %d s", at, repair)
+		t.Errorf(pooled.FalseAllClear+": cleared at %.0f s, and repaired at %d s", at, repair)
 	}
 }
 
@@ -70,7 +71,7 @@ func TestAnInheritedVerdictThatListsNoDeadFlowClearsOnlyWithItsRepair(t *testing
 	t.Parallel()
 	const repair = 120
 	if at := inheritDeadFlows(t, 0, repair, false); at < repair {
-		t.Errorf("cleared at %.0f s, and repaired at %d s", at, repair)
+		t.Errorf(pooled.FalseAllClear+": cleared at %.0f s, and repaired at %d s", at, repair)
 	}
 }
 

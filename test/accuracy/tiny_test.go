@@ -15,6 +15,7 @@ import (
 	"hopscope/internal/lab/fleet"
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/peers"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/score"
 )
 
@@ -42,7 +43,7 @@ func TestTinyRecordings(t *testing.T) {
 			t.Logf("%s\n%s", r.Replay, strings.Join(problems, "\n"))
 		}
 		if len(r.Contradictions) > 0 {
-			t.Error("the evidence contradicts a verdict")
+			t.Error(pooled.Broken, "the evidence contradicts a verdict")
 		}
 	}
 	const reached = 2
@@ -72,9 +73,9 @@ func TestSharesMergeIntoTheWholeTable(t *testing.T) {
 		}
 	}
 	if merged, err := bench.Load(paths[1], paths[0], paths[1]); err != nil || bench.Tables(merged) != want {
-		t.Errorf("error %v, or %d results do not give\n%s", err, len(merged), want)
+		t.Errorf(pooled.Broken+": error %v, or %d results do not give\n%s", err, len(merged), want)
 	}
 	if part, err := bench.Load(paths[0]); err != nil || !strings.HasPrefix(bench.Tables(part), "1 of the 3 runs") {
-		t.Errorf("error %v, or the table does not say that runs are missing", err)
+		t.Errorf(pooled.Broken+": error %v, or the table does not say that runs are missing", err)
 	}
 }

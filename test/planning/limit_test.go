@@ -10,6 +10,7 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
@@ -90,7 +91,7 @@ func checkFunnel(t *testing.T, sc *scenario.Scenario) {
 	}
 	for _, line := range result.History.Lines {
 		if slices.ContainsFunc(line.Verdicts, func(v verdict.Verdict) bool { return v.State == verdict.Named }) {
-			t.Errorf("something is blamed at %.0f s: %+v", line.AtS, line.Verdicts)
+			t.Errorf(pooled.FalseBlame+": something is blamed at %.0f s: %+v", line.AtS, line.Verdicts)
 		}
 	}
 	wire.checkCaps(t, sc)

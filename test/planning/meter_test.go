@@ -16,6 +16,7 @@ import (
 	"hopscope/internal/agent/packet"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/survey"
 	"hopscope/internal/model/clock"
@@ -120,7 +121,7 @@ func (w *wire) checkCaps(t *testing.T, sc *scenario.Scenario) {
 	}
 	t.Logf("most sent by an agent in 10 s: %d; most sent to a target in 1 s: %d, at %d s", sender, target, when)
 	if float64(sender) > 10*lab.AgentRate(sc) || target > planner.DestinationCap {
-		t.Error("a cap was passed")
+		t.Error(pooled.Broken, "a cap was passed")
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/clock"
@@ -175,7 +176,7 @@ func TestAdviceAgreesWithTheTruth(t *testing.T) {
 
 func (n *tally) judge(t *testing.T, family string) {
 	if n.wronglyClear > 0 {
-		t.Error("an alternative that crosses the fault is called clear")
+		t.Error(pooled.FalseAllClear, "an alternative that crosses the fault is called clear")
 	}
 	var rows, advice error
 	if n.both < 0.95*max(n.hurt, n.listed) {

@@ -17,6 +17,7 @@ import (
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/affected"
 	"hopscope/internal/model/clock"
@@ -74,7 +75,7 @@ func TestAdviceOnRealVerdictsAgreesWithTheTruth(t *testing.T) {
 func judgeReal(t *testing.T, links, wider *tally) {
 	t.Logf("\nlinks: %v\nwider: %v", links, wider)
 	if links.wronglyClear+wider.wronglyClear > 0 {
-		t.Error("an alternative that crosses the fault is called clear")
+		t.Error(pooled.FalseAllClear, "an alternative that crosses the fault is called clear")
 	}
 	if links.verdicts+wider.verdicts == 0 {
 		t.Fatal("no fault is named")

@@ -12,11 +12,17 @@ import (
 
 var problem = regexp.MustCompile(`.+(\n[ \t].*)*|^$`)
 
+// Gone is told of a bug that did not show. A package that pools its dice replaces it, and asks other dice first.
+var Gone = func(t testing.TB) {
+	t.Helper()
+	t.Error("this known bug is gone: make this a plain test, and take it out of the README's known issues")
+}
+
 // Shows passes while the bug shows, and fails once it is gone.
 func Shows(t testing.TB, pattern string, wrong error) {
 	t.Helper()
 	if !showed(t, pattern, wrong) {
-		t.Error("this known bug is gone: make this a plain test, and take it out of the README's known issues")
+		Gone(t)
 	}
 }
 

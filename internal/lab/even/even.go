@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"hopscope/internal/lab/dice"
 	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
@@ -90,7 +91,7 @@ type task struct {
 }
 
 func newRecorder(sc *scenario.Scenario, opts Options) *recorder {
-	r := &recorder{walker: emu.New(sc, Start).Walker(), random: rand.New(rand.NewPCG(sc.Seed, 4))}
+	r := &recorder{walker: emu.New(sc, Start).Walker(), random: rand.New(rand.NewPCG(dice.Seed(sc.Seed), 4))}
 	flows, rate := choose(sc, candidates(sc, opts.Mirrors, r.random), opts.LinkRate)
 	period := scenario.Seconds(packetsPerRecord / rate)
 	for i, f := range flows {

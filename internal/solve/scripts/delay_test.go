@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
@@ -24,7 +25,7 @@ func live(t *testing.T, sc *scenario.Scenario) (score.Report, []verdict.Line) {
 	report := score.NewJudge(sc).Score(result.History.Lines)
 	for _, claim := range report.Claims {
 		if claim.Outcome == score.FalseBlame {
-			t.Errorf("false blame at %.0f s: %s", claim.AtS, claim.Names)
+			t.Errorf(pooled.FalseBlame+" at %.0f s: %s", claim.AtS, claim.Names)
 		}
 	}
 	for _, fault := range report.Faults {

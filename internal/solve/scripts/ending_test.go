@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/plan"
@@ -106,7 +107,11 @@ func (d diary) staysOpen(t *testing.T, from, to int, down [2]float64) {
 		if float64(s) >= down[0] && float64(s) <= down[1] {
 			continue
 		}
-		if v := d.only(t, s); v.ID != id || !v.Open() {
+		v := d.only(t, s)
+		if v.State == verdict.Cleared {
+			t.Fatalf(pooled.FalseAllClear+": at %d s %s is cleared", s, v.ID)
+		}
+		if v.ID != id || !v.Open() {
 			t.Fatalf("at %d s %s is %s, want %s open", s, v.ID, v.State, id)
 		}
 	}

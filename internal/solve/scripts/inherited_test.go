@@ -7,6 +7,7 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
@@ -57,7 +58,7 @@ func TestAnInheritedVerdictClearsOnlyWithItsFault(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if cleared := clearedAt(t, c.left, between(0, float64(c.repair), c.fault)); cleared < c.repair {
-				t.Errorf("first cleared at %d s, and repaired at %d s", cleared, c.repair)
+				t.Errorf(pooled.FalseAllClear+": first cleared at %d s, and repaired at %d s", cleared, c.repair)
 			}
 		})
 	}
@@ -131,7 +132,7 @@ func TestAnUndeterminedVerdictOutlastsAnUpgrade(t *testing.T) {
 	}
 	for at, verdicts := range answers[upgrade:] {
 		if !slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.ID == before[0].ID && v.Open() }) {
-			t.Fatalf("%s has ended %d s after the upgrade", before[0].ID, at)
+			t.Fatalf(pooled.FalseAllClear+": %s has ended %d s after the upgrade", before[0].ID, at)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
@@ -131,7 +132,11 @@ func with(e object, field string, value any) object {
 func (d diary) isOpen(t *testing.T, want bool, from, to int) {
 	t.Helper()
 	for s := from; s <= to; s++ {
-		if slices.ContainsFunc(d[s], func(v verdict.Verdict) bool { return v.Open() }) != want {
+		open := slices.ContainsFunc(d[s], func(v verdict.Verdict) bool { return v.Open() })
+		if want && !open && len(d[s]) > 0 {
+			t.Fatalf(pooled.FalseAllClear+": at %d s every verdict has ended", s)
+		}
+		if open != want {
 			t.Fatalf("at %d s a verdict is open: %v", s, !want)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/engine"
 	"hopscope/internal/lab/even"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/model/verdict"
 )
 
@@ -26,7 +27,7 @@ func TestEvidenceAgreesWithItself(t *testing.T) {
 				e.Add(batch, 0)
 				for _, v := range e.Cut(now).Verdicts {
 					if read++; flaw(&v) != "" {
-						t.Fatalf("%s: %+v, %+v", flaw(&v), v, v.Evidence)
+						t.Fatalf(pooled.Broken+": %s: %+v, %+v", flaw(&v), v, v.Evidence)
 					}
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"hopscope/internal/base/knownbug"
 	"hopscope/internal/engine"
 	"hopscope/internal/lab/even"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
 	"hopscope/internal/model/verdict"
@@ -121,7 +122,7 @@ func TestScripted(t *testing.T) {
 					got = claim.Names
 				}
 				if claim.Outcome == score.FalseBlame {
-					t.Errorf("false blame at %.0f s: %s", claim.AtS, claim.Names)
+					t.Errorf(pooled.FalseBlame+" at %.0f s: %s", claim.AtS, claim.Names)
 				}
 			}
 			if got != c.want {

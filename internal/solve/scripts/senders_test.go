@@ -11,6 +11,7 @@ import (
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/emu"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -90,7 +91,7 @@ func TestSendersThatTakeNoPlansGetTheirLinkNamed(t *testing.T) {
 	for s, verdicts := range fixedSenders(t, cores(t, between(20, end, loss("c1-d2", "c1", 0.03))), end, 0) {
 		for _, v := range verdicts {
 			if v.State == verdict.Named && v.Scope == verdict.ScopeReturnPath {
-				t.Fatalf("at %d s a fault on the way out is named as a way back", s)
+				t.Fatalf(pooled.FalseBlame+": at %d s a fault on the way out is named as a way back", s)
 			} else if v.State == verdict.Named && len(v.Links) > 0 {
 				wrong = nil
 			}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"hopscope/internal/lab"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/model/verdict"
 )
 
@@ -58,7 +59,7 @@ func (d diary) noneCleared(t *testing.T, before int) {
 	t.Helper()
 	for s, verdicts := range d[:before] {
 		if slices.ContainsFunc(verdicts, func(v verdict.Verdict) bool { return v.State == verdict.Cleared }) {
-			t.Fatalf("cleared at %d s", s)
+			t.Fatalf(pooled.FalseAllClear+": cleared at %d s", s)
 		}
 	}
 }
