@@ -1,9 +1,11 @@
 package incident
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/clock"
 )
 
@@ -21,4 +23,24 @@ func TestTwoCloseBurstsDoNotReadAsAnOutage(t *testing.T) {
 	if mean, known := in.BurstLoss(); !known || mean < 0.05 || mean > 0.15 {
 		t.Errorf("the mean is %.2f, known %v", mean, known)
 	}
+}
+
+// The oldest of the witnesses' counts have few probes, so a bad second there is soon had.
+func TestKnownABadSecondOfSteadyLossPassesForABurst(t *testing.T) {
+	w := &witness{}
+	w.Agent, w.Position = "a", onStretch
+	counts := []count{{1, 0}, {2, 0}, {3, 0}, {4, 0}, {2, 0}, {4, 2}, {4, 0}, {4, 1}, {3, 0}, {6, 1}, {6, 2}, {6, 2}}
+	for range 50 {
+		counts = append(counts, count{90, 3})
+	}
+	for i, c := range counts {
+		w.Counts.add(clock.Time(time.Duration(i+1)*slotLength), c)
+	}
+	in := Incident{Groups: []*group{{Placed: true, Baseline: usualLoss, Rate: 0.03, Share: 1, Members: []*witness{w}}}}
+	var wrong error
+	mean, known := in.BurstLoss()
+	if !known || mean > 0 {
+		wrong = fmt.Errorf("the mean is %.2f, known %v", mean, known)
+	}
+	knownbug.Shows(t, `the mean is 0.1\d, known true`, wrong)
 }
