@@ -64,7 +64,13 @@ type Shard struct {
 	// summed is built from Sums likewise, and shelved from the shelf.
 	summed  map[sumKey]int
 	shelved map[owned][]FlowName
-	inHand  inHand
+	// fullUntil is when Full ends.
+	fullUntil clock.Time
+	// waitingReplies counts those in Waiting.
+	waitingReplies int
+	// named is built by nodes.
+	named  *nodeTable
+	inHand inHand
 	// These are scratch space.
 	batch evidence.Batch
 	ids   []topo.FlowID
@@ -102,7 +108,7 @@ func (s *Shard) SetLists(lists *Lists) {
 	if !lists.sameForbidden(s.lists) {
 		s.planner.SetForbidden(lists.Forbidden)
 	}
-	s.lists = lists
+	s.lists, s.named = lists, nil
 	s.rollup.Rename(lists)
 }
 
@@ -124,6 +130,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	s.desk.CatchUp()
 	s.desk.FindPinned()
 	s.tally.Cut(now)
+	s.noteRefusals()
 	overdue = append(overdue, s.markUnsure()...)
 	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)
 
@@ -158,6 +165,9 @@ func (s *Shard) Obey(d *Directive) {
 	s.tally.Grow()
 	s.desk.CatchUp()
 	for _, a := range d.Aliases {
+		if s.Routers[a.Addr].ID != a.Router.ID {
+			s.named = nil
+		}
 		if s.Routers[a.Addr] = a.Router; a.Router == (seam.Router{}) {
 			delete(s.Routers, a.Addr)
 		}
@@ -214,7 +224,7 @@ func (s *Shard) forget(prune bool) {
 		gone := s.topo.Prune()
 		s.topo.PruneSites(s.tally.Now.Add(-keepSite))
 		topo.Clear(s.tally.Links, gone.Links)
-		if s.chart.Forget(gone); len(gone.Addrs) > 0 {
+		if s.chart.Forget(gone); len(gone.Addrs)+len(gone.Dests) > 0 {
 			s.rollup.Rename(s.lists)
 		}
 		s.tidyShelf()

@@ -52,11 +52,16 @@ groups:
         annotations:
           summary: Remote write is over 15 minutes behind. The leader's log says why.
       - alert: HopscopeOverloaded
-        expr: avg_over_time(hopscope_pressure[1m]) > 0.3
+        expr: avg_over_time(hopscope_pressure[1m]) > 0.3 or avg_over_time(hopscope_steady_probes_thinned[1m]) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is throttling agents, so verdicts come later."
+      - alert: HopscopeMapFull
+        expr: hopscope_maps_full > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard on {{ $labels.instance }} holds as many flows as it can, so new ones are not watched."
       - alert: HopscopeInferenceFault
         expr: increase(hopscope_answers_differed_total[10m]) > 0 or increase(hopscope_solver_errors_total[10m]) > 0
         labels: {severity: warning}

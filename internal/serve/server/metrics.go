@@ -3,7 +3,6 @@ package server
 import (
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,7 +31,10 @@ func newMetrics(n *Node) *metrics {
 	add := promauto.With(prometheus.WrapRegistererWithPrefix("hopscope_", registry))
 	n.addEvidenceMetrics(add)
 	n.addNodeMetrics(add)
-	registry.MustRegister(uplinkMetrics{n, new(atomic.Pointer[seenUplinks])})
+	n.addCheckpointMetrics(add)
+	n.addMemoryMetrics(add)
+	n.classes.addMetrics(add)
+	registry.MustRegister(&uplinkMetrics{node: n})
 	buckets := []float64{.005, .01, .025, .05, .1, .25, .5, 1, 2.5}
 	return &metrics{
 		registry: registry,
@@ -95,10 +97,10 @@ func (n *Node) addNodeMetrics(add promauto.Factory) {
 	}
 	gauge("leader", "1 on the leader.", func() float64 { return oneIf(n.IsLeader()) })
 	gauge("has_leader", "1 if this node knows a leader.", func() float64 { return oneIf(n.ledger.Status().Leader != "") })
-	gauge("pressure", "How full this node's fullest queue is. Agents are throttled from 0.3, and all refused at 1.",
+	gauge("pressure", "How far behind the slowest shard is, or this node's log. Probes are thinned from 0.15, and batches refused from 0.5.",
 		func() float64 { return n.pressure() })
-	gauge("steady_probes_thinned", "Share of their steady probes that this node tells agents to leave unsent, for want of room.",
-		func() float64 { return n.admission.thin(clock.Now()) })
+	gauge("steady_probes_thinned", "The highest share of their steady probes that this node tells any shard's agents to leave unsent.",
+		func() float64 { return n.admission.mostThinned(clock.Now()) })
 	gauge("checkpoint_seconds", "Time that the last checkpoint took.", func() float64 { return time.Duration(n.checkpoints.cost.Load()).Seconds() })
 	gauge("replay_seconds", "Inference that a restart would repeat.", func() float64 { return n.unsaved().Seconds() })
 	gauge("credential_expiry_seconds", "Time left to the first credential to expire, of those in use at this node.", n.secondsToExpiry)
@@ -118,6 +120,8 @@ func (n *Node) addNodeMetrics(add promauto.Factory) {
 		return count
 	})
 	gauge("results_unplaced", "Probes that links' totals lack, since their path is not known.", func() float64 { return float64(unplaced(n.host.Shards())) })
+	gauge("maps_full", "Copies of site shards on this node that have refused a new flow in the last two minutes.",
+		func() float64 { return float64(n.host.FullMaps()) })
 	gauge("shards_down", "Shards with no copy running. The watermark waits for them.", func() (count float64) {
 		for _, s := range n.host.Shards() {
 			count += oneIf(len(s.Loading) == len(s.Nodes))

@@ -25,6 +25,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hopscope/internal/base/express"
+	"hopscope/internal/base/memory"
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/engine"
@@ -57,6 +59,8 @@ type Config struct {
 	Started time.Time
 	// RemoteWrite is used if it has a URL.
 	RemoteWrite archive.Remote
+	// Memory is the process's budget. Without one, its Share is always 0.
+	Memory *memory.Budget
 
 	// The rest have defaults.
 	Engine             engine.Config
@@ -80,12 +84,15 @@ type Node struct {
 	serving sync.WaitGroup
 	peers   *http.Transport
 	metrics *metrics
+	trip    *trip
 
 	mux        *http.ServeMux
+	batchLane  *express.Lane
 	guard      *auth.Guard
 	sameOrigin http.CrossOriginProtection
 	rates      requestRates
 	admission  admission
+	classes    *classes
 	seen       seen
 	proposals  proposals
 	clocks     clocks
@@ -134,11 +141,13 @@ func Open(config Config) (*Node, error) {
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
+	n.classes = newClasses(config.Engine.Shards)
 	n.checkpoints.last.Store(int64(clock.Now()))
 	n.recallTime()
 	n.archive = n.newArchive()
 	n.host = n.newHost()
 	n.metrics = newMetrics(n)
+	n.trip = newTrip(n.Metrics())
 	serverTLS, err := n.secure()
 	if err != nil {
 		return nil, err
@@ -158,6 +167,7 @@ func Open(config Config) (*Node, error) {
 		listener = tls.NewListener(listener, serverTLS)
 	}
 	n.web = n.newWebServer()
+	n.batchLane = express.New(n.web, batchForm)
 	n.serving.Go(func() { n.fail(rounds.Serve(n.web, listener)) })
 	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers, serverTLS != nil, n.log
 	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.lapsed, state.Revokes
@@ -169,13 +179,14 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.stopServing())
 	}
 	n.host.Attach(n.ledger)
-	n.Metrics().MustRegister(fleetMetrics{n})
+	n.Metrics().MustRegister(&fleetMetrics{node: n})
 	n.route()
 	return n, nil
 }
 
 func (n *Node) stopServing() error {
 	defer n.serving.Wait()
+	defer n.batchLane.Close()
 	return n.web.Close()
 }
 

@@ -21,6 +21,7 @@ import (
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/timing"
 	"hopscope/internal/tier"
 )
 
@@ -47,7 +48,9 @@ type Config struct {
 	// Solved is told what each cut took the solver, and Failed of each fault in inference.
 	Solved func(time.Duration)
 	Failed func()
-	Log    *slog.Logger
+	// Timed, if set, is told as each cut passes a stage.
+	Timed func(timing.Event)
+	Log   *slog.Logger
 	// Tamper, if set, is how tests stall or spoil a copy. It returns the item to give it. TamperReplay does so for one that is being rebuilt.
 	Tamper, TamperReplay func(*tier.Copy, *tier.Item) *tier.Item
 }
@@ -71,6 +74,7 @@ type Host struct {
 	version  uint64
 	runners  [tier.Count]*runner
 	backlog  backlog
+	strain   strain
 	rebuilds [beforeNewest + 1]*rebuild
 	silences [tier.Count]silence
 	gate     tier.Gate
@@ -78,8 +82,8 @@ type Host struct {
 	// disputes has when the log last said that each shard's copies differ.
 	disputes [tier.Count]time.Time
 
-	// turns holds a value for each site shard that is working.
-	turns    chan struct{}
+	cores    *cores
+	saves    saves
 	offers   wait.Signal
 	placed   wait.Beacon
 	planners sync.Map
@@ -88,17 +92,23 @@ type Host struct {
 	atlas     atomic.Pointer[keptAtlas]
 
 	draining            atomic.Bool
-	differed, pressure  atomic.Uint64
+	differed            atomic.Uint64
+	pressures           atomic.Pointer[pressures]
 	spread              atomic.Int32
 	busy, lastComplaint atomic.Int64
 }
 
 // New returns a host that can be given the log. It runs no copy until Run.
 func New(config Config) *Host {
-	return &Host{
-		Config: config, Shop: &tier.Shop{Engine: config.Engine}, book: new(tier.Book), started: make(chan struct{}),
-		turns: make(chan struct{}, max(1, config.Engine.Shards)), offers: wait.NewSignal(),
+	if config.Timed == nil {
+		config.Timed = func(timing.Event) {}
 	}
+	h := &Host{
+		Config: config, Shop: &tier.Shop{Engine: config.Engine}, book: new(tier.Book), started: make(chan struct{}),
+		cores: newCores(max(1, config.Engine.Shards)), offers: wait.NewSignal(), saves: newSaves(),
+	}
+	h.pressures.Store(new(pressures))
+	return h
 }
 
 // Run hosts shards until ctx ends.
@@ -144,6 +154,7 @@ func (h *Host) Apply(index uint64, s *state.State, out *state.Outcome) {
 	defer h.mu.Unlock()
 	it := h.book.Apply(index, s, out)
 	h.noteApplied(index, s)
+	h.timeItem(&it)
 	if it.Disputed|it.Settled != 0 {
 		h.noteDisputes(&it)
 	}
@@ -219,6 +230,7 @@ func (h *Host) match() {
 func (h *Host) drop(id tier.ID) {
 	if r := h.runners[id]; r != nil {
 		r.stop()
+		r.kept.clear()
 		h.runners[id] = nil
 	}
 }
@@ -273,6 +285,19 @@ func (h *Host) others(id tier.ID) (addrs []string) {
 		}
 	}
 	return addrs
+}
+
+// speaks reports whether the log is likely to wait for this node's copy of a shard, and not for its twin.
+func (h *Host) speaks(id tier.ID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.twinLeads(id) || h.silentFor(id, standInAfter)
+}
+
+// twinLeads reports whether the shard's last output came from another node that still holds it. It needs mu.
+func (h *Host) twinLeads(id tier.ID) bool {
+	line := &h.book.Shards[id]
+	return line.Author != tier.AuthorOf(h.self) && slices.ContainsFunc(line.Hosts, func(host tier.Host) bool { return tier.AuthorOf(host.Addr) == line.Author })
 }
 
 // Differed counts the times that a copy on this node has not reproduced the log.
