@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 
 	"hopscope/internal/base/wait"
@@ -24,8 +25,9 @@ type listFlags struct {
 
 type targetsSetCommand struct {
 	listFlags
-	AllowEmpty bool   `help:"Take a list of no targets. Unless agents have their own, reads are then refused."`
-	File       string `arg:"" help:"The new list."`
+	AllowEmpty  bool   `help:"Take a list of no targets. Unless agents have their own, reads are then refused."`
+	AllowShrink bool   `help:"Take a list that has lost over a quarter of its entries. Without this, it is taken for a file that was cut short."`
+	File        string `arg:"" help:"The new list."`
 }
 
 func (c *targetsSetCommand) Run(ctx context.Context) error {
@@ -33,13 +35,20 @@ func (c *targetsSetCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	path := api.PathSettings + string(c.List)
+	allowed := url.Values{}
 	if c.AllowEmpty {
-		path += "?" + api.AllowEmpty
+		allowed.Set(api.AllowEmpty, "")
 	}
+	if c.AllowShrink {
+		allowed.Set(api.AllowShrink, "")
+	}
+	path := api.PathSettings + string(c.List) + "?" + allowed.Encode()
 	var saved api.Saved
 	if err := c.command(ctx, http.MethodPut, path, text, &saved); err != nil {
 		return err
+	}
+	if len(saved.UnknownSites) > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: no agent has reported from %q. Until one does, the weights there are spread over all sites.\n", saved.UnknownSites)
 	}
 	_, err = fmt.Printf("Saved the %s list. Entries: %d.\n", c.List, saved.Entries)
 	return err

@@ -56,7 +56,7 @@ func Publish(ctx context.Context, c *client.Client, sc *scenario.Scenario) error
 	}
 	put := func(setting api.Setting, file []byte) error {
 		err := retry(ctx, func() error {
-			return c.Do(ctx, http.MethodPut, api.PathSettings+string(setting)+"?"+api.AllowEmpty, file, nil)
+			return c.Do(ctx, http.MethodPut, api.PathSettings+string(setting)+"?"+api.AllowEmpty+"&"+api.AllowShrink, file, nil)
 		})
 		if err != nil {
 			return fmt.Errorf("setting the cluster's %s: %w", setting, err)

@@ -60,10 +60,29 @@ func CheckSetting(name api.Setting, source string, text []byte) (int, error) {
 
 // Parse returns lists that hold only this one.
 func (s Setting) Parse() (*shard.Lists, error) {
+	_, index, err := s.read()
+	if index == nil {
+		return nil, err
+	}
+	return index(), err
+}
+
+// Entries returns the list's length, or 0 if it cannot be read.
+func (s Setting) Entries() int {
+	if s.Name == api.Names {
+		text, _ := s.Text()
+		list, _ := listfile.StoredNames(string(s.Name), bytes.NewReader(text))
+		return len(list)
+	}
+	entries, _, _ := s.read()
+	return entries
+}
+
+func (s Setting) read() (int, func() *shard.Lists, error) {
 	read := listReaders[s.Name].stored
 	switch {
 	case read == nil:
-		return nil, ErrNewerEntry
+		return 0, nil, ErrNewerEntry
 	case s.Version1:
 		read = readList(listfile.FirstReleaseTargets, shard.Lists.WithTargets)
 	case s.Name == api.Targets && !s.Version5:
@@ -71,10 +90,9 @@ func (s Setting) Parse() (*shard.Lists, error) {
 	}
 	text, err := s.Text()
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	_, index, err := read(string(s.Name), text)
-	return index(), err
+	return read(string(s.Name), text)
 }
 
 // Doubt says why a stored list would be refused today, and so may not mean what it meant. It is nil for a sound one.

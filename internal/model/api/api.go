@@ -40,6 +40,8 @@ const (
 	PathSettings = "/v1/settings/"
 	// AllowEmpty is a parameter without which a list of no targets is refused.
 	AllowEmpty = "allow-empty"
+	// AllowShrink is a parameter without which a list that is far shorter than the one in force is refused. AllowEmpty implies it for an empty list.
+	AllowShrink = "allow-shrink"
 	// PathRevocations lists revoked credential ids. PUT PathRevocations/ID adds one,
 	// and a GET of that, which needs no credential, answers with a Revocation.
 	PathRevocations = "/v1/revocations"

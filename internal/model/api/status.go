@@ -126,6 +126,8 @@ const HeaderCommand = "Hopscope-Command"
 // Saved answers a PUT of a setting.
 type Saved struct {
 	Entries int `json:"entries"`
+	// UnknownSites have weights in a list of targets, and no agent.
+	UnknownSites []string `json:"unknown_sites,omitempty"`
 }
 
 // Revocation says whether one credential is revoked.

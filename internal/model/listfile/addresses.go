@@ -28,8 +28,21 @@ func parsePrefix(text string) (netip.Prefix, error) {
 	if err != nil {
 		return prefix, notAddress(text)
 	}
-	if mapped := 128 - 32; prefix.Addr().Is4In6() && prefix.Bits() >= mapped {
-		prefix = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-mapped)
+	return unmapped(prefix, text)
+}
+
+// unmapped reads an IPv4 prefix that is written as IPv6. Databases keep such an address beside either version's length.
+func unmapped(prefix netip.Prefix, text string) (netip.Prefix, error) {
+	const mappedBits, ipv4Bits = 96, 32
+	addr, bits := prefix.Addr(), prefix.Bits()
+	endsInIPv4 := addr.Is6() && strings.Contains(text, ".")
+	switch {
+	case addr.Is4In6() && bits >= mappedBits:
+		return netip.PrefixFrom(addr.Unmap(), bits-mappedBits), nil
+	case addr.Is4In6() && bits > 0 && bits <= ipv4Bits:
+		return netip.PrefixFrom(addr.Unmap(), bits), nil
+	case bits > 0 && (addr.Is4In6() || endsInIPv4 && (bits <= ipv4Bits || strings.HasPrefix(text, "::"))):
+		return netip.Prefix{}, fmt.Errorf("%.80q mixes IPv4 and IPv6; write an IPv4 prefix like 192.0.2.0/24", text)
 	}
 	return prefix, nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"regexp"
 	"slices"
 )
 
@@ -35,8 +36,20 @@ func readAliases(name string, r io.Reader, stored bool) ([][]netip.Addr, error) 
 		routers = append(routers, router)
 		return nil
 	}
-	if err := (&list{byPosition: add, stored: stored}).read(name, r); err != nil {
+	if err := (&list{byPosition: add, noteHeader: doubtAliasHeader, stored: stored}).read(name, r); err != nil {
 		return nil, err
 	}
 	return routers, nil
+}
+
+// otherEnd matches the name of a column whose address is not the router's own.
+var otherEnd = regexp.MustCompile(`^(bgp)?(peer|neighbou?r|remote|gateway|nexthop)(ipv?|addr|address)*$`)
+
+// doubtAliasHeader refuses a table of links, whose two ends would be taken for one router.
+func doubtAliasHeader(header, _ row, comment bool) error {
+	at := slices.IndexFunc(header.cells, func(cell string) bool { return otherEnd.MatchString(letters(cell)) })
+	if at < 0 || comment && header.separator == ' ' {
+		return nil
+	}
+	return fmt.Errorf("the column %.40q holds another router's address; remove it, or put # before a title", header.cells[at])
 }

@@ -32,7 +32,10 @@ func StoredForbidden(name string, r io.Reader) ([]netip.Prefix, error) {
 func readForbidden(name string, r io.Reader, stored bool) ([]netip.Prefix, error) {
 	var prefixes []netip.Prefix
 	ranges := false
-	noteHeader := func(header, first row, comment bool) { ranges = namesRanges(header, first, comment) }
+	noteHeader := func(header, first row, comment bool) error {
+		ranges = namesRanges(header, first, comment)
+		return nil
+	}
 	add := func(r row) error {
 		line := forbiddenLine{prefixes: prefixes}
 		if ranges {

@@ -24,7 +24,7 @@ type Named struct {
 
 var (
 	// The plainest names come first.
-	routerHeaders    = patterns(`(router|device|node|sys)(name)?`, `host(name)?`, `name`)
+	routerHeaders    = patterns(`(router|device|node|sys)(name)?`, `host(name)?`, `parent|virtualmachine`, `name`)
 	interfaceHeaders = patterns(`(interface|intf|if|port)(name)?`, `name`)
 )
 
@@ -81,11 +81,27 @@ func (c nameColumns) arrange(r row) (address string, _ names.Name, _ error) {
 }
 
 // Names reads an address, its router and an optional interface on each line. A header may reorder them, and add columns.
-func Names(name string, r io.Reader) ([]Named, error) {
+func Names(name string, r io.Reader) ([]Named, error) { return readNames(name, r, &list{}) }
+
+// StoredNames reads a list that a cluster has taken. It never fails.
+func StoredNames(name string, r io.Reader) ([]Named, error) {
+	return readNames(name, r, &list{stored: true})
+}
+
+func readNames(name string, r io.Reader, l *list) ([]Named, error) {
 	var all []Named
 	known, header := names.Table{}, nameHeader{}
-	noteHeader := func(heading, first row, _ bool) { header = nameHeaderOf(heading, first) }
-	add := func(r row) error {
+	l.noteHeader = func(heading, first row, comment bool) error {
+		header = nameHeaderOf(heading, first)
+		if header.cells == nil {
+			return doubtNameHeader(heading, first, comment)
+		}
+		return nil
+	}
+	l.byPosition = func(r row) error {
+		if header.cells == nil && !l.stored && hasMoreThanAName(r) {
+			return errors.New(`this line has more than an address, a router and an interface; put a header such as "address,router,interface" above the columns`)
+		}
 		entry, err := readName(r, &header)
 		if old, listed := known[entry.Addr]; err == nil && !listed {
 			known[entry.Addr], all = entry.Name, append(all, entry)
@@ -94,7 +110,7 @@ func Names(name string, r io.Reader) ([]Named, error) {
 		}
 		return err
 	}
-	if err := (&list{byPosition: add, noteHeader: noteHeader}).read(name, r); err != nil {
+	if err := l.read(name, r); err != nil {
 		return nil, err
 	}
 	return all, nil

@@ -2,6 +2,7 @@ package listfile
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -21,6 +22,27 @@ func nameHeaderOf(heading, first row) nameHeader {
 		}
 	}
 	return nameHeader{}
+}
+
+// doubtNameHeader refuses a line above the entries that heads their columns, but does not say which is the address and which the router.
+func doubtNameHeader(heading, first row, comment bool) error {
+	header := heading.cutAt(sharedSeparator(heading.text, first.text))
+	parted := header.separator != ' '
+	prose := slices.ContainsFunc(strings.Fields(header.text), joiningWord.MatchString)
+	overColumns := len(header.cells) > 2 && len(header.cells) >= len(first.cells)
+	heads := parted && (namesAnAddress(header) || !comment && !prose) || !comment && !prose && overColumns
+	if len(header.cells) < 2 || !heads {
+		return nil
+	}
+	return fmt.Errorf(`the header %.80q does not say which columns hold the address and the router; call them "address" and "router", or put # before a title`, strings.Join(header.cells, ", "))
+}
+
+// hasMoreThanAName reports whether a row has more columns than can be read with no header. Spaces may part the words of an interface.
+func hasMoreThanAName(r row) bool {
+	if r.separator == ' ' {
+		r = r.cutAt('\t')
+	}
+	return len(slices.DeleteFunc(r.filled().cells, isMask)) > 3
 }
 
 // fit cuts a row as its header is cut, and returns the columns to read it by.

@@ -20,8 +20,12 @@ type Network struct {
 	Name   string       `json:"name,omitempty"`
 }
 
+// A prefix of up to defaultRouteBits is a default route or a part of one, such as 128.0.0.0/1 or 2000::/3.
+// Whoever announces it carries traffic to those addresses, and holds none of them.
+const defaultRouteBits = 3
+
 // Networks reads a prefix or a range of addresses, its AS number and an optional name
-// on each line. Of several origins, on one line or on more, it takes the first.
+// on each line. Of several origins, on one line or on more, it takes the first. A default route is passed over.
 func Networks(name string, r io.Reader) ([]Network, error) { return readNetworks(name, r, &list{}) }
 
 // StoredNetworks reads a list that a cluster has taken. It never fails.
@@ -35,6 +39,7 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 	seen, pieceOf := map[netip.Prefix]int{}, map[netip.Prefix]netipx.IPRange{}
 	// A line with no AS is passed over, but a file of only those lacks a column.
 	var lacking error
+	var paths pathFinder
 	add := func(r row, f fields) error {
 		if noAS.MatchString(f[asnColumn]) {
 			if lacking == nil && f[asnColumn] == "" {
@@ -48,8 +53,13 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 		if err := l.refuse(doubtComma(r, f)); err != nil {
 			return err
 		}
+		paths.take(r, f)
 		prefixes, asn, err := parseNetwork(f)
 		for _, prefix := range prefixes {
+			if prefix.Bits() <= defaultRouteBits {
+				l.noteChange(r.line, "a default route now owns no address")
+				continue
+			}
 			span := netipx.IPRangeFrom(prefixes[0].Addr(), netipx.PrefixLastIP(prefixes[len(prefixes)-1]))
 			// The more specific line wins, though a wider range happens to be cut into the same piece.
 			if at, known := seen[prefix]; !known {
@@ -73,9 +83,13 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 	l.value, l.valueName, l.valueHeader, l.named, l.byName = asnColumn, "the AS number", "asn", true, add
 	lines := headerless{list: l, add: add}
 	l.byPosition, l.doubt = lines.take, doubtMissedHeader
+	l.noteHeader = paths.noteHeader
 	err := l.read(name, r)
 	if err == nil {
 		err = lines.finish(name)
+	}
+	if err == nil {
+		err = l.refuse(paths.doubt(name))
 	}
 	if err == nil && networks == nil {
 		err = l.refuse(lacking)

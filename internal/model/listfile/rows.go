@@ -76,8 +76,8 @@ type list struct {
 	// byPosition reads an entry that has no header, and byName one that has.
 	byPosition func(row) error
 	byName     func(row, fields) error
-	// noteHeader, if set, is shown the first entry and the line before it, which may be a comment.
-	noteHeader func(header, first row, comment bool)
+	// noteHeader, if set, is shown the first entry and the line before it, which may be a comment. It may refuse that line.
+	noteHeader func(header, first row, comment bool) error
 	// doubt, if set, may refuse the way that the first entry is about to be read. It returns the line at fault.
 	doubt func(table layout, above []row, first row) (int, error)
 	// named lists have names, which may hold a # or a quote.
@@ -197,7 +197,9 @@ func (f *reading) take(text string, line int) (int, error) {
 func (f *reading) settleLayout(first row) (line int, err error) {
 	if f.noteHeader != nil {
 		header, _ := f.split(strings.TrimLeft(f.heading, "# "), first.separator, layout{}) // A title need not split.
-		f.noteHeader(header, first, f.headings == nil)
+		if err := f.refuse(f.noteHeader(header, first, f.headings == nil)); err != nil {
+			return f.headingLine, err
+		}
 	}
 	if f.table, err = f.layoutOf(f.heading, first.text, f.headingLine); err != nil || f.doubt == nil {
 		return f.headingLine, err

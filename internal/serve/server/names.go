@@ -27,7 +27,7 @@ func (n *Node) Names() names.Table {
 		return p.table
 	}
 	text, damage := setting.Text()
-	list, err := listfile.Names(string(api.Names), bytes.NewReader(text))
+	list, err := listfile.StoredNames(string(api.Names), bytes.NewReader(text))
 	if err = cmp.Or(damage, err); err != nil {
 		n.log.Warn("addresses are shown without names", "error", err)
 	}

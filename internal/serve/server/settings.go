@@ -44,18 +44,15 @@ func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 		return err
 	}
 	return n.withBody(w, r, settingBody, new(bytes.Buffer), func(text []byte) error {
-		entries, err := state.CheckSetting(name, string(name), text)
+		saved, err := n.checkReplacement(name, text, r.URL.Query())
 		if err != nil {
 			return err
-		}
-		if name == api.Targets && entries == 0 && !r.URL.Query().Has(api.AllowEmpty) {
-			return api.Errorf(api.Invalid, "the list has no targets, so the cluster would watch none; if that is meant, give --%s (or ?%[1]s)", api.AllowEmpty)
 		}
 		if err := n.saveSetting(r.Context(), named(command, r, text), name, text); err != nil {
 			return err
 		}
-		n.log.Info("changed a setting", "setting", name, "entries", entries, "by", caller)
-		return WriteJSON(w, api.Saved{Entries: entries})
+		n.log.Info("changed a setting", "setting", name, "entries", saved.Entries, "by", caller)
+		return WriteJSON(w, saved)
 	})
 }
 

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"bytes"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+
+	"hopscope/internal/ledger/state"
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/listfile"
+	"hopscope/internal/model/plan"
+)
+
+const (
+	// A list that loses over mostShrinkage of its entries was more likely cut short than edited.
+	mostShrinkage = 0.25
+	// Up to editedByHand entries may go from any list, or each edit of a short one would need a confirmation.
+	editedByHand = 10
+)
+
+// checkReplacement refuses a list that is unsound, or that looks like a mistake beside what the cluster has.
+func (n *Node) checkReplacement(name api.Setting, text []byte, allowed url.Values) (api.Saved, error) {
+	saved, err := n.checkList(name, text)
+	if err != nil {
+		return saved, err
+	}
+	emptied := saved.Entries == 0 && allowed.Has(api.AllowEmpty)
+	if name == api.Targets && saved.Entries == 0 && !emptied {
+		return saved, api.Errorf(api.Invalid, "the list has no targets, so the cluster would watch none; if that is meant, give --%s (or ?%[1]s)", api.AllowEmpty)
+	}
+	if emptied || allowed.Has(api.AllowShrink) {
+		return saved, nil
+	}
+	had := n.packedSetting(name).Entries()
+	lost := had - saved.Entries
+	if lost > editedByHand && float64(lost) > mostShrinkage*float64(had) {
+		return saved, api.Errorf(api.Invalid, "the %s list would go from %d entries to %d, so the file may be cut short; if that is meant, give --%s (or ?%[4]s)",
+			name, had, saved.Entries, api.AllowShrink)
+	}
+	return saved, nil
+}
+
+func (n *Node) checkList(name api.Setting, text []byte) (api.Saved, error) {
+	if name != api.Targets {
+		entries, err := state.CheckSetting(name, string(name), text)
+		return api.Saved{Entries: entries}, err
+	}
+	targets, err := listfile.Targets(string(name), bytes.NewReader(text))
+	if err != nil {
+		return api.Saved{}, api.Errorf(api.Invalid, "%v", err)
+	}
+	var sites []string
+	n.inspect(func(s *state.State) { sites = slices.Sorted(maps.Keys(s.Sites)) })
+	unknown, err := unknownSites(targets, sites)
+	return api.Saved{Entries: len(targets), UnknownSites: unknown}, err
+}
+
+// unknownSites returns the sites that have weights and no agent. They may be yet to start, unless they are a known site in other letter case.
+func unknownSites(targets []plan.Target, known []string) ([]string, error) {
+	listed := map[string]bool{}
+	for _, t := range targets {
+		for site := range t.Sites.All() {
+			listed[site] = true
+		}
+	}
+	spelt := map[string]string{}
+	for _, site := range known {
+		spelt[strings.ToLower(site)] = site
+		delete(listed, site)
+	}
+	unknown := slices.Sorted(maps.Keys(listed))
+	for _, site := range unknown {
+		if right := spelt[strings.ToLower(site)]; right != "" {
+			return nil, api.Errorf(api.Invalid, "the list has weights at the site %q, which its agents call %q; write it as they do", site, right)
+		}
+	}
+	return unknown, nil
+}
