@@ -6,9 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -30,7 +28,6 @@ const (
 	// as any result. An import of old results, or one outage after another, holds a minute up for no more than longestWait.
 	longestWait  = 10 * time.Minute
 	requestBytes = 1 << 20
-	requestWait  = 30 * time.Second
 )
 
 // RemoteKinds names the kinds of series that can be sent.
@@ -56,11 +53,15 @@ func (r *Remote) Validate() error {
 // Meanwhile it learns how far the leader has got, so that it can go on from there.
 func (a *Archive) Export(ctx context.Context, to Remote, present func(context.Context) (Present, bool)) {
 	var complained time.Time
-	for wait.Sleep(ctx, time.Second) {
+	var out outbox
+	for wait.Sleep(ctx, max(time.Second, out.pause)) {
 		now, leads := present(ctx)
 		done, err := a.exported(ctx)
+		if err == nil && done != out.minute {
+			out = outbox{} // Another node has sent that minute, or it is too old.
+		}
 		for ; leads && err == nil && a.ripe(ctx, now, done); done = done.Add(time.Minute) {
-			err = a.exportMinute(ctx, to, now, done)
+			err = a.exportMinute(ctx, to, now, done, &out)
 		}
 		if err != nil && leads && ctx.Err() == nil && time.Since(complained) > complainEvery {
 			complained = time.Now()
@@ -156,25 +157,25 @@ func (a *Archive) noteExported(done clock.Time) error {
 	return a.with(func(s *store) error { return s.update(func(t tx) error { return t.setNumber(numExported, done) }) })
 }
 
-var errRejected = errors.New("the receiver will never take some samples")
-
-func (a *Archive) exportMinute(ctx context.Context, to Remote, now Present, minute clock.Time) error {
-	var requests [][]byte
-	if err := a.read(ctx, func(t tx) (err error) {
-		requests, err = t.requests(to, now, minute)
-		return err
-	}); err != nil {
-		return err
-	}
-	var rejected error
-	for _, body := range requests {
-		if err := post(ctx, to.URL, body); errors.Is(err, errRejected) {
-			rejected = err
-		} else if err != nil {
+// exportMinute sends what is left of a minute. It returns errRejected if the minute is done with, but the receiver lacks a part of it.
+func (a *Archive) exportMinute(ctx context.Context, to Remote, now Present, minute clock.Time, out *outbox) error {
+	if out.minute != minute {
+		err := a.read(ctx, func(t tx) (err error) {
+			out.requests, err = t.requests(to, now, minute)
+			return err
+		})
+		if err != nil {
 			return err
 		}
+		out.minute, out.rejected = minute, nil
 	}
-	return errors.Join(rejected, a.noteExported(minute.Add(time.Minute)))
+	if err := out.send(ctx, to.URL); err != nil {
+		return err
+	}
+	if err := a.noteExported(minute.Add(time.Minute)); err != nil {
+		return err
+	}
+	return out.rejected
 }
 
 // requests returns the compressed bodies that hold one minute.
@@ -194,19 +195,29 @@ func (t tx) requests(to Remote, now Present, minute clock.Time) (bodies [][]byte
 			bodies, body = append(bodies, bytes.Clone(snappy.Encode(nil, body))), body[:0]
 		}
 	}
-	for p := range t.each(minutes, g.From, g.To) {
-		for _, kind := range to.Kinds {
-			_, failure := t.scan(p, series.Key(RemoteKinds[kind]).Under(), func(row series.Row) {
-				value := point(g.To, row.Cell)
-				if row.Key.Kind() == series.Network {
-					asn, _ := row.Key.ASN()
-					value = networkPoint(g.To, row.Cell, cmp.Or(harm[asn]...))
-				}
-				body = appendPoint(body, kind, labelsOf(row.Key, to.Cluster), value)
-				flush(requestBytes)
-			})
+	scan := func(from clock.Time, kind string, visit func(series.Row)) {
+		for p := range t.each(minutes, from, from.Add(time.Minute)) {
+			_, failure := t.scan(p, series.Key(RemoteKinds[kind]).Under(), visit)
 			err = errors.Join(err, failure)
 		}
+	}
+	write := func(kind string, key series.Key, gauges []gauge) {
+		body = appendGauges(body, kind, labelsOf(key, to.Cluster), g.To, gauges)
+		flush(requestBytes)
+	}
+	for _, kind := range to.Kinds {
+		timed := map[series.Key]bool{}
+		scan(minute, kind, func(row series.Row) {
+			timed[row.Key] = row.Timed() > 0
+			write(kind, row.Key, gaugesOf(row, harm))
+		})
+		// The minute before is read again, so that a new leader ends the series that the last one wrote.
+		scan(minute.Add(-time.Minute), kind, func(row series.Row) {
+			stillTimed, goesOn := timed[row.Key]
+			if !goesOn || row.Timed() > 0 && !stillTimed {
+				write(kind, row.Key, staleMarkers(gaugesOf(row, nil), goesOn))
+			}
+		})
 	}
 	flush(0)
 	return bodies, err
@@ -231,18 +242,47 @@ func labelsOf(k series.Key, cluster string) []string {
 	}
 }
 
-func appendPoint(body []byte, kind string, labels []string, p api.Point) []byte {
-	add := func(name string, value float64) {
-		body = appendSample(body, append([]string{"__name__", "hopscope_" + kind + "_" + name}, labels...), p.Time, value)
+// A gauge is one of a row's series.
+type gauge struct {
+	name  string
+	value float64
+	// needsReplies is set if a minute with none has no such value.
+	needsReplies bool
+}
+
+// gaugesOf returns a row's values, given the harm that was placed in each network.
+func gaugesOf(row series.Row, harm map[uint32][]series.Cell) []gauge {
+	p := point(0, row.Cell)
+	if row.Key.Kind() == series.Network {
+		asn, _ := row.Key.ASN()
+		p = networkPoint(0, row.Cell, cmp.Or(harm[asn]...))
 	}
-	add("sent", float64(p.Sent))
-	add("lost", float64(p.Lost))
+	gauges := []gauge{{"sent", float64(p.Sent), false}, {"lost", float64(p.Lost), false}}
 	if p.RTTMs != nil {
-		add("rtt_seconds", *p.RTTMs/1000)
-		add("added_seconds", *p.AddedMs/1000)
+		gauges = append(gauges, gauge{"rtt_seconds", *p.RTTMs / 1000, true}, gauge{"added_seconds", *p.AddedMs / 1000, true})
 	}
 	if p.LostAnywhere != nil {
-		add("lost_anywhere", float64(*p.LostAnywhere))
+		gauges = append(gauges, gauge{"lost_anywhere", float64(*p.LostAnywhere), false})
+	}
+	return gauges
+}
+
+// staleNaN ends a series. Without it, Prometheus repeats the last value for five minutes.
+const staleNaN = 0x7ff0000000000002
+
+// staleMarkers ends some gauges: all of them, or only those that need replies.
+func staleMarkers(gauges []gauge, stillProbed bool) (markers []gauge) {
+	for _, g := range gauges {
+		if g.needsReplies || !stillProbed {
+			markers = append(markers, gauge{name: g.name, value: math.Float64frombits(staleNaN)})
+		}
+	}
+	return markers
+}
+
+func appendGauges(body []byte, kind string, labels []string, at clock.Time, gauges []gauge) []byte {
+	for _, g := range gauges {
+		body = appendSample(body, append([]string{"__name__", "hopscope_" + kind + "_" + g.name}, labels...), at, g.value)
 	}
 	return body
 }
@@ -259,34 +299,4 @@ func appendSample(body []byte, labels []string, at clock.Time, value float64) []
 	part = protowire.AppendFixed64(protowire.AppendTag(part, 1, protowire.Fixed64Type), math.Float64bits(value))
 	part = protowire.AppendVarint(protowire.AppendTag(part, 2, protowire.VarintType), uint64(at.Std().UnixMilli()))
 	return field(body, 1, field(one, 2, part))
-}
-
-func post(ctx context.Context, address string, body []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestWait)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
-	if err != nil {
-		return errors.New("its address is no URL")
-	}
-	request.Header.Set("Content-Type", "application/x-protobuf")
-	request.Header.Set("Content-Encoding", "snappy")
-	request.Header.Set("User-Agent", "hopscope")
-	request.Header.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
-	// A redirect may turn the POST into a GET, whose 200 would pass for a receipt.
-	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	response, err := client.Do(request)
-	if failure, quotesURL := errors.AsType[*url.Error](err); quotesURL {
-		return failure.Err // The address may hold a secret.
-	} else if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(io.LimitReader(response.Body, 256))
-	switch code := response.StatusCode; {
-	case code/100 == 2:
-		return nil
-	case code == http.StatusBadRequest, code == http.StatusConflict:
-		return fmt.Errorf("%w: %q", errRejected, text)
-	}
-	return fmt.Errorf("the receiver answers %s: %q", response.Status, text)
 }

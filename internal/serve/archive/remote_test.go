@@ -47,11 +47,11 @@ func TestRemoteWriteGoesOnFromWhereTheLastLeaderStopped(t *testing.T) {
 	c.settle()
 	leader := c.nodes[0]
 	first := must(leader.exported(t.Context()))
-	if c.now = minute(5); leader.exportMinute(t.Context(), to, present, first) == nil || must(c.nodes[1].exported(t.Context())) != epoch {
+	if c.now = minute(5); leader.exportMinute(t.Context(), to, present, first, new(outbox)) == nil || must(c.nodes[1].exported(t.Context())) != epoch {
 		t.Error("a minute that the receiver refused was given up")
 	}
 	got, status = nil, http.StatusNoContent
-	must(0, leader.exportMinute(t.Context(), to, present, first))
+	must(0, leader.exportMinute(t.Context(), to, present, first, new(outbox)))
 	want := []string{"hopscope_site_sent c ams 3", "hopscope_site_lost c ams 1", "hopscope_site_rtt_seconds c ams 0.025", "hopscope_site_added_seconds c ams 0"}
 	if next := must(c.nodes[1].exported(t.Context())); !slices.Equal(got, want) || next != minute(1) {
 		t.Errorf("it sent %q, and the next leader goes on from %v", got, next.Std())
