@@ -10,8 +10,9 @@ import (
 
 type explainCommand struct {
 	clusterFlags
-	JSON bool   `help:"Print the verdict and its evidence as JSON."`
-	ID   string `arg:"" help:"A verdict's id, such as v-18."`
+	JSON     bool   `help:"Print the verdict and its evidence as JSON."`
+	Internal bool   `help:"Add what is not for the provider: your traffic, and your paths through other networks."`
+	ID       string `arg:"" help:"A verdict's id, such as v-18."`
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {
@@ -22,5 +23,5 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(found)
 	}
-	return printText(report.Ticket(&found))
+	return printText(report.Ticket(&found, report.Audience(c.Internal)))
 }

@@ -46,6 +46,9 @@ func (c *maintenanceAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if w.Until <= clock.Now() {
+		fmt.Fprintf(os.Stderr, "This window has ended, so it counts only in reports. If that is a mistake, remove it within %.0f minutes.\n", maintenance.SlipWithin.Minutes())
+	}
 	return printWindow(&w)
 }
 

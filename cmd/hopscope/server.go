@@ -53,6 +53,7 @@ type serverCommand struct {
 const spareThreads = 4
 
 func (c *serverCommand) Run(ctx context.Context) error {
+	cli.OutliveHangUps(ctx, slog.Default())
 	credential, err := auth.Load(c.SecretFile)
 	if err != nil {
 		return err

@@ -90,12 +90,15 @@ func TestALateWindowThatIsRemovedSoonIsRetracted(t *testing.T) {
 	late := maintenance.Window{ID: "m", From: at(5), Until: at(2000), ASN: 1}
 	twin, short, timely := late, late, late
 	twin.ID, short.Until, timely.From = "twin", at(60), at(30)
+	past := late
+	past.Until = at(20)
 	for name, c := range map[string]struct {
 		windows   []maintenance.Window
 		removed   float64
 		retracted bool
 	}{
 		"a slip":                       {[]maintenance.Window{late}, 100, true},
+		"one for the past, kept":       {[]maintenance.Window{past}, 631, false},
 		"work that ends early":         {[]maintenance.Window{late}, 631, false},
 		"one that was added in time":   {[]maintenance.Window{timely}, 100, false},
 		"one that has ended by itself": {[]maintenance.Window{short}, 100, false},

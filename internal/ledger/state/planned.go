@@ -3,14 +3,10 @@ package state
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"hopscope/internal/model/maintenance"
 	"hopscope/internal/model/verdict"
 )
-
-// slipWithin tells a window that is removed as a mistake from one that is removed because the work has ended.
-const slipWithin = 10 * time.Minute
 
 // replan gives the history a version of each name whose planned times differ from those under the windows before.
 // Such a version is no change, so no alert comes of it.
@@ -64,7 +60,7 @@ func (s *State) dateWindows(before []maintenance.Window) (slips []maintenance.Wi
 	}
 	for _, w := range before {
 		// One that has ended leaves the list by itself.
-		if _, is := gone[w.ID]; is && w.From < w.Added && w.Until > s.Time() && s.Time().Sub(w.Added) <= slipWithin {
+		if _, is := gone[w.ID]; is && w.From < w.Added && w.Listed(s.Time()) && s.Time().Sub(w.Added) <= maintenance.SlipWithin {
 			slips = append(slips, w)
 		}
 	}

@@ -35,6 +35,8 @@ type Coverage struct {
 	UnansweredCount int          `json:"unanswered_count"`
 	// BlindSpots lists the slow and unwatched links with the most traffic.
 	BlindSpots []MapLink `json:"blind_spots"`
+	// AllBlindSpots is for pages, which go through them all.
+	AllBlindSpots []MapLink `json:"-"`
 }
 
 // Band counts the links whose time is within Seconds, and beyond the band before.
@@ -69,6 +71,7 @@ func (s *Survey) Coverage() Coverage {
 		return cmp.Or(cmp.Compare(b.Traffic, a.Traffic), cmp.Compare(b.Flows, a.Flows))
 	})
 	c.BlindSpots, _ = PageOf(blind, Query{Limit: maxBlindSpots})
+	c.AllBlindSpots = blind
 	for _, limit := range s.Limits {
 		if limit.Router {
 			c.LimitedRouters++

@@ -16,6 +16,8 @@ const (
 	// Longest keeps a mistyped year from muting a provider for good.
 	Longest      = 31 * 24 * time.Hour
 	maxTextBytes = 1000
+	// SlipWithin tells a window that is removed as a mistake from one that is removed because the work has ended.
+	SlipWithin = 10 * time.Minute
 )
 
 // A Window is planned work on one AS, site or link.
@@ -37,6 +39,11 @@ type Window struct {
 
 // Times are its start and end.
 func (w *Window) Times() verdict.Spell { return verdict.Spell{From: w.From, To: w.Until} }
+
+// Listed reports whether a window can still be removed. One that had ended when it was added stays for as long as it may prove a mistake.
+func (w *Window) Listed(now clock.Time) bool {
+	return w.Until > now || w.Until <= w.Added && now.Sub(w.Added) <= SlipWithin
+}
 
 // Validate says what is wrong with a window, if anything.
 func (w *Window) Validate() error {

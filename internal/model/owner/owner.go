@@ -70,7 +70,7 @@ func (m Map) name(v *verdict.Verdict, list List) {
 		}
 	}
 	// Owners are called in order, and on-call staff are in the agents' network themselves.
-	if at := slices.IndexFunc(v.Owners, func(o verdict.Owner) bool { return isHome(o.ASN, v, list) }); at >= 0 {
+	if at := slices.IndexFunc(v.Owners, func(o verdict.Owner) bool { return IsHome(o.ASN, v, list) }); at >= 0 {
 		v.Owners = slices.Concat(v.Owners[:at], v.Owners[at+1:], v.Owners[at:at+1])
 	}
 	// Those on either side are still the ones to ask, but the fault is not shown to be theirs.
@@ -136,8 +136,8 @@ func (m Map) mayHideANetwork(v *verdict.Verdict, list List) bool {
 	})
 }
 
-// isHome reports whether the probes that suffer leave from a network.
-func isHome(asn uint32, v *verdict.Verdict, list List) bool {
+// IsHome reports whether the probes that suffer leave from a network.
+func IsHome(asn uint32, v *verdict.Verdict, list List) bool {
 	return v.Evidence != nil && slices.ContainsFunc(v.Evidence.Flows, func(f verdict.FlowEvidence) bool {
 		n, _ := list(f.Src.Addr())
 		return f.Crosses && n.ASN == asn

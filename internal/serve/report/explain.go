@@ -35,9 +35,23 @@ func (s *sheet) aligned() string {
 	return trimmed.String()
 }
 
-// Ticket is Explain with all that the verdict has hurt, after a warning if it no longer stands.
-func Ticket(found *api.Found) string {
-	text := explain(&found.Verdict, found.Affected, found.Names)
+// An Audience is whom a ticket or a report is for.
+type Audience bool
+
+const (
+	// ForProvider leaves out the operator's traffic, and its paths and egresses through other networks.
+	ForProvider Audience = false
+	// ForOperator leaves out nothing.
+	ForOperator Audience = true
+)
+
+// Ticket sets out a verdict's evidence for a reader who has never heard of Hopscope, after a warning if it no longer stands.
+func Ticket(found *api.Found, to Audience) string {
+	v, reach := &found.Verdict, found.Affected
+	if to == ForProvider {
+		v, reach = forProvider(v), nil
+	}
+	text := explain(v, reach, found.Names)
 	if !found.Dropped {
 		return text
 	}
@@ -45,7 +59,7 @@ func Ticket(found *api.Found) string {
 		"This is how it last stood.\n\n" + text
 }
 
-// Explain sets out a verdict's evidence for a reader who has never heard of Hopscope.
+// Explain is the operator's Ticket for a bare verdict.
 func Explain(v *verdict.Verdict) string { return explain(v, nil, nil) }
 
 func explain(v *verdict.Verdict, reach *api.Reach, table names.Table) string {
@@ -105,6 +119,9 @@ func (s *sheet) summary(v *verdict.Verdict) {
 	// A router's links only show where its harm was seen, and some are other networks'.
 	for i := 0; i < len(kept.Links) && kept.Scope != verdict.ScopeRouter; i++ {
 		s.line("Link:\t%s", Link(kept.Links[i]))
+		if ends := OwnEnds(kept.Links, i); ends != "" {
+			s.line("\t%s", ends)
+		}
 	}
 	if kept == v {
 		for _, place := range v.Candidates {
@@ -119,8 +136,10 @@ func (s *sheet) summary(v *verdict.Verdict) {
 		s.line("Range:\t%s", Bounds(v))
 		// Evidence is renewed less often than the impact, so only one of them gives counts.
 		impact := cmp.Or(v.Impact, &verdict.Impact{Sites: len(e.Sites), Prefixes: e.PrefixCount})
-		s.line("Seen from:\t%d of our sites%s", impact.Sites, sample(e.Sites, impact.Sites))
-		s.line("Toward:\t%s%s", Plural(impact.Prefixes, "prefix", "prefixes"), sample(e.Prefixes, impact.Prefixes))
+		if impact.Sites > 0 {
+			s.line("Seen from:\t%d of our sites%s", impact.Sites, sample(e.Sites, impact.Sites))
+			s.line("Toward:\t%s%s", Plural(impact.Prefixes, "prefix", "prefixes"), sample(e.Prefixes, impact.Prefixes))
+		}
 	}
 }
 

@@ -43,7 +43,7 @@ func TestATicketAgreesWithItself(t *testing.T) {
 		State: verdict.Named, Place: verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{link}}, Impact: &verdict.Impact{Sites: 5, Prefixes: 8},
 		Evidence: &verdict.Evidence{Sites: []string{"ams"}, PrefixCount: 3, Flows: []verdict.FlowEvidence{{Path: []netip.Addr{link.Near, link.Far}}}},
 	}}
-	text := Ticket(&found)
+	text := Ticket(&found, ForOperator)
 	expectLines(t, text, "No longer followed", "from 5 sites to 8 prefixes", "Seen from: 5 of our sites, among them ams", "Toward: 8 prefixes")
 	if strings.Contains(text, "Flows that go round it") {
 		t.Error(text)

@@ -67,6 +67,26 @@ func Link(l verdict.Link) string {
 	return l.Near.String() + onward(l)
 }
 
+// OwnEnds gives the addresses on one of some links itself, or "" if it has them already or spans silent routers.
+// A router mostly answers from the link that a probe came in on, so a link's near address lies on the link before it.
+func OwnEnds(links []verdict.Link, at int) string {
+	l := links[at]
+	isMirror := slices.Contains(links[:at], verdict.Link{Near: l.Far, Far: l.Near})
+	if l.HiddenHops > 0 || !l.Near.IsValid() || !l.Far.IsValid() || isMirror {
+		return ""
+	}
+	mates := verdict.Mates(l.Far)
+	if slices.Contains(mates, l.Near) {
+		return ""
+	}
+	bits := l.Far.BitLen()
+	near := fmt.Sprintf("%s if it is a /%d", mates[0], bits-1)
+	if len(mates) > 1 {
+		near += fmt.Sprintf(", or %s if a /%d", mates[1], bits-2)
+	}
+	return fmt.Sprintf("Look for the link that has %s at its far end. Its near end is %s. %s is likely another interface of that router.", l.Far, near, l.Near)
+}
+
 func onward(l verdict.Link) string {
 	switch l.HiddenHops {
 	case 0:

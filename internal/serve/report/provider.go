@@ -29,7 +29,7 @@ func Sharers(in api.Incident, asn uint32) string {
 }
 
 // Provider sets out a network's incidents, and then the evidence for each.
-func Provider(r *api.Report) string {
+func Provider(r *api.Report, to Audience) string {
 	var head, table sheet
 	head.line("Harm placed in %s\n", Network(r.ASN, r.Network))
 	head.line("Period:\t%s to %s", Time(r.From), Time(r.To))
@@ -40,13 +40,19 @@ func Provider(r *api.Report) string {
 	}
 	head.line("Of that:\t%.2f minutes wholly inside the network, and not at a border", r.InsideMinutes)
 	head.line("\t%.2f minutes outside maintenance windows", r.UnplannedMinutes)
-	table.line("\nINCIDENT\tFROM\tMINUTES\tEND\tHARM\tTRAFFIC\tAT THE BORDER WITH")
+	traffic := func(cell string) string {
+		if to == ForProvider {
+			return ""
+		}
+		return cell + "\t"
+	}
+	table.line("\nINCIDENT\tFROM\tMINUTES\tEND\tHARM\t%sAT THE BORDER WITH", traffic("TRAFFIC"))
 	var evidence strings.Builder
 	for i, in := range r.Incidents {
 		v := &in.Verdict
-		table.line("%s\t%s\t%.2f\t%s\t%s\t%s\t%s", v.ID, Stamp(in.From)+orEarlier(v), in.Minutes, in.End, Symptom(v), Hurt(cmp.Or(v.Impact, new(verdict.Impact))), Sharers(in, r.ASN))
+		table.line("%s\t%s\t%.2f\t%s\t%s\t%s%s", v.ID, Stamp(in.From)+orEarlier(v), in.Minutes, in.End, Symptom(v), traffic(Hurt(cmp.Or(v.Impact, new(verdict.Impact)))), Sharers(in, r.ASN))
 		if !slices.ContainsFunc(r.Incidents[i+1:], func(later api.Incident) bool { return later.Verdict.ID == v.ID }) {
-			fmt.Fprintf(&evidence, "\n==== The evidence for %s ====\n\n%s", v.ID, Ticket(&api.Found{Verdict: *v, Names: r.Names}))
+			fmt.Fprintf(&evidence, "\n==== The evidence for %s ====\n\n%s", v.ID, Ticket(&api.Found{Verdict: *v, Names: r.Names}, to))
 		}
 	}
 	return head.aligned() + table.aligned() + evidence.String()

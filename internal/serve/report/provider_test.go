@@ -26,7 +26,7 @@ func TestNoNameInAProvidersCSVIsAFormula(t *testing.T) {
 func TestAReportMarksAStartThatIsUnknown(t *testing.T) {
 	for _, unknown := range []bool{false, true} {
 		r := &api.Report{Incidents: []api.Incident{{Verdict: verdict.Verdict{ID: "v-1", State: verdict.Named, SinceUnknown: unknown}}}}
-		table, _, _ := strings.Cut(Provider(r), "====")
+		table, _, _ := strings.Cut(Provider(r, ForProvider), "====")
 		var csv strings.Builder
 		if err := ProviderCSV(&csv, r); err != nil || strings.Contains(table, "or earlier") != unknown || strings.HasSuffix(csv.String(), ",true\n") != unknown {
 			t.Errorf("unknown is %v: %v\n%s%s", unknown, err, table, &csv)

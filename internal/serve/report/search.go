@@ -20,7 +20,7 @@ func Mentions(v *verdict.Verdict, q api.Query) bool {
 	case q.ASN != 0:
 		return slices.Contains(Kept(v).ASNs, q.ASN)
 	case IncidentID.FindString(q.Site) == q.Site && q.Site != "":
-		return v.ID == q.Site
+		return v.ID == q.Site || strings.HasPrefix(v.ID, q.Site+".")
 	case q.Site != "":
 		words := []string{Verdict(v), v.Site, Time(v.Began())}
 		for _, place := range v.Concerned() {

@@ -23,10 +23,10 @@ func (n *Node) handleMaintenance() {
 	n.Handle("DELETE "+api.PathMaintenance+"/{id}", auth.Admin, n.removeWindow)
 }
 
-// windows returns those that have not ended, and the cluster's time.
+// windows returns those that are listed, and the cluster's time.
 func (n *Node) windows() (windows []maintenance.Window, now clock.Time) {
 	n.inspect(func(s *state.State) { windows, now = append([]maintenance.Window{}, s.Windows...), s.Time() })
-	return slices.DeleteFunc(windows, func(w maintenance.Window) bool { return w.Until <= now }), now
+	return slices.DeleteFunc(windows, func(w maintenance.Window) bool { return !w.Listed(now) }), now
 }
 
 func (n *Node) listWindows(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
@@ -55,8 +55,6 @@ func (n *Node) addWindow(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		added.From, added.By = cmp.Or(added.From, now), closer(caller, added.By)
 		if err := added.Validate(); err != nil {
 			return api.Errorf(api.Invalid, "%v", err)
-		} else if added.Until <= now {
-			return api.Errorf(api.Invalid, "the window has already ended")
 		}
 		if err := n.mapLink(r.Context(), &added); err != nil {
 			return err

@@ -54,3 +54,16 @@ func TestAWindowMarksItsVerdictsOnEveryNodeUntilItIsRemoved(t *testing.T) {
 		t.Errorf("a second removal gets %v, and the history is %+v", err, changes)
 	}
 }
+
+func TestAWindowThatHasEndedCanBeAddedAndTakenBack(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	ago := func(d time.Duration) string { return time.Now().Add(-d).Format(time.RFC3339) }
+	body := fmt.Appendf(nil, `{"id": "past", "asn": 64500, "from": %q, "until": %q}`, ago(3*time.Hour), ago(time.Hour))
+	c.do(client.Request{Method: http.MethodPost, Path: api.PathMaintenance, Body: body}, nil)
+	c.do(client.Request{Method: http.MethodDelete, Path: api.PathMaintenance + "/past"}, nil)
+	var left []maintenance.Window
+	c.do(get(api.PathMaintenance), &left)
+	if len(left) > 0 {
+		t.Error(left)
+	}
+}

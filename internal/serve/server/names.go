@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"sync"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/listfile"
 	"hopscope/internal/model/names"
+	"hopscope/internal/model/owner"
+	"hopscope/internal/model/verdict"
 )
 
 // parsedNames is the list of names that was last asked for.
@@ -45,5 +48,17 @@ func (v *View) namesIn(answer any) names.Table {
 		return nil
 	}
 	text, _ := json.Marshal(answer) // Its sender meets the same error.
+	// A ticket also gives the address at the other end of each link.
+	if found, is := answer.(verdict.Verdict); is {
+		for _, l := range found.Links {
+			text = fmt.Append(text, " ", verdict.Mates(l.Far))
+		}
+	}
 	return table.In(text)
+}
+
+// IsHome reports whether the probes that suffer a verdict's fault leave from a network.
+func (v *View) IsHome(asn uint32, found *verdict.Verdict) bool {
+	lists, err := v.node.host.Shop.Lists(v.node.host.Settings())
+	return err == nil && owner.IsHome(asn, found, lists.Network)
 }

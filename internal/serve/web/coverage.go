@@ -9,14 +9,18 @@ import (
 
 type coverage struct {
 	api.Coverage
-	Pager pager
+	// Pager goes through the unanswered prefixes, and BlindPager through the blind spots.
+	Pager, BlindPager pager
 }
 
-// Blind counts all the blind spots, of which only the first are listed.
-func (c coverage) Blind() int { return c.Slow + c.Unwatched }
+const blindSpotsPerPage = 50
 
 func showCoverage(p *page, r *http.Request, v *server.View) error {
 	q, err := paging(r, 200)
+	if err != nil {
+		return err
+	}
+	blind, err := pagingBy(r, "blind", blindSpotsPerPage)
 	if err != nil {
 		return err
 	}
@@ -25,6 +29,8 @@ func showCoverage(p *page, r *http.Request, v *server.View) error {
 	if next := q.Offset + q.Limit; next < page.Total {
 		page.Next = next
 	}
-	p.Template, p.Data = "coverage", coverage{found, newPager(r, q, page)}
+	var blindPage api.Page
+	found.BlindSpots, blindPage = api.PageOf(found.AllBlindSpots, blind)
+	p.Template, p.Data = "coverage", coverage{found, newPager(r, q, page), newPagerBy(r, "blind", blind, blindPage)}
 	return err
 }

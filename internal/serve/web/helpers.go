@@ -20,7 +20,7 @@ var helpers = template.FuncMap{
 	"symptom": report.Symptom, "contact": report.Contact, "meaning": report.Meaning, "bounds": report.Bounds,
 	"harm": report.Harm, "share": report.Share, "time": report.Time, "network": report.Network,
 	"names": report.List[string], "total": report.Total,
-	"rivals":  report.Rivals,
+	"rivals": report.Rivals, "ownEnds": report.OwnEnds,
 	"mapFlow": func(f api.MapFlow) string { return arrows(report.MapFlow(f)) },
 	"flow":    func(f verdict.FlowEvidence) string { return arrows(report.Flow(f)) },
 

@@ -42,7 +42,9 @@ type incidents struct {
 type call struct {
 	Who string
 	// ASN is 0 if the party is not one known network.
-	ASN    uint32
+	ASN uint32
+	// Home is set for the agents' own network.
+	Home   bool
 	Faults int
 	// reach sums the traffic that each fault hurts.
 	reach float64
@@ -60,6 +62,7 @@ func showIncidents(p *page, r *http.Request, v *server.View) error {
 			sick = append(sick, a.Name)
 		}
 	}
+	p.isHome = v.IsHome
 	p.listIncidents(v.Verdicts, v.Sites, sick)
 	return nil
 }
@@ -79,7 +82,7 @@ func (p *page) listIncidents(verdicts []verdict.Verdict, sites int, sick []strin
 			data.Unnamed = v
 		}
 	}
-	all := calls(data.Named.Rows)
+	all := p.calls(data.Named.Rows)
 	data.Calls, data.Parties = all[:min(len(all), maxCalls)], len(all)
 	p.Template, p.Data = "incidents", data
 	if n := len(data.Named.Rows); n > 0 {
@@ -101,8 +104,8 @@ func newTable(now clock.Time, verdicts []verdict.Verdict, keep func(*verdict.Ver
 	return t
 }
 
-// calls groups faults by whom to call. A fault at a border counts for both sides.
-func calls(named []*verdict.Verdict) (all []*call) {
+// calls groups faults by whom to call. A fault at a border counts for both sides, but nobody phones their own network.
+func (p *page) calls(named []*verdict.Verdict) (all []*call) {
 	byName := map[string]*call{}
 	for _, v := range named {
 		parties, possible := report.Parties(v)
@@ -112,11 +115,15 @@ func calls(named []*verdict.Verdict) (all []*call) {
 		if parties == nil {
 			parties = []verdict.Owner{{}}
 		}
+		isHome := func(o verdict.Owner) bool { return o.ASN != 0 && p.isHome != nil && p.isHome(o.ASN, v) }
+		if others := slices.DeleteFunc(slices.Clone(parties), isHome); len(others) > 0 {
+			parties = others
+		}
 		for _, owner := range parties {
 			who := cmp.Or(report.Network(owner.ASN, owner.Name), report.Contact(v))
 			c := byName[who]
 			if c == nil {
-				c = &call{Who: who, ASN: owner.ASN, Worst: v}
+				c = &call{Who: who, ASN: owner.ASN, Home: isHome(owner), Worst: v}
 				byName[who], all = c, append(all, c)
 			}
 			c.reach += reach(v)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +28,8 @@ type results struct {
 	Summary string
 	// Verdicts touch it, and Nearby ones may.
 	Verdicts, Nearby table
+	// Ended are the latest that named it and are over.
+	Ended table
 	// Paths is nil for an AS or a link's subnet, which have only Links.
 	Paths *api.Paths
 	Graph *draw.Graph
@@ -57,18 +58,20 @@ func showLookup(p *page, r *http.Request, v *server.View) error {
 	agents := v.Roster()
 	if known := api.SiteNamed(agents, strings.TrimSpace(p.Search)); site != "" || known != "" {
 		q = api.Query{Site: cmp.Or(site, known)}
-	} else if found, ok := v.Verdict(report.IncidentID.FindString(strings.ToLower(p.Search))); ok {
-		p.redirect = "/incidents/" + url.PathEscape(found.ID)
+	} else if id := report.IncidentID.FindString(strings.ToLower(p.Search)); id != "" {
+		p.redirect = pageOfID(id, v.LastVersions())
 		return nil
 	}
 	q.Offset, q.Limit = wanted.Offset, wanted.Limit
 	// The past can be shown even if the present cannot.
-	p.Past = lookBack(r, v, api.Period{From: v.Now.Add(-time.Hour), To: v.Now}, subjectsOf(q)...)
+	mentions := incidentsAt(q, v.LastVersions())
+	p.Past = lookBack(r, v, api.Period{From: v.Now.Add(-time.Hour), To: v.Now}, hurtFirst(subjectsOf(q), mentions)...)
 	data, err := search(r.Context(), v, q)
 	if err != nil {
 		return err
 	}
 	data.Pager, data.Verdicts.Now = newPager(r, q, data.total), p.Now
+	data.Ended = endedAmong(mentions, data.Verdicts)
 	data.Unknown = !data.Found() && q.Site != "" && site == "" && api.SiteNamed(agents, q.Site) == ""
 	if p.Title, p.Data = p.Search, data; data.Unknown {
 		p.Past = nil

@@ -17,8 +17,11 @@ type pager struct {
 }
 
 // paging reads which page a request wants.
-func paging(r *http.Request, size int) (api.Query, error) {
-	q, err := api.ParseQuery(url.Values{"offset": {r.FormValue("offset")}})
+func paging(r *http.Request, size int) (api.Query, error) { return pagingBy(r, "offset", size) }
+
+// pagingBy is paging by another parameter, for a page's second list.
+func pagingBy(r *http.Request, parameter string, size int) (api.Query, error) {
+	q, err := api.ParseQuery(url.Values{"offset": {r.FormValue(parameter)}})
 	if err != nil {
 		return q, api.Errorf(api.Invalid, "%v", err)
 	}
@@ -27,12 +30,16 @@ func paging(r *http.Request, size int) (api.Query, error) {
 }
 
 func newPager(r *http.Request, q api.Query, page api.Page) pager {
+	return newPagerBy(r, "offset", q, page)
+}
+
+func newPagerBy(r *http.Request, parameter string, q api.Query, page api.Page) pager {
 	p := pager{Total: page.Total, Beyond: page.Total > 0 && q.Offset >= page.Total}
 	if q.Offset > 0 {
-		p.Prev = with(r.URL, "offset", strconv.Itoa(max(min(q.Offset, page.Total)-q.Limit, 0)))
+		p.Prev = with(r.URL, parameter, strconv.Itoa(max(min(q.Offset, page.Total)-q.Limit, 0)))
 	}
 	if page.Next > 0 {
-		p.Next = with(r.URL, "offset", strconv.Itoa(page.Next))
+		p.Next = with(r.URL, parameter, strconv.Itoa(page.Next))
 	}
 	return p
 }

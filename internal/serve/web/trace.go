@@ -39,15 +39,23 @@ func showTraceForm(p *page, r *http.Request, v *server.View) error {
 	return nil
 }
 
+func (f *traceForm) run(node *server.Node, w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
+	if !caller.May(auth.Admin) {
+		return api.Errorf(api.Denied, "a trace sends probes, so it needs an admin's credential, and yours only reads")
+	}
+	result, err := node.Trace(w, r, caller, f.TraceRequest)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(result, &f.Result)
+}
+
 func runTrace(node *server.Node) server.Handler {
 	const formBytes = 4096
 	return func(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 		r.Body = http.MaxBytesReader(w, r.Body, formBytes)
 		form, status := newTraceForm(r), http.StatusOK
-		result, err := node.Trace(w, r, caller, form.TraceRequest)
-		if err == nil {
-			err = json.Unmarshal(result, &form.Result)
-		}
+		err := form.run(node, w, r, caller)
 		if errors.As(err, &form.Refusal) {
 			status = form.Refusal.HTTPStatus()
 		} else if err != nil {

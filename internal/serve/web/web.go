@@ -18,6 +18,7 @@ import (
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/names"
+	"hopscope/internal/model/verdict"
 	"hopscope/internal/serve/report"
 	"hopscope/internal/serve/server"
 )
@@ -59,6 +60,8 @@ type page struct {
 	Search        string
 	// Past, if set, has charts.
 	Past *past
+	// Retry is set on a page that refuses its input.
+	Retry *retry
 
 	Node string
 	// Through is how far the evidence goes. Silent is set once that is too long ago for an all clear, and Blind once reads are refused.
@@ -67,6 +70,8 @@ type page struct {
 	// Network has its health, and the sites that show nothing of it.
 	Network api.Answer
 
+	// isHome, if set, tells the agents' own network.
+	isHome    func(uint32, *verdict.Verdict) bool
 	redirect  string
 	templates *template.Template
 }
@@ -142,13 +147,14 @@ func Mount(node *server.Node) {
 				return err
 			}
 			p.refuse(refusal)
+			p.Retry = retryOf(r, refusal)
 			p.pace(r.URL, p.Template == "refused")
 			return p.write(w, refusal.HTTPStatus())
 		})
 	}
 	node.Handle("GET /static/{file}", auth.Reader, server.Plain(http.FileServerFS(static)))
 	node.Handle("GET /report.csv", auth.Reader, sendProviderCSV(node))
-	node.Handle("POST /trace", auth.Admin, runTrace(node))
+	node.Handle("POST /trace", auth.Reader, runTrace(node)) // It tells a reader, on the page, that it needs an admin.
 	node.Handle("GET /incidents/{id}/report", auth.Reader, func(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 		view, err := node.ReadAs(r.Context(), caller)
 		if err != nil {
@@ -156,7 +162,7 @@ func Mount(node *server.Node) {
 		}
 		found, err := findVerdict(view, r.PathValue("id"))
 		if err == nil {
-			send(w, http.StatusOK, "text/plain", []byte(report.Ticket(new(view.Found(found)))))
+			send(w, http.StatusOK, "text/plain", []byte(report.Ticket(new(view.Found(found)), report.ForProvider)))
 		}
 		return err
 	})
@@ -167,6 +173,23 @@ func (p *page) refuse(refusal *api.Error) {
 	if refusal.Code == api.NotFound || refusal.Code == api.Invalid || refusal.Code == api.TooLarge {
 		p.Template, p.Title = "missing", "Not found"
 	}
+	if refusal.Code == api.Invalid {
+		p.Title = "Not understood"
+	}
+}
+
+// A retry is a form that has what the reader typed, for a request that was not understood.
+type retry struct {
+	Action string
+	Fields url.Values
+}
+
+func retryOf(r *http.Request, refusal *api.Error) *retry {
+	fields := r.URL.Query()
+	if len(fields) == 0 || refusal.Code != api.Invalid && refusal.Code != api.TooLarge {
+		return nil
+	}
+	return &retry{r.URL.EscapedPath(), fields}
 }
 
 func (p *page) pace(u *url.URL, live bool) {

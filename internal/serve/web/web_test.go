@@ -285,7 +285,7 @@ func TestManyIncidentsLeadWithWhomToCall(t *testing.T) {
 
 func TestOneWideFaultComesBeforeManyNarrowOnes(t *testing.T) {
 	wide, narrow := fault(100, 0), fault(1, 0)
-	if first := calls([]*verdict.Verdict{&narrow, &narrow, &wide})[0]; first.Worst != &wide {
+	if first := new(page).calls([]*verdict.Verdict{&narrow, &narrow, &wide})[0]; first.Worst != &wide {
 		t.Errorf("the first call is %+v", first)
 	}
 }
@@ -314,7 +314,8 @@ func TestPolicyAllowsExactlyTheStyleAndScriptThatAreSent(t *testing.T) {
 
 func TestCoverageSaysThatItsListIsCut(t *testing.T) {
 	data := coverage{Coverage: api.Coverage{Slow: 70, Unwatched: 3, BlindSpots: make([]api.MapLink, 50)}}
-	if body := render(t, &page{Template: "coverage", Data: data}).Body.String(); !strings.Contains(body, "the first 50 of 73") {
+	data.BlindPager = newPagerBy(httptest.NewRequest(http.MethodGet, "/coverage", nil), "blind", api.Query{Limit: 50}, api.Page{Total: 73, Next: 50})
+	if body := render(t, &page{Template: "coverage", Data: data}).Body.String(); !strings.Contains(body, "50 of 73") || !strings.Contains(body, "/coverage?blind=50") {
 		t.Error(body)
 	}
 }
