@@ -40,6 +40,7 @@ type core interface {
 	plan(agent string, incarnation uint64, have plan.Versions) plan.Update
 	answer(*shard.Question) *shard.Finding
 	atlas() *engine.Atlas
+	full() bool
 }
 
 // Offer is an output that the log has yet to hold.
@@ -63,8 +64,6 @@ type Copy struct {
 
 	shop *Shop
 	core atomic.Pointer[core]
-	// packedBytes is the size of its last snapshot.
-	packedBytes atomic.Int64
 }
 
 // position is what a snapshot holds besides the core.
@@ -204,37 +203,41 @@ func (c *Copy) Answer(q *shard.Question) *shard.Finding { return (*c.core.Load()
 // Atlas is for the solver.
 func (c *Copy) Atlas() *engine.Atlas { return (*c.core.Load()).atlas() }
 
+// Full reports whether a site shard's map is refusing flows.
+func (c *Copy) Full() bool { return (*c.core.Load()).full() }
+
 // Askable lists the shards that hold flows.
 func Askable() []ID {
 	return All()[:shard.Count]
 }
 
 // Snapshot copies the state, which covers the log up to index. The function that it returns
-// packs it for RestoreCopy, and may be called once, beside anything.
-func (c *Copy) Snapshot(index uint64) func() ([]byte, error) {
+// packs it for RestoreCopy, and may be called once, beside anything. It lets go of the tables as it writes them.
+func (c *Copy) Snapshot(index uint64) func(io.Writer) error {
 	at, write := c.position, (*c.core.Load()).snapshot()
 	at.Index, at.Version, at.Outbox = max(at.Index, index), checkpointVersion, nil
 	for _, offer := range c.Outbox {
 		at.Outbox = append(at.Outbox, Offer{Output: offer.Output})
 	}
-	return func() ([]byte, error) {
-		// To grow by doubling would copy it all twice more.
-		packed := bytes.NewBuffer(make([]byte, 0, c.packedBytes.Load()*9/8))
+	return func(packed io.Writer) error {
 		// The parts come compressed, so this only adds checksums.
 		w := s2.NewWriter(packed, s2.WriterConcurrency(1), s2.WriterUncompressed(), s2.WriterBlockSize(64<<10))
 		err := gob.NewEncoder(w).Encode(&at)
 		if err == nil {
 			err = write(w)
 		}
-		err = errors.Join(err, w.Close())
-		c.packedBytes.Store(int64(packed.Len()))
-		return packed.Bytes(), err
+		return errors.Join(err, w.Close())
 	}
 }
 
 // RestoreCopy reads a snapshot.
 func RestoreCopy(id ID, shop *Shop, snapshot []byte) (*Copy, error) {
-	c, r := NewCopy(id, shop), bufio.NewReader(s2.NewReader(bytes.NewReader(snapshot)))
+	return ReadCopy(id, shop, bytes.NewReader(snapshot))
+}
+
+// ReadCopy is RestoreCopy for a snapshot that is still on its way.
+func ReadCopy(id ID, shop *Shop, snapshot io.Reader) (*Copy, error) {
+	c, r := NewCopy(id, shop), bufio.NewReader(s2.NewReader(snapshot))
 	if err := gob.NewDecoder(r).Decode(&c.position); err != nil {
 		return nil, fmt.Errorf("read a snapshot of %v: %w", id, err)
 	}

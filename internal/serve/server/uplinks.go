@@ -2,20 +2,16 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hopscope/internal/engine"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
 )
 
 // These bound the series. A site's smaller providers are summed as "other", and so are the sites past the limit.
@@ -30,50 +26,23 @@ var (
 
 // uplinkMetrics gives loss and delay by site and provider. What is not being measured has no series, so that it never reads as 0.
 type uplinkMetrics struct {
-	node *Node
-	last *atomic.Pointer[seenUplinks]
+	node    *Node
+	uplinks scraped[[]api.Uplink]
 }
 
-type seenUplinks struct {
-	uplinks []api.Uplink
-	at      clock.Time
-}
-
-// scrapeWait is all that a scrape waits for the shards. The node's other metrics matter most just when those are too busy to answer.
-const scrapeWait = 250 * time.Millisecond
-
-// recent returns what the shards say now or, if they are slow, what they told an earlier scrape.
-func (m uplinkMetrics) recent(v *View) []api.Uplink {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if uplinks, at, err := glance(context.Background(), v, "uplinks", engine.Lookup.Uplinks); err == nil {
-			m.last.Store(&seenUplinks{uplinks, at})
-		}
-	}()
-	select {
-	case <-done:
-	case <-time.After(scrapeWait):
-	}
-	if last := m.last.Load(); last != nil && v.Now.Sub(last.at) <= state.StaleAfter {
-		return last.uplinks
-	}
-	return nil
-}
-
-func (uplinkMetrics) Describe(out chan<- *prometheus.Desc) {
+func (*uplinkMetrics) Describe(out chan<- *prometheus.Desc) {
 	out <- uplinkLoss
 	out <- uplinkRTT
 	out <- uplinkFlows
 }
 
-func (m uplinkMetrics) Collect(out chan<- prometheus.Metric) {
+func (m *uplinkMetrics) Collect(out chan<- prometheus.Metric) {
 	v := &View{node: m.node}
 	m.node.inspect(func(s *state.State) { v.Record = s.Record() })
 	if v.Now, _ = m.node.clocks.now(); v.Fresh() != nil {
 		return
 	}
-	for labels, u := range boundUplinks(m.recent(v)) {
+	for labels, u := range boundUplinks(m.uplinks.recent(v, engine.Lookup.Uplinks)) {
 		gauge := func(desc *prometheus.Desc, value float64) {
 			out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels[:]...)
 		}

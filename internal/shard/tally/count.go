@@ -42,11 +42,27 @@ func (t *Tally) warm(results []Result) {
 	var sum uint32
 	for i := range results {
 		f := &t.Flows[results[i].Flow]
-		sum += uint32(f.cells[0].sent) + f.Active
+		// A flow may lie across four lines of the cache, and a result touches all.
+		sum += uint32(f.cells[0].sent) + uint32(f.Newest) + f.Delay.SlowSince + uint32(f.Tried)
 	}
-	for i := 0; i < len(results) && t.Journals != nil; i++ {
-		if r := &results[i]; r.Order == Backlog && int(r.Flow) < len(t.Journals) {
-			sum += t.Journals[r.Flow].Sent
+	runtime.KeepAlive(sum)
+	if t.Journals != nil {
+		t.warmJournals(results)
+	}
+}
+
+func (t *Tally) warmJournals(results []Result) {
+	var sum uint32
+	journals := make([]*Journal, 0, warmAhead)
+	for i := range results {
+		if r := &results[i]; r.Order != InOrder && r.Order != Ahead && int(r.Flow) < len(t.Journals) {
+			j := &t.Journals[r.Flow]
+			journals, sum = append(journals, j), sum+j.Sent+uint32(len(j.Shares))
+		}
+	}
+	for _, j := range journals {
+		if n := len(j.Shares); n > 0 {
+			sum += j.Shares[0].Sent + j.Shares[n-1].Sent
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -76,10 +92,13 @@ func (t *Tally) countResult(r *Result, rtts []float32) {
 		}
 		return
 	}
+	owed := f.owedUnplaced()
 	if r.OneWay {
 		c.Back, f.Peer, f.Echo = r.Arrived-r.Replies, true, f.Echo || r.Agent == 0
 	}
-	if t.owe(r, c, rtts); at < f.From || r.Sum || r.Order == Presumed {
+	t.owe(r, c, rtts)
+	t.recountVague(r.Flow, owed)
+	if at < f.From || r.Sum || r.Order == Presumed {
 		return
 	}
 	detour := milliseconds(cmp.Or(t.Detour, seam.SlightDetour))
