@@ -92,6 +92,7 @@ func (r *Rollup) pay(id topo.FlowID, sum *Sum, links []topo.LinkID) {
 	if *sum = (Sum{}); s.Sent == 0 {
 		return
 	}
+	s.AddedMs += r.inbornDelay(id, &s) * float32(s.Timed)
 	cell := func(lost uint32) series.Cell {
 		return series.Cell{
 			Sent: uint64(s.Sent), Lost: uint64(lost), Untimed: uint64(s.Sent - min(s.Sent, lost+s.Timed)),
