@@ -111,6 +111,11 @@ func (c *Core) targetFor(key evidence.Flow) *target {
 	if at := slices.IndexFunc(c.targets.list, suits); at >= 0 {
 		return c.targets.list[at]
 	}
+	// Its route has moved to another uplink, whose provider would drop probes from the old address.
+	moved := func(t *target) bool { return t.role == watched && t.host.Addr == key.Dst && t.formerSrc == key.Src }
+	if slices.ContainsFunc(c.targets.list, moved) {
+		return nil
+	}
 	for _, pin := range c.orders.focus.Pins {
 		if f := c.orders.pinned[pin.Flow]; f != nil && suits(f.target) {
 			return f.target

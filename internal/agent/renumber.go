@@ -62,6 +62,7 @@ func (c *Core) followAddresses() {
 
 // noteMove keeps track of whether t, which has left old, may be on a fallback.
 func (t *target) noteMove(old netip.Addr, lost bool) {
+	t.formerSrc = old
 	if t.src == t.lostSrc {
 		t.lostSrc = netip.Addr{}
 	} else if lost && !t.lostSrc.IsValid() {

@@ -79,3 +79,30 @@ func TestALinkLocalSourceIsNoWayOut(t *testing.T) {
 		t.Errorf("it probes from %v, and gives %v", src, c.cfg.Addrs)
 	}
 }
+
+func TestAPinIsNotSentFromTheAddressThatItsRouteHasLeft(t *testing.T) {
+	sc := small(5)
+	first := sc.Sites[0].Agents[0]
+	second := first.Next().Next()
+	sc.Sites[0].Agents = append(sc.Sites[0].Agents, second)
+	w, steered, now := newWorld(t, sc), sc.Prefixes[0].Target, first
+	cfg := w.config(0)
+	cfg.Holds = func(netip.Addr) bool { return true }
+	cfg.Source = func(dst netip.Addr) netip.Addr {
+		if dst == steered {
+			return now
+		}
+		return first
+	}
+	a := w.add(NewCore(cfg, w.now))
+	w.byAddr[second] = a
+	w.runUntil(20)
+	pinned := a.flows.list[slices.IndexFunc(a.flows.list, func(f *flow) bool { return f.key.Dst == steered })].key
+	for i, source := range []netip.Addr{second, first} {
+		now = source
+		w.runUntil(float64(40 + 20*i))
+		if held := a.targetFor(pinned) != nil; held != (source == first) {
+			t.Errorf("with the route by %v, it is %v that it sends from %v", source, held, pinned.Src)
+		}
+	}
+}

@@ -50,6 +50,8 @@ type target struct {
 	weight float64
 	// lostSrc is the source that the host took from it, until it has that again.
 	lostSrc netip.Addr
+	// formerSrc is the source that the host last stopped choosing for it.
+	formerSrc netip.Addr
 	// rtt is 0 until the target has answered, and length until a trace has reached it.
 	rtt    time.Duration
 	length int
