@@ -55,11 +55,8 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 		}
 		paths.take(r, f)
 		prefixes, asn, err := parseNetwork(f)
+		prefixes = l.withoutDefaultRoutes(prefixes, r.line)
 		for _, prefix := range prefixes {
-			if prefix.Bits() <= defaultRouteBits {
-				l.noteChange(r.line, "a default route now owns no address")
-				continue
-			}
 			span := netipx.IPRangeFrom(prefixes[0].Addr(), netipx.PrefixLastIP(prefixes[len(prefixes)-1]))
 			// The more specific line wins, though a wider range happens to be cut into the same piece.
 			if at, known := seen[prefix]; !known {
@@ -98,6 +95,15 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 		return nil, err
 	}
 	return networks, nil
+}
+
+func (l *list) withoutDefaultRoutes(prefixes []netip.Prefix, line int) []netip.Prefix {
+	listed := len(prefixes)
+	prefixes = slices.DeleteFunc(prefixes, func(p netip.Prefix) bool { return p.Bits() <= defaultRouteBits })
+	if len(prefixes) < listed {
+		l.noteChange(line, "a default route now owns no address")
+	}
+	return prefixes
 }
 
 const lengthAlone = "the number is now the length of a prefix that has no AS"

@@ -62,7 +62,10 @@ func TestARefusalKeepsThePageAndItsForm(t *testing.T) {
 	request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+s.addr+"/trace", strings.NewReader("site=ams&target=192.0.2.1")))
 	request.SetBasicAuth("", s.reader.Token())
 	browser := http.Client{Transport: &http.Transport{TLSClientConfig: s.reader.ClientTLS(), DisableKeepAlives: true}}
-	answer := must(browser.Do(request))
+	answer, err := browser.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer answer.Body.Close()
 	if kind := answer.Header.Get("Content-Type"); answer.StatusCode != http.StatusForbidden || !strings.HasPrefix(kind, "text/html") {
 		t.Errorf("a reader's trace gets %s, as %s", answer.Status, kind)
