@@ -59,6 +59,7 @@ const (
 )
 
 func (c *serverCommand) Run(ctx context.Context) error {
+	cli.OutliveHangUps(ctx, slog.Default())
 	credential, err := auth.Load(c.SecretFile)
 	if err != nil {
 		return err
