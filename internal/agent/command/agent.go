@@ -66,6 +66,7 @@ type Agent struct {
 
 // Run probes until ctx ends.
 func (c *Agent) Run(ctx context.Context) error {
+	defer outliveHangUps()()
 	if err := errors.Join(evidence.ValidateName("--name", c.Name), evidence.ValidateName("--site", c.Site)); err != nil {
 		return err
 	}

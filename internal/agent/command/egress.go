@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -113,11 +114,25 @@ func (f *EgressFlags) vantages(cfg agent.Config, egresses []egress) ([]agent.Con
 		if addrs := e.Addrs(); len(addrs) > 0 {
 			v.Addrs, v.HostAddrs = addrs, nil
 		}
-		if j := slices.IndexFunc(e.Addrs(), func(addr netip.Addr) bool { return !cfg.Holds(addr) }); j >= 0 {
-			return nil, fmt.Errorf("--egress %s: this host does not have the address %s", e.name, v.Addrs[j])
+		if absent := slices.DeleteFunc(e.Addrs(), cfg.Holds); len(absent) > 0 {
+			slog.Warn("this host does not have an egress's address, which will be probed from once it does", "egress", e.name, "addrs", absent)
+			v.Source = awaiting(absent, cfg.Holds, e.Source)
 		}
 	}
 	return all, nil
+}
+
+// awaiting offers no route from the absent addresses until the host has them, as when a line comes up.
+// One that goes again is still offered, so that its flows show the line as down.
+func awaiting(absent []netip.Addr, holds func(netip.Addr) bool, source func(netip.Addr) netip.Addr) func(netip.Addr) netip.Addr {
+	return func(dst netip.Addr) netip.Addr {
+		absent = slices.DeleteFunc(absent, holds)
+		src := source(dst)
+		if slices.Contains(absent, src) {
+			return netip.Addr{}
+		}
+		return src
+	}
 }
 
 // BorrowFlags say whose addresses an agent may send with.
