@@ -13,6 +13,7 @@ var mayImport = map[string][]string{
 	"model":   {"base"},
 	"client":  {"base", "model"},
 	"agent":   {"base", "model", "client"},
+	"steer":   {"base", "model"},
 	"shard":   {"base", "model"},
 	"solve":   {"base", "model", "shard"},
 	"engine":  {"base", "model", "shard", "solve"},

@@ -19,6 +19,7 @@ type commands struct {
 	Verdicts    verdictsCommand     `cmd:"" help:"Show the current answer. Exits 3 if the read is refused."`
 	Explain     explainCommand      `cmd:"" help:"Print a verdict's evidence, to paste into a provider's ticket."`
 	Affected    affectedCommand     `cmd:"" help:"List the sites and prefixes that a verdict hurts, and the ways out that go round it."`
+	Steer       steerCommand        `cmd:"" help:"Move hurt prefixes to another provider by BGP, and back after the repair."`
 	Report      reportCommand       `cmd:"" help:"List a provider's incidents in a period, with their minutes of harm and their evidence."`
 	Close       closeCommand        `cmd:"" help:"End a verdict whose repair no probe can show."`
 	Paths       pathsCommand        `cmd:"" help:"Show the paths and incidents for a prefix, address, link, site or AS."`

@@ -77,6 +77,7 @@ func BenchmarkAffected(b *testing.B) {
 		l.Alternatives(v, rows)
 	})
 	timed("moves", func(l engine.Lookup) { l.Alternatives(v, l.Atlas.Heaviest(table, 2000)) })
+	timed("ways", func(l engine.Lookup) { l.Ways("site7", []verdict.Verdict{*v}) })
 	timed("egresses", func(l engine.Lookup) { l.StrayEgresses() })
 	timed("prefix", func(l engine.Lookup) {
 		l.Exposure(api.Query{Prefix: netip.MustParsePrefix("20.1.1.0/24")}, []verdict.Place{v.Place})

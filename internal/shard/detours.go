@@ -79,6 +79,10 @@ func (s *Shard) detours(f *Finding, q *Question) {
 		if !wanted[flow.Site] || by == nil && !hosts[flow.Dest] {
 			continue
 		}
+		if by != nil && s.live(flow) && by.fallsThrough(s.firstHops(flow)) {
+			f.Detours = append(f.Detours, Detour{Site: s.topo.Sites[flow.Site].Name, Egress: by.name, Goal: r.goal(flow), Unanswered: true, Ended: true})
+			continue
+		}
 		if s.listed(id) && s.live(flow) {
 			d := r.detour(id)
 			d.Crosses = index.meets(flow) >= 0 || faultyExit[by]

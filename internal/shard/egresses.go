@@ -43,6 +43,8 @@ type egress struct {
 	settled, trunk int
 	// leavesBy names the other egresses whose way its probes take. It is believed only with none.
 	leavesBy []string
+	// forkAt, if above 0, is the hop that tells its own flows from those that it has no route for.
+	forkAt int
 }
 
 // egresses studies a site's ways out when they are first asked for. It lasts for one question.
@@ -124,6 +126,7 @@ func (all egresses) of(site topo.SiteID) []*egress {
 	for _, e := range list {
 		all.sample(e)
 	}
+	setAsidePartial(list)
 	for _, e := range list {
 		for _, other := range list {
 			if e != other && e.strays(other) && (e.moved() || all.shareADoor(e, other)) {

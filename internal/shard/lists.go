@@ -30,7 +30,8 @@ type Lists struct {
 	// fellows counts, for the heaviest of each, the others that lie apart from it.
 	fellows map[netip.Prefix]int
 	// shares gives each listed prefix's part of all traffic. Few need it, so it is made on demand.
-	shares func() map[netip.Prefix]float64
+	shares      func() map[netip.Prefix]float64
+	siteWeights func() *siteWeights
 	// groups has each listed address's place in Aliases.
 	groups map[netip.Addr]int
 }
@@ -39,6 +40,7 @@ type Lists struct {
 func (l Lists) WithTargets(targets []plan.Target) *Lists {
 	l.Targets, l.prefixes = targets, new(bart.Lite)
 	l.shares = sync.OnceValue(func() map[netip.Prefix]float64 { return sharesOf(targets) })
+	l.siteWeights = sync.OnceValue(func() *siteWeights { return siteWeightsOf(targets) })
 	for _, t := range targets {
 		l.prefixes.Insert(t.Prefix)
 	}
@@ -127,6 +129,7 @@ func (l *Lists) Router(addr netip.Addr, routers map[netip.Addr]seam.Router) neti
 func (l Lists) Joined(other *Lists) *Lists {
 	if other.prefixes != nil {
 		l.Targets, l.prefixes, l.shared, l.fellows, l.shares = other.Targets, other.prefixes, other.shared, other.fellows, other.shares
+		l.siteWeights = other.siteWeights
 	}
 	if other.networks != nil {
 		l.Networks, l.networks = other.Networks, other.networks

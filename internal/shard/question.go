@@ -53,6 +53,8 @@ const (
 	// AboutWasBeside is AboutBeside for that time. Both read Lulls.
 	AboutCrossed
 	AboutWasBeside
+	// AboutWays asks how Query.Site fares by each egress. It reads Places and IDs: Ways.
+	AboutWays
 )
 
 // Question is one step of a look-up. Every shard is asked it.
@@ -62,6 +64,8 @@ type Question struct {
 	Flows  []verdict.FlowEvidence
 	Links  []verdict.Link
 	Places []verdict.Place
+	// IDs has the verdict of each place.
+	IDs []string
 	// IntoSilence asks instead for the flows that go into silence where the places do. AboutDetours adds their ways to Vicinity.
 	IntoSilence bool
 	Subjects    []api.Subject
@@ -110,6 +114,7 @@ type Finding struct {
 	WaysOut []WayOut
 	Detours []Detour
 	Astray  []api.StrayEgress
+	Ways    *api.SiteWays
 	// Mapped has those far ends of the places' links that are routers or agents.
 	Mapped []netip.Addr
 }
@@ -151,6 +156,8 @@ func (s *Shard) Answer(q *Question) *Finding {
 		s.detours(f, q)
 	case AboutEgresses:
 		f.Astray = s.astray()
+	case AboutWays:
+		f.Ways = s.siteWays(q)
 	case AboutAgents:
 		f.Agents = s.agentLoss(q.Places)
 	case AboutUplinks:

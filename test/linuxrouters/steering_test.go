@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"hopscope/internal/client"
 	"hopscope/internal/lab"
@@ -35,6 +34,7 @@ var screenshots = flag.String("screenshots", "", "save pictures of the steering 
 type twoProviders struct {
 	field
 	server string
+	node   *exec.Cmd
 }
 
 var egressFlags = [][]string{
@@ -56,9 +56,10 @@ func (f twoProviders) sh(ns *netns.Namespace, script string, args ...any) string
 	return must(ns.Output(f.t.Context(), fmt.Sprintf(script, args...), "sh", "-e"))
 }
 
-func newTwoProviders(t *testing.T) twoProviders {
+// newTwoProviders runs each of prepare before any agent starts.
+func newTwoProviders(t *testing.T, prepare ...func(twoProviders)) twoProviders {
 	sc := twoProvidersScenario()
-	f := twoProviders{field{&rig{Lab: linux(t, netns.Options{}, sc), t: t, sc: sc}}, must(proc.FreeAddrs(1))[0]}
+	f := twoProviders{field{&rig{Lab: linux(t, netns.Options{}, sc), t: t, sc: sc}}, must(proc.FreeAddrs(1))[0], nil}
 	// As in the manual, only packets from the site are marked. A reply bears its probe's DSCP, and would be sent out again.
 	for i, id := range gateways {
 		f.sh(f.Router(id), `ip route add default via 169.254.0.1 dev link%d onlink table 2; ip -6 route add default via fe80::1 dev link%[1]d table 2
@@ -76,14 +77,17 @@ func newTwoProviders(t *testing.T) twoProviders {
 	for router, link := range map[string]int{"b": 5, "b2": 10, "out": 11, "d0": 12, "d1": 13, "d2": 14, "d3": 15} {
 		f.sh(f.Router(router), "ip route add 198.18.2.2 via 169.254.0.1 dev link%d onlink; ip route add 2001:db8:2::2 via fe80::1 dev link%[1]d", link)
 	}
+	for _, change := range prepare {
+		change(f)
+	}
 	dir := t.TempDir()
-	f.start((*exec.Cmd).Start, "server", "--data", filepath.Join(dir, "server"), "--listen", f.server)
+	f.node = f.start((*exec.Cmd).Start, "server", "--data", filepath.Join(dir, "server"), "--listen", f.server)
 	cluster := must(client.New([]string{f.server}, nil))
 	t.Cleanup(cluster.Close)
 	must(0, lab.Publish(t.Context(), cluster, sc))
 	for i, a := range sc.Agents() {
 		f.relay(f.Agent(i))
-		f.start(f.Agent(i).Start, append([]string{"agent", "--server", f.server, "--site", a.Site, "--name", a.Name, "--data", filepath.Join(dir, a.Name)}, egressFlags[i]...)...)
+		f.agents = append(f.agents, f.start(f.Agent(i).Start, append([]string{"agent", "--server", f.server, "--site", a.Site, "--name", a.Name, "--data", filepath.Join(dir, a.Name)}, egressFlags[i]...)...))
 	}
 	f.watcher = lab.Watcher{Scenario: sc, Client: cluster, Start: clock.Now(), Log: slog.New(slog.DiscardHandler)}
 	return f
@@ -112,47 +116,6 @@ func (f twoProviders) fetch(path string) string {
 			"--screenshot="+filepath.Join(*screenshots, filepath.Base(path)+".png"), "http://"+f.server+path).Run()
 	}
 	return string(must(io.ReadAll(response.Body)))
-}
-
-// moved counts the prefixes that the controller has steered.
-func (f twoProviders) moved() int {
-	return strings.Count(f.sh(f.Router("s0"), "ip route show table all"), "dev link1 table 100")
-}
-
-func TestTheExampleControllerSteersAwayAndBack(t *testing.T) {
-	t.Parallel()
-	f := newTwoProviders(t)
-	f.relay(f.Router("s0"))
-	f.start(func(cmd *exec.Cmd) error {
-		cmd.Path = "../../examples/steer.py"
-		return f.Router("s0").Start(cmd)
-	}, "--hopscope", program, "--server", f.server, "--site", "s0", "--state", filepath.Join(t.TempDir(), "moves"),
-		"--via", "b", "via 169.254.0.1 dev link1 onlink", "--via6", "b", "via fe80::1 dev link1")
-	f.staysCalm(warmUp)
-	if astray := f.astray(); astray != nil || f.moved() > 0 {
-		t.Fatalf("in the calm, %v are astray and %d prefixes are moved", astray, f.moved())
-	}
-
-	must(0, f.SetLinkLoss(t.Context(), "s0-a", "s0", 0.1))
-	var last verdict.Answer
-	took, away := f.await(namedIn, func(a verdict.Answer) bool { last = a; return f.moved() == len(f.sc.Prefixes) })
-	if t.Logf("all prefixes are moved after %.1f s", took.Seconds()); !away {
-		for _, v := range last.Verdicts {
-			t.Log(f.fetch("/v1/verdicts/" + v.ID + "/affected.csv"))
-		}
-		t.Fatalf("%d prefixes are moved, with %+v", f.moved(), last)
-	}
-	// Now only the egress crosses the link.
-	if _, back := f.await(40*time.Second, func(a verdict.Answer) bool { last = a; return f.moved() < len(f.sc.Prefixes) }); back {
-		t.Fatalf("prefixes are moved back before the repair, with %+v", last)
-	}
-	f.showsTheMove(last.Verdicts[0].ID)
-
-	must(0, f.SetLinkLoss(t.Context(), "s0-a", "s0", 0))
-	took, back := f.await(3*namedIn, func(a verdict.Answer) bool { last = a; return f.moved() == 0 })
-	if t.Logf("all are back %.1f s after the repair", took.Seconds()); !back {
-		t.Fatalf("%d prefixes stay away, with %+v", f.moved(), last)
-	}
 }
 
 func (f twoProviders) showsTheMove(id string) {

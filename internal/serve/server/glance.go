@@ -40,6 +40,7 @@ type glances struct {
 
 	paged pagedRecord
 	hurt  hurtNetworks
+	ways  keptWays
 }
 
 type glimpse struct {

@@ -45,6 +45,7 @@ func (n *Node) route() {
 	n.Handle("GET "+api.PathWatch, auth.Reader, n.watch)
 	n.HandleRead("GET "+api.PathStatus, n.getStatus)
 	n.HandleRead("GET "+api.PathVantages, getVantages)
+	n.HandleRead("GET "+api.PathEgresses, getEgresses)
 	n.HandleRead("GET "+api.PathAgents, n.getAgents)
 	n.routeLookups()
 	n.routeTraces()

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"hopscope/internal/engine"
+	"hopscope/internal/model/api"
+)
+
+// waysLife bounds the shards' work at one look a second for each site, however many read.
+// A glance would not do: it may be 10 s old, and waits its turn behind pages, while a controller has 10 s to undo a move.
+const waysLife = 900 * time.Millisecond
+
+// keptWays holds the last look at each site.
+type keptWays struct {
+	sites sync.Map
+}
+
+type siteLook struct {
+	mu    sync.Mutex
+	taken time.Time
+	ways  api.SiteWays
+	err   error
+}
+
+func getEgresses(r *http.Request, v *View) (any, error) {
+	values, err := parameters(r)
+	if err != nil {
+		return nil, err
+	}
+	only := values.Get("only")
+	values.Del("only")
+	q, err := api.ParseFilter(values, "site")
+	switch {
+	case err != nil:
+		return nil, api.Errorf(api.Invalid, "%v", err)
+	case q.Site == "" || only != "" && only != "hurt":
+		return nil, api.Errorf(api.Invalid, "give a site, and optionally only=hurt")
+	}
+	ways, err := v.Ways(q.Site)
+	if only != "" {
+		ways.Prefixes = hurtOnly(ways.Prefixes)
+	}
+	return ways, err
+}
+
+// Ways says how each prefix fares from a site by each egress. The rows are shared.
+func (v *View) Ways(site string) (api.SiteWays, error) {
+	if err := v.Fresh(); err != nil {
+		return api.SiteWays{}, err
+	}
+	if err := v.knowsSite(site, nil); err != nil {
+		return api.SiteWays{}, err
+	}
+	asked := time.Now()
+	kept, _ := v.node.glances.ways.sites.LoadOrStore(site, new(siteLook))
+	last := kept.(*siteLook)
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if asked.Sub(last.taken) > waysLife {
+		last.taken = time.Now()
+		_, last.err = v.node.look(v.Time, func(e engine.Lookup) { last.ways = e.Ways(site, v.Verdicts) })
+	}
+	ways := last.ways
+	if ways.AsOf == 0 {
+		ways.AsOf = v.Time
+	}
+	ways.AgeS = max(0, v.Now.Add(time.Since(asked)).Sub(ways.AsOf).Seconds())
+	return ways, last.err
+}
+
+// hurtOnly keeps the prefixes behind each last router to which traffic meets a fault, or has lately lost more than the usual.
+func hurtOnly(rows []api.PrefixWays) []api.PrefixWays {
+	const usualLoss = 0.01
+	hurt := map[netip.Addr]bool{}
+	suffers := func(row api.PrefixWays) bool {
+		t := row.Traffic
+		return t.Crosses != nil || row.By[row.InUse].Crosses != nil || t.Lost[0]+t.Lost[1] > usualLoss*(t.Sent[0]+t.Sent[1])
+	}
+	for _, row := range rows {
+		if row.LastRouter.IsValid() && suffers(row) {
+			hurt[row.LastRouter] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row api.PrefixWays) bool { return !hurt[row.LastRouter] && !suffers(row) })
+}

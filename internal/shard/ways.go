@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+	"hopscope/internal/shard/tally"
+	"hopscope/internal/shard/topo"
+)
+
+// countedRate is the most probes a second that one flow counts for. Suspicion sends more down the worst, which would overstate the loss.
+const countedRate = 3
+
+// waySum adds up the flows of one way to one prefix.
+type waySum struct {
+	api.Way
+	timed float32
+}
+
+// prefixSum adds up a site's flows to one prefix. Those that go as traffic does are under nil.
+type prefixSum struct {
+	ways   map[*egress]*waySum
+	last   topo.AddrID
+	newest *topo.Flow
+}
+
+// siteWays reads the flows of one site, so its cost does not grow with the list or the fleet. It returns nil if that has no egress here.
+func (s *Shard) siteWays(q *Question) *api.SiteWays {
+	site := s.topo.FindSite(q.Query.Site)
+	all := s.egresses()
+	ways := &api.SiteWays{Site: q.Query.Site, AsOf: s.tally.Now}
+	for _, e := range all.of(site) {
+		ways.Egresses = append(ways.Egresses, e.name)
+		if e.leavesBy != nil {
+			ways.Astray = append(ways.Astray, e.name)
+		}
+	}
+	if ways.Egresses == nil {
+		return nil
+	}
+	for prefix, sum := range all.sumByPrefix(site, q) {
+		row := api.PrefixWays{Prefix: prefix, By: map[string]api.Way{}}
+		for e, way := range sum.ways {
+			if e == nil {
+				row.Traffic = way.rounded()
+			} else {
+				row.By[e.name] = way.rounded()
+			}
+		}
+		if len(row.By) == 0 {
+			continue
+		}
+		if sum.last != 0 {
+			row.LastRouter = s.topo.Addr(s.topo.Addrs[sum.last].Home)
+		}
+		if sum.newest != nil {
+			row.InUse = all.takenBy(sum.newest)
+		}
+		ways.Prefixes = append(ways.Prefixes, row)
+	}
+	return ways
+}
+
+func (all egresses) sumByPrefix(site topo.SiteID, q *Question) map[netip.Prefix]*prefixSum {
+	faults := map[topo.LinkID][]string{}
+	for i, place := range q.Places {
+		for _, link := range all.linksOf(place) {
+			faults[link] = append(faults[link], q.IDs[i])
+		}
+	}
+	line := all.tally.Timeline()
+	sums := map[netip.Prefix]*prefixSum{}
+	for _, id := range all.topo.SiteList(site) {
+		flow, counts := &all.topo.Flows[id], &all.tally.Flows[id]
+		by := all.byAgent[flow.Agent]
+		// A flow that was never answered may only have met a filter.
+		if !all.live(flow) || flow.Reflects || counts.Peer || !counts.Answered || by != nil && by.leavesBy != nil {
+			continue
+		}
+		prefix := all.lists.Around(flow.Tuple.Dst.Addr())
+		sum := sums[prefix]
+		if sum == nil {
+			sum = &prefixSum{ways: map[*egress]*waySum{}}
+			sums[prefix] = sum
+		}
+		sum.last = cmp.Or(sum.last, all.topo.Dests[flow.Dest].Last)
+		if by == nil && flow.Traced > sum.traced() {
+			sum.newest = flow
+		}
+		way := sum.ways[by]
+		if way == nil {
+			way = new(waySum)
+			sum.ways[by] = way
+		}
+		if by != nil && by.fallsThrough(all.firstHops(flow)) {
+			way.NoRoute = true
+			continue
+		}
+		way.count(line, counts)
+		for _, link := range flow.Path.Links() {
+			way.Crosses = append(way.Crosses, faults[link]...)
+		}
+	}
+	return sums
+}
+
+func (p *prefixSum) traced() clock.Time {
+	if p.newest == nil {
+		return 0
+	}
+	return p.newest.Traced
+}
+
+func (w *waySum) count(line tally.Timeline, counts *tally.Flow) {
+	end, younger := line.Len(), 0
+	var answered bool
+	for i, age := range api.WindowEnds {
+		start := line.Bin(line.Now - tally.Second(age))
+		var sent, lost float32
+		for bin := start; bin < end; bin++ {
+			cell := line.Cell(counts, bin)
+			sent += float32(cell.Sent)
+			lost += float32(cell.Lost)
+		}
+		scale := min(1, float32(countedRate*(age-younger))/max(sent, 1))
+		w.Sent[i] += scale * sent
+		w.Lost[i] += scale * lost
+		answered = answered || lost < sent
+		end, younger = start, age
+	}
+	if answered && counts.Delay.Samples > 0 {
+		w.RTTMs += float32(roundTrip(&counts.Delay))
+		w.timed++
+	}
+}
+
+func (w *waySum) rounded() api.Way {
+	hundredths := func(x float32) float32 { return float32(math.Round(100*float64(x)) / 100) }
+	way := w.Way
+	for i := range api.Windows {
+		way.Sent[i] = hundredths(way.Sent[i])
+		way.Lost[i] = hundredths(way.Lost[i])
+	}
+	way.RTTMs = hundredths(way.RTTMs / max(w.timed, 1))
+	slices.Sort(way.Crosses)
+	way.Crosses = slices.Compact(way.Crosses)
+	return way
+}

@@ -1,0 +1,144 @@
+// Package steer decides which of a site's prefixes to move to another egress, and when to move them back.
+// It does no I/O, and takes time as an argument. Package speaker tells the router.
+//
+// A move is a lease, which each reading of the cluster's probes must renew. So only a prefix that the new egress probes itself is moved,
+// and a controller that cannot read withdraws everything: the router's own choice is the one state that needs no watching.
+// choose.go starts moves, and review.go ends them. See journal/steering-by-bgp.md.
+package steer
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/clock"
+)
+
+const (
+	// blindFor outlasts an election, and leaves 2 s of the 10 in which a move that has turned bad must go.
+	blindFor = 8 * time.Second
+	// A prefix rests for firstRest after a withdrawal, by when its traffic's traces show the old way again. Each further one doubles that.
+	firstRest, longestRest = 10 * time.Second, 15 * time.Minute
+	// failedFor keeps a prefix off an egress that has lost its probes, until no window holds the calm before that.
+	failedFor = 30 * time.Second
+	// forgiveAfter is how long a prefix must stay put for its withdrawals to be forgotten.
+	forgiveAfter = 30 * time.Minute
+)
+
+// Config is what the operator allows.
+type Config struct {
+	// NextHops has each egress's, one for each IP version at most. Nothing moves to an egress without one.
+	NextHops map[string][]netip.Addr
+	// These cap what is moved at once.
+	MaxPrefixes int
+	MaxShare    float64
+}
+
+func (c *Config) nextHop(egress string, prefix netip.Prefix) netip.Addr {
+	for _, hop := range c.NextHops[egress] {
+		if hop.Is4() == prefix.Addr().Is4() {
+			return hop
+		}
+	}
+	return netip.Addr{}
+}
+
+// Action is what becomes of a prefix.
+type Action string
+
+// The actions. Leave is said once of a hurt prefix that stays where it is, and again if the reason changes.
+const (
+	Move     Action = "move"
+	Withdraw Action = "withdraw"
+	Leave    Action = "leave"
+)
+
+// Decision is one action, with its reason in words.
+type Decision struct {
+	Action   Action
+	Prefix   netip.Prefix
+	From, To string
+	NextHop  netip.Addr
+	Why      string
+}
+
+// move is an announced route.
+type move struct {
+	from, to string
+	share    float64
+	// fault is the verdict that caused it, or has no id if loss alone did. Loss is what traffic then lost.
+	fault api.Fault
+	loss  float64
+	// oldSeen is when the old way last had probes. It has been well since oldWell, unless that is 0.
+	oldSeen, oldWell clock.Time
+	// lossy is set as it is withdrawn for its new way's loss.
+	lossy bool
+}
+
+// flaps damps a prefix that has been withdrawn.
+type flaps struct {
+	last clock.Time
+	rest time.Duration
+	// failed is the egress that it left for its loss, if it did.
+	failed string
+}
+
+// Controller holds one site's moves.
+type Controller struct {
+	config Config
+	moves  map[netip.Prefix]*move
+	flaps  map[netip.Prefix]flaps
+	// lossySince has the prefixes whose traffic was lossy at the last reading, and left why each hurt one stayed.
+	lossySince map[netip.Prefix]clock.Time
+	left       map[netip.Prefix]string
+	// measured is when the newest reading was true.
+	measured clock.Time
+}
+
+// New returns a controller with no moves. It needs no saved state, since a router drops the routes of one that has gone.
+func New(config Config) *Controller {
+	return &Controller{config: config, moves: map[netip.Prefix]*move{}, flaps: map[netip.Prefix]flaps{}}
+}
+
+// Moved counts the prefixes that are away. While there are any, Step needs all prefixes, and not just the hurt ones.
+func (c *Controller) Moved() int { return len(c.moves) }
+
+// Step takes a reading, or nil if there is none, and returns what to do. Call it about once a second.
+func (c *Controller) Step(now clock.Time, ways *api.SiteWays) []Decision {
+	maps.DeleteFunc(c.flaps, func(prefix netip.Prefix, f flaps) bool {
+		return c.moves[prefix] == nil && now.Sub(f.last) > forgiveAfter
+	})
+	if ways != nil {
+		c.measured = now.Add(-time.Duration(ways.AgeS * float64(time.Second)))
+	}
+	if now.Sub(c.measured) >= blindFor {
+		c.lossySince = nil
+		return c.withdrawEach(now, func(netip.Prefix, *move) string { return "the cluster gives no fresh probes" })
+	}
+	if ways == nil {
+		return nil
+	}
+	r := read(ways)
+	return slices.Concat(c.review(now, r), c.choose(now, r))
+}
+
+// withdrawEach withdraws the moves that it is given a reason for.
+func (c *Controller) withdrawEach(now clock.Time, reason func(netip.Prefix, *move) string) (decisions []Decision) {
+	for _, prefix := range slices.SortedFunc(maps.Keys(c.moves), netip.Prefix.Compare) {
+		m := c.moves[prefix]
+		why := reason(prefix, m)
+		if why == "" {
+			continue
+		}
+		delete(c.moves, prefix)
+		f := flaps{last: now, rest: min(max(2*c.flaps[prefix].rest, firstRest), longestRest)}
+		if m.lossy {
+			f.failed = m.to
+		}
+		c.flaps[prefix] = f
+		decisions = append(decisions, Decision{Withdraw, prefix, m.from, m.to, c.config.nextHop(m.to, prefix), why})
+	}
+	return decisions
+}

@@ -1,0 +1,133 @@
+package steer
+
+import (
+	"net/netip"
+	"slices"
+
+	"hopscope/internal/model/api"
+)
+
+// way is what is known of one way out to one prefix.
+type way struct {
+	// own has the probes to the prefix. Few are sent to each, so pooled adds those to its neighbours that fare alike.
+	own, pooled history
+	// rttMs is 0 if unknown.
+	rttMs float64
+	// crosses has the faults on the way to it, or to a neighbour.
+	crosses []string
+	noRoute bool
+}
+
+// destination is one prefix in a reading.
+type destination struct {
+	*api.PrefixWays
+	traffic way
+	by      map[string]*way
+}
+
+// way returns one with no probes for an egress that has none.
+func (d *destination) way(egress string) *way {
+	if w := d.by[egress]; w != nil {
+		return w
+	}
+	return new(way)
+}
+
+// reading is one answer of the cluster's, with its probes pooled.
+type reading struct {
+	*api.SiteWays
+	// all is heaviest first.
+	all      []*destination
+	byPrefix map[netip.Prefix]*destination
+	faults   map[string]api.Fault
+}
+
+// neighbours are the prefixes that one way reaches through one last router. Routes lead to routers, so those share most of their path.
+type neighbours struct {
+	lastRouter netip.Addr
+	// alone is set instead if that router is silent.
+	alone   netip.Prefix
+	egress  string
+	traffic bool
+}
+
+func read(ways *api.SiteWays) *reading {
+	r := &reading{SiteWays: ways, byPrefix: map[netip.Prefix]*destination{}, faults: map[string]api.Fault{}}
+	for _, f := range ways.Faults {
+		r.faults[f.ID] = f
+	}
+	groups := map[neighbours][]*way{}
+	for i := range ways.Prefixes {
+		row := &ways.Prefixes[i]
+		d := &destination{PrefixWays: row, traffic: wayOf(row.Traffic), by: map[string]*way{}}
+		r.all = append(r.all, d)
+		r.byPrefix[row.Prefix] = d
+		key := neighbours{lastRouter: row.LastRouter, egress: row.InUse, traffic: true}
+		if !row.LastRouter.IsValid() {
+			key.alone = row.Prefix
+		}
+		groups[key] = append(groups[key], &d.traffic)
+		key.traffic = false
+		for egress, measured := range row.By {
+			key.egress = egress
+			d.by[egress] = new(wayOf(measured))
+			groups[key] = append(groups[key], d.by[egress])
+		}
+	}
+	for _, group := range groups {
+		pool(group)
+	}
+	// Traffic that has moved to and fro has holes in its traces, while its egress's own have none.
+	for _, d := range r.all {
+		d.traffic.crosses = slices.Concat(d.traffic.crosses, d.way(d.InUse).crosses)
+	}
+	return r
+}
+
+func wayOf(w api.Way) way {
+	return way{own: historyOf(w), rttMs: float64(w.RTTMs), crosses: w.Crosses, noRoute: w.NoRoute}
+}
+
+// pool lets neighbours share their probes. One that surely differs keeps to its own, so that a dead host moves no other prefix.
+func pool(group []*way) {
+	var all history
+	for _, w := range group {
+		all = all.plus(w.own)
+	}
+	var alike []*way
+	var shared history
+	var crosses []string
+	for _, w := range group {
+		w.pooled = w.own
+		if !w.own.surelyAbove(all.minus(w.own)) {
+			alike = append(alike, w)
+			shared = shared.plus(w.own)
+		}
+		crosses = append(crosses, w.crosses...)
+	}
+	for _, w := range alike {
+		if !shared.minus(w.own).surelyAbove(w.own) {
+			w.pooled = shared
+		}
+	}
+	slices.Sort(crosses)
+	crosses = slices.Compact(crosses)
+	for _, w := range group {
+		w.crosses = crosses
+	}
+}
+
+// worstNamed returns the named fault on a way that loses most.
+func (r *reading) worstNamed(w *way) (worst api.Fault, found bool) {
+	for _, id := range w.crosses {
+		if f := r.faults[id]; f.Named && (!found || f.Loss > worst.Loss) {
+			worst, found = f, true
+		}
+	}
+	return worst, found
+}
+
+// answers reports whether an egress has lately reached any prefix.
+func (r *reading) answers(egress string) bool {
+	return slices.ContainsFunc(r.all, func(d *destination) bool { return d.way(egress).own.recent().answered() })
+}

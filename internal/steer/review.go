@@ -1,0 +1,139 @@
+package steer
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+)
+
+const (
+	// The old way is well once it loses no more than mendedWithin above the new one. That is half of badLoss, so that no move swings.
+	mendedWithin = badLoss / 2
+	// It must stay so for mendedFor, and until it would have lost `plain` probes if it were as bad as before.
+	mendedFor = 10 * time.Second
+	// forgetAfter is how long a move outlasts the last probes by its old way.
+	forgetAfter = 10 * time.Minute
+	// slowerByMs is beyond the jitter of a usual round trip.
+	slowerByMs = 2
+	// deadLoss is about where agents begin to give up flows.
+	deadLoss = 0.5
+)
+
+// review withdraws the moves that have turned bad, or are no longer needed.
+func (c *Controller) review(now clock.Time, r *reading) []Decision {
+	decisions := c.withdrawEach(now, func(prefix netip.Prefix, m *move) string {
+		d := r.byPrefix[prefix]
+		switch {
+		case slices.Contains(r.Astray, m.to):
+			return m.to + " is astray, so its probes say nothing of it"
+		case d == nil:
+			return m.to + " no longer probes it"
+		}
+		m.share = d.Share
+		if why := fails(d.way(m.to), d.way(m.from)); why != "" {
+			m.lossy = true
+			return m.to + " " + why
+		}
+		if m.fault.AddedDelayMs > 0 && slower(d.way(m.to), d.way(m.from)) {
+			return fmt.Sprintf("%s is slower than %s", m.to, m.from)
+		}
+		return m.needless(now, r, d)
+	})
+	return append(decisions, c.reviewTogether(now, r)...)
+}
+
+// reviewTogether pools all that went from one egress to another. A fault near the site may show in no one prefix's few probes.
+func (c *Controller) reviewTogether(now clock.Time, r *reading) []Decision {
+	type pair struct{ from, to string }
+	olds, news := map[pair]history{}, map[pair]history{}
+	for prefix, m := range c.moves {
+		d, key := r.byPrefix[prefix], pair{m.from, m.to}
+		// Where the old way is dead, any loss on the new one is the lesser harm.
+		if old := d.way(m.from).own; old.whole().answered() {
+			olds[key] = olds[key].plus(old)
+			news[key] = news[key].plus(d.way(m.to).own)
+		}
+	}
+	return c.withdrawEach(now, func(prefix netip.Prefix, m *move) string {
+		d, key := r.byPrefix[prefix], pair{m.from, m.to}
+		old := d.way(m.from).pooled
+		if !worse(news[key], olds[key].current()) || !old.whole().answered() || old.current().plainlyAbove(d.way(m.to).pooled.recent()) {
+			return ""
+		}
+		m.lossy = true
+		return fmt.Sprintf("%s loses %s of all that was moved to it, and %s %s", m.to, percent(news[key].recent()), m.from, percent(olds[key].current()))
+	})
+}
+
+// fails says why a way is no place for traffic that could take the old one, or gives "".
+func fails(w, old *way) string {
+	before := old.pooled.current()
+	switch {
+	case w.noRoute:
+		return "has no route to it"
+	case !w.pooled.recent().answered() || !w.own.whole().answered():
+		return "gets no answers from it"
+	}
+	for _, h := range []history{w.pooled, w.own} {
+		if worse(h, before) {
+			return fmt.Sprintf("loses %s, and the old way %s", percent(h.recent()), percent(before))
+		}
+	}
+	return ""
+}
+
+// worse reports whether a way has turned about as bad as the old one, or worse.
+// To prove it worse would take too long, and nothing is lost by leaving a way that is only as good. So it is enough that it is no longer good.
+func worse(h history, old count) bool {
+	const nearly, good, fewestLost = 2.0 / 3, 1.0 / 4, 2
+	if !old.answered() {
+		return false
+	}
+	hoped := max(usualLoss, good*old.rate())
+	for _, c := range []count{h[0], h.recent(), h.current()} {
+		if c.lost >= fewestLost && c.rate() > hoped && c.surprise(hoped) >= plain && c.rate() >= nearly*old.rate() && !old.plainlyAbove(c) {
+			return true
+		}
+	}
+	return false
+}
+
+// slower is for moves round a delay. One way's loss still outweighs the other's delay.
+func slower(w, old *way) bool {
+	return old.rttMs > 0 && w.rttMs > old.rttMs+slowerByMs && !lossy(old)
+}
+
+// needless says why the old way will do again, or gives "".
+func (m *move) needless(now clock.Time, r *reading, d *destination) string {
+	old := d.way(m.from)
+	probes := old.pooled.whole()
+	if probes.sent > 0 {
+		m.oldSeen = now
+	}
+	// A verdict that has lost its name is not repaired.
+	_, open := r.faults[m.fault.ID]
+	well := old.pooled.current().rate() <= d.way(m.to).pooled.current().rate()+mendedWithin
+	switch {
+	case open || len(old.crosses) > 0 || !well:
+		m.oldWell = 0
+		return ""
+	case probes.sent == 0:
+		// Agents give up flows that are never answered, so silence is a repair only on a verdict's word.
+		m.oldWell = 0
+		if r.answers(m.from) && (m.fault.ID != "" && m.loss < deadLoss || now.Sub(m.oldSeen) > forgetAfter) {
+			return fmt.Sprintf("no fault is seen on %s", m.from)
+		}
+		return ""
+	case m.oldWell == 0:
+		m.oldWell = now
+	}
+	wellFor := now.Sub(m.oldWell)
+	wouldHaveLost := wellFor.Seconds() * probes.sent / wholeSeconds * m.loss
+	if wellFor < mendedFor || m.fault.ID == "" && wouldHaveLost < plain {
+		return ""
+	}
+	return m.from + " is well again"
+}
