@@ -156,7 +156,6 @@ func (c *Core) Tick(now clock.Time, send Send) {
 		c.upkeep()
 	}
 	c.sendWitnesses()
-	c.keepWatch()
 	c.runOrderedJobs()
 	c.testOverlaps()
 	c.testBehindFilter()

@@ -16,9 +16,6 @@ type prober struct {
 	stale    bool
 	reviseAt clock.Time
 	thin     float64
-	// watchAt is when an egress next looks for targets that have gone unprobed, and watchTurn picks their flows.
-	watchAt   clock.Time
-	watchTurn int
 }
 
 // stream is ordered probing of a flow: at a hop, or end to end if ttl is 0.
@@ -149,7 +146,6 @@ func (c *Core) probeEnds(flows []*flow, p priority) {
 		}
 		if c.launch(flows[i], 0, why) {
 			t.allowance.Charge(c.now, t.interval)
-			targets[i].probedAt = c.now
 		}
 	}
 }

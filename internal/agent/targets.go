@@ -43,8 +43,6 @@ type target struct {
 	// spacing keeps traces from reaching the target in a burst, since all its
 	// watchers may trace at once. Other probes give way while it runs.
 	spacing pace.Allowance
-	// probedAt is when it was last sent an end-to-end probe.
-	probedAt clock.Time
 
 	key    targetKey
 	src    netip.Addr

@@ -293,7 +293,7 @@ func (c *cover) setBases() {
 	scale := min(1, 2*weightShare*c.budget/max(total, 1e-9))
 	for i := range c.groups {
 		if g := &c.groups[i]; g.Of != noBucket && !g.dead {
-			g.base = max(scale*g.base+floorShare*c.budget/groups, c.egressFloor())
+			g.base = scale*g.base + floorShare*c.budget/groups
 		}
 	}
 }

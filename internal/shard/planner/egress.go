@@ -132,12 +132,5 @@ func (g *grants) divideEgresses(ends []int) {
 	}
 }
 
-// egressFloor is the least steady rate to each of an egress's targets, or 0 for any other agent.
-// Traffic may be moved to any of them, and its lease must leave room for the probes that show a black hole in time.
-func (c *cover) egressFloor() float32 {
-	const enough, mostShare = 2, 0.5
-	if !c.egress {
-		return 0
-	}
-	return min(enough, mostShare*c.budget/float32(len(c.groups)))
-}
+// egressWatchRate is the probes a second to a target that show a black hole within a few seconds. Traffic may be moved to any of an egress's.
+const egressWatchRate = 2

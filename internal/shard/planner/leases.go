@@ -94,6 +94,10 @@ func (bs *buckets) claim(l *lease, fleet int) float32 {
 	}
 	steady, full := b.caps(!l.Router, fleet)
 	fair := steady * float64(l.Want) / max(b.Wanted, float64(l.Want))
+	if l.Egress {
+		// A busy target is shared in proportion to wants, and an egress wants little. Together they may take half of the room for trials.
+		fair = max(fair, min(float64(l.Want), egressWatchRate, (full-steady)/2/float64(b.Egresses)))
+	}
 	// While a cap is falling the others still hold too much. Their next turns mend that.
 	free := max(full-b.Held, float64(l.Held))
 	return float32(min(fair, free))
