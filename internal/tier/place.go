@@ -25,6 +25,7 @@ const (
 type Node struct {
 	Addr  string
 	Voter bool
+	Leads bool
 	// Shunned nodes have failed to keep up with a copy, or cannot write to the log.
 	Shunned bool
 }
@@ -118,6 +119,11 @@ func (p *placer) settled(id ID) bool {
 
 func (p *placer) willing(n Node) bool { return !n.Shunned && !p.Nodes[n.Addr].Draining }
 
+// shuns keeps the solver off the leader, if that leaves a choice. At 3,000 agents, to lead takes a core that the solver needs.
+func (p *placer) shuns(id ID, addr string) bool {
+	return id == Solver && len(p.fit) > Copies+1 && slices.ContainsFunc(p.up, func(n Node) bool { return n.Leads && n.Addr == addr })
+}
+
 // choose prefers workers, so that voters do no inference, and takes other nodes only for want of enough.
 func (p *placer) choose() {
 	for _, rule := range []struct {
@@ -149,7 +155,10 @@ func (p *placer) sift(id ID) (hosts []Host) {
 			continue
 		}
 		pinned := h.PinnedUntil > p.now && p.willing(p.up[i])
-		if h.Leaving = h.Leaving || !pinned && !slices.Contains(p.fit, h.Addr); !h.Leaving {
+		// Only a busy solver is worth moving after an election.
+		unfit := !slices.Contains(p.fit, h.Addr) || p.Inertia() > 0 && p.shuns(id, h.Addr)
+		h.Leaving = h.Leaving || !pinned && unfit
+		if !h.Leaving {
 			p.load[h.Addr] += p.cost(id, h.Addr)
 		}
 		hosts = append(hosts, h)
@@ -194,7 +203,7 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 		hosts[i].Leaving = true
 	}
 	for len(staying()) < Copies {
-		free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return indexOf(staying(), addr) >= 0 })
+		free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return indexOf(staying(), addr) >= 0 || p.shuns(id, addr) })
 		if len(free) == 0 {
 			break
 		}
@@ -250,7 +259,7 @@ func (p *placer) bestMove(free []string, leastRelief float64) (shard ID, from in
 		for i, h := range hosts {
 			for _, addr := range free {
 				relief := p.load[h.Addr] - p.load[addr] - p.cost(id, addr)
-				if p.changed[id] == nil && p.movable(id) && indexOf(hosts, addr) < 0 && h.PinnedUntil <= p.now && relief > leastRelief && w*relief > best {
+				if p.changed[id] == nil && p.movable(id) && indexOf(hosts, addr) < 0 && !p.shuns(id, addr) && h.PinnedUntil <= p.now && relief > leastRelief && w*relief > best {
 					best, shard, from, to = w*relief, id, i, addr
 				}
 			}
