@@ -14,6 +14,7 @@ import (
 	"hopscope/internal/ledger"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
+	"hopscope/internal/model/timing"
 	"hopscope/internal/tier/host"
 )
 
@@ -70,6 +71,7 @@ func (n *Node) route() {
 	n.Handle(ledger.PathPrefix, auth.Node, n.servePeer(n.ledger.Handler()))
 	n.Handle(host.PathPrefix, auth.Node, Plain(n.host.Handler()))
 	n.Handle("GET /metrics", auth.Reader, Plain(n.metrics.handler()))
+	n.Handle("GET "+timing.Path, auth.Admin, n.getTrip)
 	n.Handle("GET /debug/pprof/", auth.Admin, Plain(http.HandlerFunc(pprof.Index)))
 	n.Handle("GET /debug/pprof/profile", auth.Admin, Plain(http.HandlerFunc(pprof.Profile)))
 	n.Handle("GET /debug/pprof/trace", auth.Admin, Plain(http.HandlerFunc(pprof.Trace)))
@@ -83,6 +85,9 @@ func (n *Node) route() {
 // Handle mounts a handler under a pattern of http.ServeMux, for callers who may
 // act in the given role.
 func (n *Node) Handle(pattern string, role auth.Role, handle Handler) {
+	if rationed(pattern, role) {
+		handle = ration(&n.classes.readers, handle)
+	}
 	n.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		defer n.logPanic(pattern)
 		caller, err := n.authorize(r, role)
