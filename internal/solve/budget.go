@@ -14,8 +14,8 @@ import (
 const (
 	// rivalsCost is how much dearer a member is in a look that weighs rivals, than in one that only screens the panel.
 	rivalsCost = 3
-	// lookCredit is how much unused budget is kept, for the trials of a fault and its echoes that all open at once.
-	lookCredit = time.Second
+	// lookCredit is how much unused budget is kept, so that a small fleet has every look while a fault and its echoes are young.
+	lookCredit = 5 * time.Second
 )
 
 // afford returns those of the due trials that the budget allows in a step that began at before.

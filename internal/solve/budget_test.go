@@ -10,7 +10,8 @@ import (
 const budgetStart = clock.Time(time.Hour)
 
 // crowdOfTrials returns a solver whose trials are in turn young and leaning, named, and quiet.
-func crowdOfTrials(trials, members int) *Solver {
+func crowdOfTrials(trials int) *Solver {
+	const members = 400
 	s := New(Defaults())
 	s.Now = budgetStart
 	for i := range trials {
@@ -46,9 +47,9 @@ func lookFor(s *Solver, span, step time.Duration) (looks map[*trial]int, cost fl
 func TestLooksUseTheirBudgetWhateverAStepCovers(t *testing.T) {
 	const span = time.Minute
 	for _, step := range []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second} {
-		s := crowdOfTrials(300, 400)
+		s := crowdOfTrials(300)
 		looks, cost := lookFor(s, span, step)
-		if share := cost / span.Seconds() / s.params.Looks; share < 0.95 || share > 1.05 {
+		if share := cost / (span + lookCredit).Seconds() / s.params.Looks; share < 0.95 || share > 1.05 {
 			t.Errorf("steps of %v: looks took %.2f of their budget", step, share)
 		}
 		if len(looks) < len(s.Trials) {
@@ -58,7 +59,8 @@ func TestLooksUseTheirBudgetWhateverAStepCovers(t *testing.T) {
 }
 
 func TestAShortBudgetGoesFirstToTrialsThatMayNameAFault(t *testing.T) {
-	s := crowdOfTrials(90, 400)
+	s := crowdOfTrials(90)
+	s.Spent = s.Now
 	looks, _ := lookFor(s, 2*s.params.Patience, slotLength/2)
 	leaning, named, quiet := looks[s.Trials[0]], looks[s.Trials[1]], looks[s.Trials[2]]
 	if leaning < 4*named || named <= quiet {
@@ -68,11 +70,11 @@ func TestAShortBudgetGoesFirstToTrialsThatMayNameAFault(t *testing.T) {
 
 func TestASmallFleetAndARecordingHaveEveryLook(t *testing.T) {
 	const steps = 40
-	recorded := crowdOfTrials(300, 400)
+	recorded := crowdOfTrials(300)
 	for _, trial := range recorded.Trials {
 		trial.Live = false
 	}
-	for name, s := range map[string]*Solver{"small": crowdOfTrials(15, 400), "recorded": recorded} {
+	for name, s := range map[string]*Solver{"small": crowdOfTrials(15), "recorded": recorded} {
 		looks, _ := lookFor(s, steps*slotLength/2, slotLength/2)
 		for _, trial := range s.Trials {
 			if looks[trial] != steps {
