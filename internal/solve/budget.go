@@ -29,7 +29,7 @@ func (s *Solver) afford(c *court, due []*trial, before clock.Time) []*trial {
 		switch {
 		case !t.Live:
 			// A recording has no time to keep up with.
-		case s.Spent >= s.Now && !t.Evicted:
+		case s.Spent >= s.Now && !t.mustLook(c):
 			continue
 		default:
 			s.Spent = s.Spent.Add(time.Duration(t.lookCost() / s.params.Looks * float64(time.Second)))
@@ -37,6 +37,11 @@ func (s *Solver) afford(c *court, due []*trial, before clock.Time) []*trial {
 		afforded = append(afforded, t)
 	}
 	return afforded
+}
+
+// mustLook reports whether the trial is looked at even on credit. One that is evicted ends only at a look, and a verdict rests on its trial's last.
+func (t *trial) mustLook(c *court) bool {
+	return t.Evicted || t.Problem != "" && c.now.Sub(t.Looked) >= c.Patience
 }
 
 // lookCost is about what the trial's next look takes, in members screened.
@@ -54,8 +59,8 @@ func (t *trial) rest(c *court) time.Duration {
 	switch {
 	case t.Looked <= t.Aimed:
 		return slotLength // Its first look orders its probes.
-	case t.holding(c.now) && t.Problem == "":
-		return 24 * slotLength
+	case t.holding(c.now) && t.Problem == "" && t.Suspect.Kind == target:
+		return 24 * slotLength // It is no news, and hides only one host's flows.
 	case t.holding(c.now):
 		return 8 * slotLength
 	case t.Finding.placed() && !swings:

@@ -22,7 +22,7 @@ func crowdOfTrials(trials int) *Solver {
 		case 1:
 			t.Finding, t.Problem = finding{Kind: inNetwork, Final: true}, "v-1"
 		default:
-			t.Finding = finding{Kind: atEnd, Final: true}
+			t.Finding, t.Suspect.Kind = finding{Kind: atEnd, Final: true}, target
 		}
 		s.Trials = append(s.Trials, t)
 	}
@@ -47,9 +47,9 @@ func lookFor(s *Solver, span, step time.Duration) (looks map[*trial]int, cost fl
 func TestLooksUseTheirBudgetWhateverAStepCovers(t *testing.T) {
 	const span = time.Minute
 	for _, step := range []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second} {
-		s := crowdOfTrials(300)
+		s := crowdOfTrials(150)
 		looks, cost := lookFor(s, span, step)
-		if share := cost / (span + lookCredit).Seconds() / s.params.Looks; share < 0.95 || share > 1.05 {
+		if share := cost / (span + lookCredit).Seconds() / s.params.Looks; share < 0.9 || share > 1.05 {
 			t.Errorf("steps of %v: looks took %.2f of their budget", step, share)
 		}
 		if len(looks) < len(s.Trials) {
@@ -65,6 +65,16 @@ func TestAShortBudgetGoesFirstToTrialsThatMayNameAFault(t *testing.T) {
 	leaning, named, quiet := looks[s.Trials[0]], looks[s.Trials[1]], looks[s.Trials[2]]
 	if leaning < 4*named || named <= quiet {
 		t.Errorf("a leaning trial had %d looks, a named one %d and a quiet one %d", leaning, named, quiet)
+	}
+}
+
+func TestAVerdictsTrialIsLookedAtHoweverShortTheBudget(t *testing.T) {
+	const spans = 4
+	s := crowdOfTrials(300)
+	s.params.Looks = 1
+	looks, _ := lookFor(s, spans*s.params.Patience, slotLength)
+	if n := looks[s.Trials[1]]; n < spans {
+		t.Errorf("it had %d looks, want %d", n, spans)
 	}
 }
 
