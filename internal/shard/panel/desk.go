@@ -120,6 +120,7 @@ type Desk struct {
 	views map[topo.FlowID]*seam.Flow
 	// These are scratch space.
 	sums      []Load
+	ends      endSums
 	following [][]*Trial
 }
 

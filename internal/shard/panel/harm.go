@@ -35,7 +35,7 @@ func (d *Desk) harm() []seam.Harm {
 		}
 		all[len(all)-1].add(&seam.Harm{At: item.At, Sent: uint32(item.Sent), Lost: uint32(lost), Slow: uint32(item.Slow)})
 	}
-	slices.SortStableFunc(all, func(a, b hurt) int { return cmp.Compare(a.id, b.id) })
+	slices.SortFunc(all, func(a, b hurt) int { return cmp.Compare(a.id, b.id) })
 	flows := all[:0]
 	for _, h := range all {
 		if n := len(flows); n > 0 && flows[n-1].id == h.id {

@@ -13,10 +13,50 @@ const widestHole = 2
 // reach is the census of the flows through the place. Its share takes in those whose traces have a hole there.
 func (p place) reach() *seam.Reach {
 	reach := p.census(p.flows())
+	before, bounded := p.before()
 	for _, id := range p.holes() {
-		p.addHole(reach, id)
+		// Most holes that end near the place start nowhere near it.
+		hole := &p.Map.Links[id]
+		if hops, leads := before[hole.Near]; !bounded || hole.Near == 0 || leads && hops <= hole.Hidden {
+			p.addHole(reach, id)
+		}
 	}
 	return reach
+}
+
+// before returns the fewest hops to the start of one of the place's links, from each address within widestHole.
+// It reports false if any link may be the place's.
+func (p place) before() (hops map[topo.AddrID]uint8, bounded bool) {
+	hops = map[topo.AddrID]uint8{}
+	var ring []topo.AddrID
+	reach := func(addr topo.AddrID, n uint8) {
+		if _, known := hops[addr]; !known {
+			hops[addr], ring = n, append(ring, addr)
+		}
+	}
+	for _, m := range p.matches {
+		if m.near == nil && m.far == nil {
+			return nil, false
+		}
+		for _, near := range m.near {
+			reach(near, 0)
+		}
+		for i := 0; m.near == nil && i < len(m.far); i++ {
+			for _, id := range p.Map.In(m.far[i]) {
+				reach(p.Map.Links[id].Near, 0)
+			}
+		}
+	}
+	for n := uint8(1); n <= widestHole; n++ {
+		inner := ring
+		ring = nil
+		for _, addr := range inner {
+			for _, id := range p.Map.In(addr) {
+				reach(p.Map.Links[id].Near, n)
+			}
+		}
+	}
+	return hops, true
 }
 
 // addHole adds the part of a hole's traffic that likely goes through the place.

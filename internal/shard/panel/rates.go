@@ -1,11 +1,7 @@
 package panel
 
 import (
-	"bytes"
-	"cmp"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"hopscope/internal/model/clock"
@@ -105,9 +101,9 @@ func (d *Desk) look() []seam.Rate {
 	seconds := float32(d.Tally.Now.Sub(r.Looked).Seconds())
 	d.sums, r.Links = topo.Grown(d.sums, len(m.Links)), topo.Grown(r.Links, len(m.Links))
 	clear(d.sums)
-	ends, lasts, flows := make(map[End]Load, len(r.Ends)), make([]Load, len(m.Addrs)), 0
-	idle := 0
-	add := func(e End, l Load) { ends[e] = ends[e].plus(l) }
+	d.ends.reset(m)
+	lasts := make([]Load, len(m.Addrs))
+	var flows, idle int
 	// Nearly all flows of an agent share their first step, which spares them a look-up each.
 	type start struct {
 		src  topo.IP
@@ -116,8 +112,8 @@ func (d *Desk) look() []seam.Rate {
 	}
 	starts := make([]start, len(m.Agents))
 	flush := func(s *start) {
-		if l := &m.Links[s.link]; s.link != 0 {
-			add(End{Near: s.src, Far: m.Addrs[l.Far].IP, Gap: l.Hidden, FarAt: d.locale(l.Far)}, s.load)
+		if s.link != 0 {
+			d.addFirst(s.src, s.link, s.load)
 		}
 	}
 	for id := range topo.FlowID(len(d.Flows)) {
@@ -137,7 +133,7 @@ func (d *Desk) look() []seam.Rate {
 		flows++
 		links := f.Path.Links()
 		if len(links) == 0 {
-			add(End{Near: f.Tuple.Src, Gap: f.Path.Tail}, load)
+			d.ends.add(End{Near: f.Tuple.Src, Gap: f.Path.Tail}, load)
 			continue
 		}
 		s, last := &starts[f.Agent], m.Links[links[len(links)-1]].Far
@@ -152,7 +148,7 @@ func (d *Desk) look() []seam.Rate {
 		if f.Path.Tail == 0 {
 			lasts[last] = lasts[last].plus(load)
 		} else {
-			add(End{Near: m.Addrs[last].IP, Gap: f.Path.Tail, NearAt: d.locale(last)}, load)
+			d.addLast(last, f.Path.Tail, load)
 		}
 	}
 	for i := range starts {
@@ -160,11 +156,11 @@ func (d *Desk) look() []seam.Rate {
 	}
 	for id, load := range lasts {
 		if load.Rate > 0 {
-			add(End{Near: m.Addrs[id].IP, NearAt: d.locale(topo.AddrID(id))}, load)
+			d.addLast(topo.AddrID(id), 0, load)
 		}
 	}
 	r.Looked, r.Flows, r.Idle = d.Tally.Now, flows, idle
-	return r.tellEnds(d.tellLinks(add), ends)
+	return r.tellEnds(d.tellLinks(d.ends.add), &d.ends)
 }
 
 // tellLinks passes on the links from a private address, which may be one step of several sites.
@@ -180,30 +176,5 @@ func (d *Desk) tellLinks(pass func(End, Load)) (rates []seam.Rate) {
 			}
 		}
 	}
-	return rates
-}
-
-func (r *Rates) tellEnds(rates []seam.Rate, ends map[End]Load) []seam.Rate {
-	var changed []End
-	for e, load := range ends {
-		if told := r.Ends[e]; load.differs(told) {
-			changed = append(changed, e)
-		} else {
-			ends[e] = told
-		}
-	}
-	for e := range maps.Keys(r.Ends) {
-		if _, still := ends[e]; !still {
-			changed = append(changed, e)
-		}
-	}
-	slices.SortFunc(changed, func(a, b End) int {
-		return cmp.Or(bytes.Compare(a.Near[:], b.Near[:]), bytes.Compare(a.Far[:], b.Far[:]), cmp.Compare(a.Gap, b.Gap),
-			cmp.Compare(a.NearAt, b.NearAt), cmp.Compare(a.FarAt, b.FarAt))
-	})
-	for _, e := range changed {
-		rates = append(rates, e.rate(ends[e]))
-	}
-	r.Ends = ends
 	return rates
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"net/netip"
+	"runtime"
 	"slices"
 	"time"
 
@@ -199,6 +200,18 @@ func (bs *buckets) ofHop(addr netip.Addr, now time.Duration) bucketID {
 		}
 	}
 	return id
+}
+
+// warm fetches what observeAsk will touch. In a loop that only reads, the waits for memory overlap.
+func (bs *buckets) warm(ids []bucketID) {
+	var sum float32
+	for _, id := range ids {
+		if id != noBucket {
+			b := &bs.All[id]
+			sum += float32(b.Asks.Asked) + bs.All[b.Router].Rule.Allowed
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // sweep looks at some of the buckets, and returns what the centre must know of all.

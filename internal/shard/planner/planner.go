@@ -147,6 +147,7 @@ func (p *Planner) Observe(b *evidence.Batch, offset time.Duration) {
 	for i := range b.Asks {
 		p.ends = append(p.ends, p.Buckets.ofHop(b.Asks[i].Addr, p.Age))
 	}
+	p.Buckets.warm(p.ends)
 	for i, id := range p.ends {
 		p.observeAsk(a, id, &b.Asks[i])
 	}
