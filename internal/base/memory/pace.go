@@ -1,7 +1,7 @@
 package memory
 
 const (
-	// One part in marginParts of the limit is left for the program's text, and for growth between measurements.
+	// One part in marginParts of the limit is left for growth between measurements.
 	marginParts = 32
 	// The runtime's limit falls in steps of one part in stepParts, and rises only by stepsUp of them, unless the collector needs room.
 	// Each change stops the world, which can take as long as the largest copy of memory that is under way.
@@ -15,7 +15,7 @@ const (
 
 // runtimeLimit is what is left of the limit for Go's own memory. It keeps to the present one if it can.
 func runtimeLimit(limit, present int64, use Use) int64 {
-	left := limit - limit/marginParts - use.Outside
+	left := limit - limit/marginParts - use.Outside - use.Files
 	least := use.Heap + use.Runtime + max(use.Heap/leastRoomParts, leastRoom)
 	step := max(limit/stepParts, 1)
 	wanted := max(left/step, least/step+1) * step

@@ -16,9 +16,11 @@ type Use struct {
 	Runtime int64
 	// Outside is what Go does not know of: mapped tables, and free parts of huge pages.
 	Outside int64
+	// Files is the pages of mapped files, such as the program. The kernel can take them back.
+	Files int64
 }
 
-// Kept is what no collection can free.
+// Kept is what neither the collector nor the kernel can free.
 func (u Use) Kept() int64 { return u.Heap + u.Runtime + u.Outside }
 
 func measure() Use {
@@ -32,18 +34,19 @@ func measure() Use {
 	metrics.Read(samples)
 	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	held := value(1) - value(2)
-	return Use{Heap: value(0), Runtime: held - value(3) - value(4), Outside: max(flat.Mapped(), resident()-held)}
+	status := residence()
+	return Use{
+		Heap: value(0), Runtime: held - value(3) - value(4),
+		Outside: max(flat.Mapped(), int64(status.RssAnon)-held), Files: int64(status.RssFile),
+	}
 }
 
-// resident is the process's memory that no file backs, or 0 where the system does not say.
-func resident() int64 {
+// residence is zero where the system does not say.
+func residence() procfs.ProcStatus {
 	self, err := procfs.Self()
 	if err != nil {
-		return 0
+		return procfs.ProcStatus{}
 	}
-	status, err := self.NewStatus()
-	if err != nil {
-		return 0
-	}
-	return int64(status.RssAnon)
+	status, _ := self.NewStatus()
+	return status
 }

@@ -20,6 +20,7 @@ const scrubBytesPerS = 4 << 20
 // checkAfter checks the period that follows a name, and returns its name, or nil after the last.
 func (a *Archive) checkAfter(before []byte) (name []byte, bytes int64, err error) {
 	err = a.view(func(t tx) error {
+		defer forgetPages(t.periods.Tx())
 		key, _ := t.summaries.Cursor().Seek(append(before, 0))
 		if name = append(name, key...); key == nil {
 			t.manifest() // This finds a period that has lost its summary.

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package archive
+
+import bolt "go.etcd.io/bbolt"
+
+func forgetPages(*bolt.Tx) {}
