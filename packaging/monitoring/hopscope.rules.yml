@@ -52,7 +52,7 @@ groups:
         annotations:
           summary: Remote write is over 15 minutes behind. The leader's log says why.
       - alert: HopscopeOverloaded
-        expr: avg_over_time(hopscope_pressure[1m]) > 0.3 or avg_over_time(hopscope_steady_probes_thinned[1m]) > 0.1
+        expr: avg_over_time(hopscope_pressure[1m]) > 0.15 or avg_over_time(hopscope_steady_probes_thinned[1m]) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
