@@ -23,8 +23,8 @@ import (
 // Haste is how long a copy has to answer before its twin is asked too, which doubles the work.
 type Haste time.Duration
 
+// ForReader is for a look that somebody waits for, and AtLeisure for the rest.
 const (
-	// ForReader is for a look that somebody waits for, and AtLeisure for the rest.
 	ForReader = Haste(300 * time.Millisecond)
 	AtLeisure = Haste(5 * time.Second)
 )
