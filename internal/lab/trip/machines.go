@@ -124,6 +124,17 @@ func writeNodes(w io.Writer, nodes []source, slowness map[string]float64) {
 	}
 }
 
+func writeWaits(w io.Writer, nodes []source) {
+	writeHead(w, "node", "threads awaiting a core", "wake-ups that awaited a thread for "+timing.LongWait.String(), "paused by the collector, ms/s")
+	for _, n := range nodes {
+		queued := n.rate(func(s *Sample) float64 { return s.Node.QueuedSeconds })
+		wakeups := n.rate(func(s *Sample) float64 { return float64(s.Node.Wakeups) })
+		long := n.rate(func(s *Sample) float64 { return float64(s.Node.LongWaits) })
+		paused := n.rate(func(s *Sample) float64 { return s.Node.Paused.Seconds() })
+		writeRow(w, n.name, fmt.Sprintf("%.2f", queued), fmt.Sprintf("%.1f%%", 100*long/cmp.Or(wakeups, 1)), fmt.Sprintf("%.1f", 1e3*paused))
+	}
+}
+
 // acknowledged returns the least of the node's bounds within which it acknowledged a share of its batches.
 func (s *source) acknowledged(share float64) string {
 	all := s.rate(batches)

@@ -37,6 +37,7 @@ func (r *Run) Write(w io.Writer, from, to clock.Time) error {
 		writeLast(w, passages, slowness)
 	}
 	writeNodes(w, nodes, slowness)
+	writeWaits(w, nodes)
 	writeMachines(w, slices.Concat(nodes, machines))
 	return nil
 }

@@ -39,7 +39,8 @@ func twoNodes(t *testing.T, odd func(node string, id tier.ID, turn *timing.Spell
 			}
 			n := uint64(second)
 			reading := &timing.Reading{
-				Events: events, Leads: i == 0, Results: 2e6 * n, CPUSeconds: 1.5 * float64(n), Batches: 100 * n,
+				Events: events, Leads: i == 0, Results: 2e6 * n, Batches: 100 * n,
+				Process: timing.Process{CPUSeconds: 1.5 * float64(n), QueuedSeconds: 0.25 * float64(n), Wakeups: 200 * n, LongWaits: 3 * n, Paused: time.Duration(n) * 4 * ms},
 				Acks:    []timing.Bucket{{Within: 10 * ms, Count: 60 * n}, {Within: 100 * ms, Count: 98 * n}},
 				Machine: timing.Machine{Stolen: float64(i * second), Links: map[string]timing.Link{"eth0": {In: 5e6 * n}, "lo": {In: n}}},
 			}
@@ -80,7 +81,7 @@ func TestTheQuickerCopyCountsAndARulingCoversEarlierCuts(t *testing.T) {
 		"| cut to 90% of them | 0.030 |", "| cut to the last | 0.110 |", "| cut to all reports in the log | 0.120 |",
 		"| cut to ruling | 0.520 | 1.520 |", "| its last turn | 0.020 | 0.100 |",
 		"| shard | sites-03 100% |", "| why | had more work 100% |",
-		"| a | 100% | 1.50 | 0.0 | 0.50 |", "| 100 | 10ms | over 100ms | 0 |", "| b | 0.00 | 0.00 | 0.00 | 0.00 | 1.00 | 5.0 |")
+		"| a | 0.25 | 1.5% | 4.0 |", "| a | 100% | 1.50 | 0.0 | 0.50 |", "| 100 | 10ms | over 100ms | 0 |", "| b | 0.00 | 0.00 | 0.00 | 0.00 | 1.00 | 5.0 |")
 }
 
 func TestWhyTheLastWasLast(t *testing.T) {

@@ -63,9 +63,8 @@ type Reading struct {
 	Batches uint64   `json:"batches"`
 	Acks    []Bucket `json:"acks"`
 
-	CPUSeconds    float64 `json:"cpu_seconds"`
-	ResidentBytes int     `json:"resident_bytes"`
-	Machine       Machine `json:"machine"`
+	Process
+	Machine Machine `json:"machine"`
 }
 
 // Bucket counts what took no longer than Within.

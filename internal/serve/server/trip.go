@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
-	"github.com/prometheus/procfs"
 
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/auth"
@@ -119,9 +118,6 @@ func (n *Node) getTrip(w http.ResponseWriter, r *http.Request, _ auth.Principal)
 
 	// Off Linux these stay 0, and the times are still good.
 	reading.Machine, _ = timing.ReadMachine()
-	if self, err := procfs.Self(); err == nil {
-		stat, _ := self.Stat()
-		reading.CPUSeconds, reading.ResidentBytes = stat.CPUTime(), stat.ResidentMemory()
-	}
+	reading.Process, _ = timing.ReadProcess()
 	return WriteJSON(w, reading)
 }
