@@ -14,8 +14,12 @@ import (
 	"time"
 )
 
-// An answer up to keptBytes leaves its buffer for the next. A larger one takes a while to send, and gets a second for each slowestRate bytes.
-const keptBytes, slowestRate = 64 << 10, 256 << 10
+const (
+	// An answer up to smallBytes goes in one write with its head, and leaves its buffer for the next.
+	smallBytes = 64 << 10
+	// A larger one gets a second more for each slowestRate bytes.
+	slowestRate = 256 << 10
+)
 
 // exchange is a connection's request and its http.ResponseWriter, used again for each.
 type exchange struct {
@@ -50,7 +54,7 @@ func (x *exchange) Write(p []byte) (int, error) {
 	return x.answer.Write(p)
 }
 
-// finish sends the answer in one write, and reports whether the connection can take another request.
+// finish sends the answer, and reports whether the connection can take another request.
 func (x *exchange) finish(c net.Conn, timeout time.Duration) bool {
 	_, _ = x.Write(nil) // A buffer takes anything.
 	_, unread := x.body.in.Discard(x.body.left)
@@ -59,11 +63,15 @@ func (x *exchange) finish(c net.Conn, timeout time.Duration) bool {
 	}
 	out := buffers.Get().(*bytes.Buffer)
 	x.writeHead(out)
-	out.Write(x.answer.Bytes())
-	if out.Len() > keptBytes {
-		_ = c.SetWriteDeadline(time.Now().Add(timeout + time.Duration(out.Len()/slowestRate)*time.Second))
+	if size := x.answer.Len(); size > smallBytes {
+		_ = c.SetWriteDeadline(time.Now().Add(timeout + time.Duration(size/slowestRate)*time.Second))
+	} else {
+		out.Write(x.answer.Next(size))
 	}
-	_, unsent := c.Write(out.Bytes())
+	_, unsent := out.WriteTo(c)
+	if unsent == nil {
+		_, unsent = x.answer.WriteTo(c)
+	}
 
 	recycle(out)
 	recycle(x.answer)
@@ -88,7 +96,7 @@ func (x *exchange) writeHead(out *bytes.Buffer) {
 }
 
 func recycle(b *bytes.Buffer) {
-	if b.Cap() <= 2*keptBytes {
+	if b.Cap() <= 2*smallBytes {
 		b.Reset()
 		buffers.Put(b)
 	}

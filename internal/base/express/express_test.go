@@ -42,6 +42,9 @@ func newEcho(t *testing.T, withLane, secure bool, idle time.Duration) *echo {
 		}
 		body, err := io.ReadAll(r.Body)
 		text := fmt.Sprintln(r.Method, r.URL, r.Host, r.Header, r.ContentLength, r.TLS != nil, r.Context().Err(), r.Context().Value(serialKey{}), string(body), err)
+		if r.Header.Get("Do") == "ramble" {
+			text += strings.Repeat("y", smallBytes)
+		}
 		w.Header().Set("Content-Length", strconv.Itoa(len(text)))
 		w.Header().Set("Content-Type", "text/plain")
 		_, _ = io.WriteString(w, text)
@@ -115,7 +118,7 @@ func send(c net.Conn, in *bufio.Reader, request string) string {
 // These leave the connection open.
 var lasting = []string{
 	post("", 0), post("", 10), post("", 10), post("Note: a b\r\n", 5000), post("note: lower\r\n", 3), post("Do: refuse\r\n", 5000),
-	post("", 6001), post("Other: 1\r\n", 3), post("Note: 1\r\nNote: 2\r\n", 3), post("Note:  padded \r\n", 3), post("Note:tight\r\n", 3),
+	post("Do: ramble\r\n", 3), post("", 6001), post("Other: 1\r\n", 3), post("Note: 1\r\nNote: 2\r\n", 3), post("Note:  padded \r\n", 3), post("Note:tight\r\n", 3),
 	post("Note: \r\n", 3), post("Note: a\r\n folded\r\n", 3), post("Note: a\nDo: refuse\r\n", 3), post("Note: é\r\n", 3),
 	post("Content-Length: 3\r\n", 3), post("Note: "+strings.Repeat("n", 5000)+"\r\n", 3),
 	"GET /b HTTP/1.1\r\nHost: a\r\n\r\n", "POST /b HTTP/1.1\r\nHost: a\r\n\r\n", "POST /b?q HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx",
