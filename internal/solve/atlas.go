@@ -2,6 +2,7 @@ package solve
 
 import (
 	"cmp"
+	"iter"
 	"net/netip"
 	"slices"
 
@@ -26,6 +27,22 @@ func newAtlas(g *seam.Globals) *atlas {
 		}
 	}
 	return at
+}
+
+// changedSince yields the addresses whose routers differ in an earlier atlas.
+func (at *atlas) changedSince(was *atlas) iter.Seq[netip.Addr] {
+	return func(yield func(netip.Addr) bool) {
+		for addr, r := range at.Routers {
+			if was.Routers[addr] != r && !yield(addr) {
+				return
+			}
+		}
+		for addr := range was.Routers {
+			if _, kept := at.Routers[addr]; !kept && !yield(addr) {
+				return
+			}
+		}
+	}
 }
 
 // router takes an address of which nothing is known for a router of its own.

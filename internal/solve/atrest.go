@@ -84,7 +84,7 @@ func (s *Solver) followAtRest(at place, limits []place) {
 // loaded reports whether trials have just added much to a place's steady probes, and brought them near its limit.
 func (s *Solver) loaded(at place) bool {
 	lanes := s.Gauges.across(s.atlas.selector(at))
-	now, _ := steady(lanes)
+	now := steadyRate(lanes)
 	most := aboutAsMuch * now
 	if l := first(s.Limits, func(l *limit) bool { return l.Place == at }); l != nil {
 		most = max(most, gentleShare*l.Passed)

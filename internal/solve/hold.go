@@ -250,8 +250,7 @@ func (v *view) backInUse() bool {
 	if f := &v.Finding; !v.Live || f.Kind != inNetwork || !f.Even || !outOfSight(f.Doubt) || v.taken > 0 {
 		return false
 	}
-	rate, _ := steady(v.gauges.across(v.selector(v.Suspect)))
-	return rate > 0
+	return steadyRate(v.gauges.across(v.selector(v.Suspect))) > 0
 }
 
 // census asks how much traffic crosses the finding.

@@ -16,8 +16,7 @@ type largeMeter struct {
 	// Run counts its probes since Began, when Sum left 0, and Lately those of about 10 s.
 	Run, Lately count
 	Began       clock.Time
-	// Witnesses is replaced, never changed.
-	Witnesses []seam.Harm
+	Witnesses   []seam.Harm
 	// Rings counts its alarms in a row, of which the last was at Rang.
 	Rings int
 	Rang  clock.Time
@@ -52,7 +51,7 @@ func (g *gauge) weighLarge(b *blow) {
 	m.Sum, m.Run.K = m.Sum+telling*math.Log(1+largeRise/likely), m.Run.K+b.weight
 	// Chance gives every gauge its first loss all the time.
 	if m.Run.K > 1 && !slices.ContainsFunc(m.Witnesses, func(h seam.Harm) bool { return h.Flow.ID == b.Flow.ID }) {
-		m.Witnesses = append(slices.Clip(m.Witnesses[max(0, len(m.Witnesses)-keptWitnesses+1):]), *b.Harm)
+		m.Witnesses = append(slices.Delete(m.Witnesses, 0, max(0, len(m.Witnesses)-keptWitnesses+1)), *b.Harm)
 	}
 }
 

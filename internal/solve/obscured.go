@@ -39,7 +39,7 @@ func (v *view) beganLikeAFault(r *response) bool {
 func (v *view) beganUnderTrials() bool {
 	const part, slots = 0.3, 4
 	lanes, onset := v.gauges.withHidden(v.gauges.across(v.selector(v.Suspect))), slotOf(v.Onset)
-	load, _ := steady(lanes)
+	load := steadyRate(lanes)
 	for at := onset - slots; at <= onset; at++ {
 		if at <= slotOf(v.now)-loadSlots || extra(lanes, at) > part*load {
 			return true

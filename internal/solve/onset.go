@@ -42,8 +42,10 @@ type cure struct {
 
 func (c *cure) covers(f *seam.Flow, at clock.Time) bool {
 	_, crosses := locate(&c.Across, f)
-	return crosses && c.From <= at && at <= c.Until.Add(time.Second)
+	return crosses && c.lasted(at)
 }
+
+func (c *cure) lasted(at clock.Time) bool { return c.From <= at && at <= c.Until.Add(time.Second) }
 
 func (a *alarm) crosses(d seam.Draw) bool {
 	return slices.ContainsFunc(a.witnesses, func(h seam.Harm) bool { _, ok := locate(&d, h.Flow); return ok })
@@ -100,9 +102,15 @@ func (s *Solver) remask(t *trial) {
 	t.Masks = append(t.Masks, s.masks(&a)...)
 }
 
-// wasFault reports whether a flow's loss at some time is put down to a fault that has ended.
-func (t *trial) wasFault(f *seam.Flow, at clock.Time) bool {
-	return slices.ContainsFunc(t.Cured, func(c cure) bool { return c.covers(f, at) })
+// wasFault reports whether a member's loss at some time is put down to a fault that has ended.
+func (t *trial) wasFault(m *member, at clock.Time) bool {
+	// Cured only grows, and a long trial has that of every repair.
+	for ; m.curesSeen < len(t.Cured); m.curesSeen++ {
+		if _, crosses := locate(&t.Cured[m.curesSeen].Across, m.Flow); crosses {
+			m.cures = append(m.cures, m.curesSeen)
+		}
+	}
+	return slices.ContainsFunc(m.cures, func(i int) bool { return t.Cured[i].lasted(at) })
 }
 
 // pastOf sums the flows' end-to-end probes by time, oldest first: those from before they were drawn, and the trial's own.
@@ -159,7 +167,7 @@ func (v *view) date(sufferers []*witness) period {
 	past := pastOf(sufferers)
 	if len(v.Cured) > 0 && v.Heard > v.Cured[len(v.Cured)-1].Until.Add(v.Patience) {
 		for i, b := range past {
-			if slices.ContainsFunc(sufferers, func(w *witness) bool { return v.wasFault(w.Flow, b.At) }) {
+			if b.Count.K > 0 && slices.ContainsFunc(sufferers, func(w *witness) bool { return v.wasFault(w.member, b.At) }) {
 				past[i].Count.K = 0 // The calm since may be too short to tell the two spells apart.
 			}
 		}

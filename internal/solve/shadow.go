@@ -1,10 +1,6 @@
 package solve
 
-import (
-	"slices"
-
-	"hopscope/internal/model/seam"
-)
+import "hopscope/internal/model/seam"
 
 // A named fault takes its flows out of every later panel. Harm with no name cannot, or it would hide its own place.
 // But its flows say nothing of when a fault elsewhere began, or of whether that has ended.
@@ -16,14 +12,16 @@ type shadow struct {
 	across  seam.Draw
 }
 
-func (s *Solver) shadows() (shadows []shadow) {
+func (s *Solver) shadows() *index[shadow] {
+	shadows := newIndex[shadow]()
 	for _, p := range s.Problems {
 		if p.placed() || !p.open() || !p.Wide || p.verdict().OutOfSight() {
 			continue
 		}
 		for _, h := range p.Harms {
 			if (h.Even || h.Adrift) && h.Place.Kind <= stub {
-				shadows = append(shadows, shadow{p.Symptom, p, s.atlas.selector(h.Place)})
+				across := s.atlas.selector(h.Place)
+				shadows.add(across, shadow{p.Symptom, p, across})
 			}
 		}
 	}
@@ -32,17 +30,11 @@ func (s *Solver) shadows() (shadows []shadow) {
 
 // unshadowed leaves out the flows under another verdict's shadow, unless they are most of them.
 func (v *view) unshadowed(ws []*witness) []*witness {
-	if len(v.shadows) == 0 {
+	if v.shadows == nil {
 		return ws
 	}
 	rest := keep(ws, func(w *witness) bool {
-		return !slices.ContainsFunc(v.shadows, func(sh shadow) bool {
-			if sh.symptom != v.Symptom || sh.problem.ID == v.Problem {
-				return false
-			}
-			_, crosses := locate(&sh.across, w.Flow)
-			return crosses
-		})
+		return !v.shadows.any(w.Flow, func(sh shadow) bool { return sh.symptom == v.Symptom && sh.problem.ID != v.Problem })
 	})
 	if 3*len(rest) < len(ws) {
 		return ws
