@@ -13,7 +13,7 @@ const (
 	Copies = 2
 	// idleCores stands for a copy's memory, and spreads idle shards by their number.
 	idleCores = 0.005
-	// solverCores is about how many the solver uses while it is busy. A site shard uses one.
+	// solverCores is about how many the solver uses while it is busy, if it has them. A site shard uses one.
 	solverCores = 2
 	// A move for balance must leave the busier node lighter by this share of the mean, or loads that wander would cause moves without end.
 	worthMoving = 0.1
@@ -25,6 +25,7 @@ const (
 type Node struct {
 	Addr  string
 	Voter bool
+	Leads bool
 	// Shunned nodes have failed to keep up with a copy, or cannot write to the log.
 	Shunned bool
 }
@@ -36,18 +37,22 @@ type Stalls struct{ Stuck, Overdue Set }
 // It first mends and finishes, and with nothing else to do, makes moves for balance if it may.
 func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) *Placement {
 	p := placer{Book: b, up: up, now: now, load: map[string]float64{}, changed: map[ID][]Host{}}
-	// A whole engine takes too long to rebuild, so it keeps a copy through the loss of any minority of the voters.
-	if p.copies = Copies; len(All()) == 1 {
-		voters := slices.DeleteFunc(slices.Clone(up), func(n Node) bool { return !n.Voter })
-		p.copies = max(Copies, len(voters)/2+1)
+	for _, n := range up {
+		p.mostCores = max(p.mostCores, b.Nodes[n.Addr].Cores)
 	}
 	p.choose()
 	ids := All()
 	slices.SortStableFunc(ids, func(i, j ID) int { return cmp.Compare(b.Shards[j].Cores, b.Shards[i].Cores) })
 	var hosts [Count][]Host
+	// On a busy cluster, shards that stall together are short of cores, and more copies would take more.
+	busy := b.Inertia() > 0 || slices.ContainsFunc(up, func(n Node) bool { return b.Nodes[n.Addr].Strained })
+	rescuing := slices.ContainsFunc(ids, p.moving)
 	for _, id := range ids {
-		if hosts[id] = p.sift(id); stalls.Overdue.Has(id) || stalls.Stuck.Has(id) && p.settled(id) {
+		hosts[id] = p.sift(id)
+		stuck := stalls.Stuck.Has(id) && p.settled(id) && (!busy || !rescuing)
+		if stuck || stalls.Overdue.Has(id) {
 			hosts[id] = p.rescue(id, hosts[id])
+			rescuing = true
 		}
 	}
 	settled := true
@@ -56,7 +61,7 @@ func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) 
 		if !slices.Equal(filled, b.Shards[id].Hosts) {
 			p.changed[id] = filled
 		}
-		settled = settled && (id == Solver || p.settled(id))
+		settled = settled && (id == Solver || p.movable(id))
 	}
 	if mayBalance && settled && len(p.changed) == 0 {
 		p.balance()
@@ -69,9 +74,10 @@ func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) 
 
 type placer struct {
 	*Book
-	up     []Node
-	now    clock.Time
-	copies int
+	up  []Node
+	now clock.Time
+	// mostCores are those of the largest node, or 0 until one has said.
+	mostCores int
 	// fit lists the nodes that should host, and load sums the copies that stay on each.
 	fit     []string
 	load    map[string]float64
@@ -80,9 +86,31 @@ type placer struct {
 
 func (p *placer) weight(id ID) float64 {
 	if id == Solver {
-		return idleCores + solverCores*p.Shards[id].Cores
+		return idleCores + float64(min(solverCores, cmp.Or(p.mostCores, solverCores)))*p.Shards[id].Cores
 	}
 	return idleCores + p.Shards[id].Cores
+}
+
+// cost is a copy's weight on one node, which is higher if that is slower than the rest, or has fewer cores.
+func (p *placer) cost(id ID, addr string) float64 {
+	node := p.Nodes[addr]
+	cost := p.weight(id) * max(node.Slowness, 1)
+	if node.Cores > 0 {
+		cost *= float64(p.mostCores) / float64(node.Cores)
+	}
+	return cost
+}
+
+func (p *placer) moving(id ID) bool {
+	return slices.ContainsFunc(p.Shards[id].Hosts, func(h Host) bool { return h.Leaving })
+}
+
+// movable is settled, except that a strained node's copy may trail. That is the one to move.
+func (p *placer) movable(id ID) bool {
+	hosts := p.Shards[id].Hosts
+	ready := func(h Host) bool { return p.Ready(id, h) }
+	loading := func(h Host) bool { return !ready(h) && !p.Nodes[h.Addr].Strained }
+	return !p.moving(id) && slices.ContainsFunc(hosts, ready) && !slices.ContainsFunc(hosts, loading)
 }
 
 func (p *placer) settled(id ID) bool {
@@ -91,14 +119,19 @@ func (p *placer) settled(id ID) bool {
 
 func (p *placer) willing(n Node) bool { return !n.Shunned && !p.Nodes[n.Addr].Draining }
 
+// shuns keeps the solver off the leader, if that leaves a choice. At 3,000 agents, to lead takes a core that the solver needs.
+func (p *placer) shuns(id ID, addr string) bool {
+	return id == Solver && len(p.fit) > Copies+1 && slices.ContainsFunc(p.up, func(n Node) bool { return n.Leads && n.Addr == addr })
+}
+
 // choose prefers workers, so that voters do no inference, and takes other nodes only for want of enough.
 func (p *placer) choose() {
 	for _, rule := range []struct {
 		enough int
 		takes  func(Node) bool
 	}{
-		{p.copies, func(n Node) bool { return !n.Voter && p.willing(n) }},
-		{p.copies, p.willing},
+		{Copies, func(n Node) bool { return !n.Voter && p.willing(n) }},
+		{Copies, p.willing},
 		{1, func(n Node) bool { return !p.Nodes[n.Addr].Draining }},
 		{0, func(Node) bool { return true }},
 	} {
@@ -122,8 +155,11 @@ func (p *placer) sift(id ID) (hosts []Host) {
 			continue
 		}
 		pinned := h.PinnedUntil > p.now && p.willing(p.up[i])
-		if h.Leaving = h.Leaving || !pinned && !slices.Contains(p.fit, h.Addr); !h.Leaving {
-			p.load[h.Addr] += p.weight(id)
+		// Only a busy solver is worth moving after an election.
+		unfit := !slices.Contains(p.fit, h.Addr) || p.Inertia() > 0 && p.shuns(id, h.Addr)
+		h.Leaving = h.Leaving || !pinned && unfit
+		if !h.Leaving {
+			p.load[h.Addr] += p.cost(id, h.Addr)
 		}
 		hosts = append(hosts, h)
 	}
@@ -132,8 +168,12 @@ func (p *placer) sift(id ID) (hosts []Host) {
 
 // rescue moves a copy of a shard whose hosts all seem well, since whatever stops them may be out of the leader's sight.
 func (p *placer) rescue(id ID, hosts []Host) []Host {
-	free := slices.DeleteFunc(slices.Clone(p.up), func(n Node) bool { return indexOf(hosts, n.Addr) >= 0 || !p.willing(n) })
-	if len(free) == 0 || len(hosts) == 0 || len(hosts) < len(p.Shards[id].Hosts) {
+	free := slices.DeleteFunc(slices.Clone(p.up), func(n Node) bool {
+		return indexOf(hosts, n.Addr) >= 0 || !p.willing(n) || p.Nodes[n.Addr].Strained
+	})
+	// Hosts that are all strained are working, and a new copy would start further behind than they are.
+	working := !slices.ContainsFunc(hosts, func(h Host) bool { return !p.Nodes[h.Addr].Strained })
+	if len(free) == 0 || working || len(hosts) < len(p.Shards[id].Hosts) {
 		return hosts
 	}
 	// A voter is the likeliest to be in touch.
@@ -141,7 +181,7 @@ func (p *placer) rescue(id ID, hosts []Host) []Host {
 		return cmp.Or(order(b.Voter, a.Voter), cmp.Compare(p.load[a.Addr], p.load[b.Addr]))
 	})
 	hosts[0].Leaving = true
-	p.load[to.Addr] += p.weight(id)
+	p.load[to.Addr] += p.cost(id, to.Addr)
 	return append(hosts, Host{Addr: to.Addr, Since: p.Version + 1, PinnedUntil: p.now.Add(rescueFor)})
 }
 
@@ -159,23 +199,23 @@ func order(a, b bool) int {
 func (p *placer) fill(id ID, hosts []Host) []Host {
 	staying := func() []Host { return slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Leaving }) }
 	// Moves that overlap can leave too many. The oldest go.
-	for i := 0; len(staying()) > p.copies; i++ {
+	for i := 0; len(staying()) > Copies; i++ {
 		hosts[i].Leaving = true
 	}
-	for len(staying()) < p.copies {
-		free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return indexOf(staying(), addr) >= 0 })
+	for len(staying()) < Copies {
+		free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return indexOf(staying(), addr) >= 0 || p.shuns(id, addr) })
 		if len(free) == 0 {
 			break
 		}
 		// A move whose new host has died is called off, since the old one needs no loading.
 		if i := slices.IndexFunc(hosts, func(h Host) bool { return slices.Contains(free, h.Addr) }); i >= 0 {
 			hosts[i].Leaving = false
-			p.load[hosts[i].Addr] += p.weight(id)
+			p.load[hosts[i].Addr] += p.cost(id, hosts[i].Addr)
 			continue
 		}
 		addr := slices.MinFunc(free, func(a, b string) int { return cmp.Compare(p.load[a], p.load[b]) })
 		hosts = append(hosts, Host{Addr: addr, Since: p.Version + 1})
-		p.load[addr] += p.weight(id)
+		p.load[addr] += p.cost(id, addr)
 	}
 	ready := func(h Host) bool { return p.Ready(id, h) }
 	if len(slices.DeleteFunc(staying(), ready)) == 0 {
@@ -183,7 +223,7 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 	}
 	// Moves that overlap would pile up leaving copies. Those that are loading go first, and the newest of them.
 	for _, mayBeReady := range []bool{false, true} {
-		for i := len(hosts) - 1; i >= 0 && len(hosts)-len(staying()) > p.copies; i-- {
+		for i := len(hosts) - 1; i >= 0 && len(hosts)-len(staying()) > Copies; i-- {
 			if hosts[i].Leaving && (mayBeReady || !ready(hosts[i])) {
 				hosts = slices.Delete(hosts, i, i+1)
 			}
@@ -192,21 +232,22 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 	return hosts
 }
 
-// balance makes the moves that most lower the sum of the squares of the loads, at most one to each node.
+// balance makes the moves that most lower the sum of the squares of the loads, at most one to each node, and none to one that is strained.
 func (p *placer) balance() {
 	var mean float64
 	for _, addr := range p.fit {
 		mean += p.load[addr] / float64(len(p.fit))
 	}
-	for free := slices.Clone(p.fit); ; {
+	free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return p.Nodes[addr].Strained })
+	for {
 		id, from, to := p.bestMove(free, worthMoving*mean)
 		if to == "" {
 			return
 		}
 		hosts := append(slices.Clone(p.Shards[id].Hosts), Host{Addr: to})
 		hosts[from].Leaving, p.changed[id] = true, hosts
-		p.load[hosts[from].Addr] -= p.weight(id)
-		p.load[to] += p.weight(id)
+		p.load[hosts[from].Addr] -= p.cost(id, hosts[from].Addr)
+		p.load[to] += p.cost(id, to)
 		free = slices.DeleteFunc(free, func(addr string) bool { return addr == to })
 	}
 }
@@ -217,8 +258,8 @@ func (p *placer) bestMove(free []string, leastRelief float64) (shard ID, from in
 		hosts, w := p.Shards[id].Hosts, p.weight(id)
 		for i, h := range hosts {
 			for _, addr := range free {
-				relief := p.load[h.Addr] - p.load[addr] - w
-				if p.changed[id] == nil && p.settled(id) && indexOf(hosts, addr) < 0 && h.PinnedUntil <= p.now && relief > leastRelief && w*relief > best {
+				relief := p.load[h.Addr] - p.load[addr] - p.cost(id, addr)
+				if p.changed[id] == nil && p.movable(id) && indexOf(hosts, addr) < 0 && !p.shuns(id, addr) && h.PinnedUntil <= p.now && relief > leastRelief && w*relief > best {
 					best, shard, from, to = w*relief, id, i, addr
 				}
 			}

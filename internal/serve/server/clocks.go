@@ -11,7 +11,6 @@ import (
 	"hopscope/internal/ledger"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/clock"
-	"hopscope/internal/tier"
 )
 
 const (
@@ -136,9 +135,7 @@ func (n *Node) tick(ctx context.Context) {
 // mayCutAfter reports whether so many ticks are enough between two cuts.
 func (n *Node) mayCutAfter(ticks int) bool {
 	since := time.Duration(ticks) * state.CutInterval / ticksPerCut
-	var pace time.Duration
-	n.host.Inspect(func(b *tier.Book) { pace = b.Pace() })
-	return since >= pace || since >= crowdedCutInterval && n.crowded()
+	return since >= state.CutInterval && n.host.ReadyForCut() || since >= crowdedCutInterval && n.crowded()
 }
 
 // catchUp notes when the offsets that this node has logged are the cluster's.

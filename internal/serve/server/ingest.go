@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 
+	"hopscope/internal/base/express"
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
@@ -74,6 +75,12 @@ func keepToSite(caller auth.Principal, r *state.Receipt) error {
 	return nil
 }
 
+// batchForm is how agents send nearly all their batches.
+var batchForm = express.Form{Path: api.PathBatches, MaxBody: smallBody, Headers: []string{
+	"Authorization", "User-Agent", "Accept-Encoding",
+	api.HeaderClock, api.HeaderNotBefore, api.HeaderPlan, api.HeaderBacklog, api.HeaderVersion,
+}}
+
 func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 	rounds.Enrol(r)
 	began := clock.Now()
@@ -91,7 +98,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		ticket  = newTicket()
 		held    = n.clocks.stalled(clock.Now()) || clock.Now().Sub(began) > stallAfter
 		receipt state.Receipt
-		news    []uint64
+		news    []hashPair
 		entry   []byte
 	)
 	err = n.withScratch(w, r, batchBody, func(body []byte, b *evidence.Batch) error {
@@ -117,7 +124,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		return err
 	}
 	var out state.Outcome
-	awaitPlan := n.findPlan(receipt.ID, from)
+	awaitPlan := n.findPlan(w, receipt.ID, from)
 	if entry != nil {
 		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog, grows: receipt.Growth != state.Growth{}}
 		o.shard, o.pressure = n.pressureOn(receipt.ID)
@@ -135,6 +142,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	n.traces.offer(w.Header(), receipt.ID.Agent)
 	n.writeAck(w, receipt.ID, api.Ack{Duplicate: !out.Took, Plan: awaitPlan()}, from, out.Restate)
 	n.metrics.ackSeconds.Observe(clock.Now().Sub(began).Seconds())
+	n.batchLane.Take(w, r)
 	return nil
 }
 
@@ -180,11 +188,15 @@ func (n *Node) pressureOn(id evidence.BatchID) (tier.ID, float64) {
 }
 
 // findPlan starts to fetch the sender's plan, which may be on another node, and returns a function that waits for it.
-func (n *Node) findPlan(id evidence.BatchID, from api.Sender) func() plan.Update {
+func (n *Node) findPlan(w http.ResponseWriter, id evidence.BatchID, from api.Sender) func() plan.Update {
 	if from.Have == nil {
 		return func() plan.Update { return plan.Update{} }
 	}
-	return n.host.Plan(id.Agent, id.Incarnation, *from.Have)
+	await, home := n.host.Plan(id.Agent, id.Incarnation, *from.Have)
+	if home != "" {
+		w.Header().Set(api.HeaderHome, home)
+	}
+	return await
 }
 
 func (n *Node) writeAck(w http.ResponseWriter, id evidence.BatchID, ack api.Ack, from api.Sender, restate clock.Time) {
@@ -216,7 +228,7 @@ func (n *Node) getPlan(w http.ResponseWriter, r *http.Request, caller auth.Princ
 		return err
 	}
 	n.traces.offer(w.Header(), id.Agent)
-	n.writeAck(w, id, api.Ack{Plan: n.findPlan(id, from)()}, from, 0)
+	n.writeAck(w, id, api.Ack{Plan: n.findPlan(w, id, from)()}, from, 0)
 	return nil
 }
 

@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hopscope/internal/base/express"
 	"hopscope/internal/base/memory"
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/base/wait"
@@ -86,6 +87,7 @@ type Node struct {
 	trip    *trip
 
 	mux        *http.ServeMux
+	batchLane  *express.Lane
 	guard      *auth.Guard
 	sameOrigin http.CrossOriginProtection
 	rates      requestRates
@@ -101,6 +103,8 @@ type Node struct {
 	listBodies, evidenceBodies budget
 	// reading counts the reads that wait for a quorum.
 	reading atomic.Int32
+	// lastRead is when the last one began that showed an agent's node to be in touch.
+	lastRead atomic.Int64
 
 	// applying is held while an entry changes the state and its work is queued,
 	// so whoever holds it sees the state and the book at one index.
@@ -165,6 +169,7 @@ func Open(config Config) (*Node, error) {
 		listener = tls.NewListener(listener, serverTLS)
 	}
 	n.web = n.newWebServer()
+	n.batchLane = express.New(n.web, batchForm)
 	n.serving.Go(func() { n.fail(rounds.Serve(n.web, listener)) })
 	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers, serverTLS != nil, n.log
 	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.lapsed, state.Revokes
@@ -176,13 +181,14 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.stopServing())
 	}
 	n.host.Attach(n.ledger)
-	n.Metrics().MustRegister(fleetMetrics{n})
+	n.Metrics().MustRegister(&fleetMetrics{node: n})
 	n.route()
 	return n, nil
 }
 
 func (n *Node) stopServing() error {
 	defer n.serving.Wait()
+	defer n.batchLane.Close()
 	return n.web.Close()
 }
 
