@@ -20,7 +20,7 @@ From profiles, which differ by up to 30% between runs.
 
 | change | before | after |
 | --- | --- | --- |
-| A running count of the probes that flows with holes will leave unplaced. The scan listed a third of the map. | 8.0 | 0 |
+| A running count of the probes that flows with holes will leave unplaced. | 8.0 | 0 |
 | Fetch all four lines of a flow's counts ahead. Only two were, and `Answered` lay in the last. | 5.8 | 2.5 |
 | A census weighs a hole once, and not for each site, unless a way back reaches an agent | 4.4 | 1.5 |
 | It also passes over holes that do not start within two hops before the place | 1.5 | 0.7 |
