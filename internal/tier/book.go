@@ -279,24 +279,19 @@ func (b *Book) Describe() (shards []api.Shard) {
 
 // Owed counts the outputs that a shard has all it needs for, and that the log lacks.
 func (b *Book) Owed(id ID) uint64 {
-	due := b.Cuts
-	for _, site := range Askable() {
-		if id == Solver && site != Solver {
-			due = min(due, b.Shards[site].Seq)
-		}
+	if id == Solver {
+		return b.reported() - b.Shards[id].Seq
 	}
-	return due - b.Shards[id].Seq
+	return b.Cuts - b.Shards[id].Seq
 }
 
-// slowestPace stays under the gap between cuts that passes for an outage.
-const slowestPace = 8 * time.Second
-
-// Pace is the least time between cuts that leaves the solver a third of its time. Cuts that came as fast as its
-// quicker copy solves would only queue, its twin would never catch up, and a replay would gain nothing on the clock.
-// A solver too slow for that is still given no more than it can do, since each queued cut delays every order.
-func (b *Book) Pace() time.Duration {
-	usual := b.Shards[Solver].Usual
-	return max(state.CutInterval, min(usual*3/2, state.SlowCutInterval), min(usual*9/8, slowestPace))
+// reported counts the cuts that every site shard has reported.
+func (b *Book) reported() uint64 {
+	cuts := b.Cuts
+	for i := range Solver {
+		cuts = min(cuts, b.Shards[i].Seq)
+	}
+	return cuts
 }
 
 // Spread is how many ways the counting is divided.

@@ -160,3 +160,10 @@ func (h *Host) Unsolved() (cuts int) {
 	h.Inspect(func(b *tier.Book) { cuts = int(b.Cuts - b.Shards[tier.Solver].Seq) })
 	return cuts
 }
+
+// ReadyForCut reports whether the solver is ready for a cut that is made now.
+func (h *Host) ReadyForCut() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.pacer.Due(h.book, clock.Now())
+}
