@@ -57,7 +57,7 @@ func (v *view) proof(crossing, avoiding []*witness, p float64, old *verdict.Evid
 	if old == nil && v.why == onWayBack {
 		e.Rivals = v.wayOut()
 	}
-	v.extend(e)
+	v.extend(e, crossing)
 	return e
 }
 
@@ -153,12 +153,20 @@ func (v *view) shown(r *rival) verdict.Place {
 }
 
 // extend adds the seconds that have passed to the series. It keeps the newest: the cluster holds the whole course.
-func (v *view) extend(e *verdict.Evidence) {
+func (v *view) extend(e *verdict.Evidence, crossing []*witness) {
 	done := clock.Time(0)
 	if n := len(e.Series); n > 0 {
 		done = e.Series[n-1].Time
 	}
+	var late map[int64]count
+	if v.Symptom == delay {
+		late = bySlot(crossing, slotOf(done))
+	}
 	for _, m := range v.course {
+		// The panel may be wider than the place, and its timely flows would dilute a delay.
+		if v.Symptom == delay {
+			m.fair = late[m.at]
+		}
 		at := slotTime(m.at &^ 1)
 		last := len(e.Series) - 1
 		if m.fair.N == 0 || v.Heard.Sub(at) < time.Second || at <= done {
@@ -175,4 +183,21 @@ func (v *view) extend(e *verdict.Evidence) {
 		}
 	}
 	e.Series = e.Series[max(0, len(e.Series)-shownSamples):]
+}
+
+// bySlot sums some flows' end-to-end probes, from a slot on.
+func bySlot(ws []*witness, from int64) map[int64]count {
+	sums := map[int64]count{}
+	for _, w := range ws {
+		for _, a := range w.Arms {
+			for i := len(a.Slots) - 1; a.TTL == 0 && i >= 0 && a.Slots[i].At >= from; i-- {
+				s := &a.Slots[i]
+				sum := sums[s.At]
+				sum.add(s.Both, 1)
+				sum.add(s.OneWay, 1)
+				sums[s.At] = sum
+			}
+		}
+	}
+	return sums
 }

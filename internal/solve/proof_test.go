@@ -3,6 +3,7 @@ package solve
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
@@ -25,5 +26,17 @@ func TestAListedFlowHasItsLabel(t *testing.T) {
 	show(&e, []*witness{{member: &member{Flow: &seam.Flow{Tuple: evidence.Flow{Label: 7}}}, count: count{N: 10}}}, true)
 	if len(e.Flows) != 1 || e.Flows[0].Label != 7 {
 		t.Errorf("%+v", e.Flows)
+	}
+}
+
+func TestADelayIsChartedFromTheFlowsThatCrossIt(t *testing.T) {
+	const at = 100
+	crossing := &witness{member: &member{Arms: []*arm{{Slots: []slot{{At: at, Both: count{N: 10, K: 10}}}}}}}
+	v := &view{trial: &trial{Symptom: delay, Excess: 30 * time.Millisecond, Heard: slotTime(at + 10)}}
+	v.course = []moment{{at: at, fair: count{N: 25, K: 10}}}
+	var e verdict.Evidence
+	v.extend(&e, []*witness{crossing})
+	if len(e.Series) != 1 || e.Series[0].AddedDelayMs != 30 {
+		t.Errorf("it charts %+v", e.Series)
 	}
 }
