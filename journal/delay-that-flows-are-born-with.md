@@ -10,4 +10,12 @@ We sorted the replies across the link, over 400 s of a fault in virtual time. 15
 | Start a new flow from its sibling's usual round trip | It changes what trials see, for the sake of a chart. |
 | When a sum is paid, charge it with the delay of an older, slow flow that has its ends and its round trip (chosen) | It stores nothing, and changes no verdict. |
 
+Over the first 400 s of that fault, in steps of 50 s, the link's series read 23 falling to 11 ms without the charge, and 28 falling to 24 with it. We did not find what the rest is; flows that no trial follows are likely.
+On the wall clock, in one run each of 100 s, the two read 26 to 29 and 27 to 29, which shows nothing.
+
 The search runs once for each followed flow and slot. A slot that is paid just after the repair finds no slow flow, and reads low. So does a new flow to a destination that had none before.
+
+## The other chart
+
+We first took the series for the whole bug. A run on the wall clock then showed the incident's own chart, and its ticket, falling to 20 ms beside "1659 of 1659 slow".
+That chart summed the suspect's whole panel, which can be wider than the place. It now sums the flows that the proof says cross it. On three seeds it reads 30 throughout, where one of them fell to 17.
