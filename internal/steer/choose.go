@@ -52,7 +52,8 @@ func (c *Controller) choose(now clock.Time, r *reading) (decisions []Decision) {
 			continue
 		}
 		h := harm{loss: d.traffic.pooled.current()}
-		h.fault, _ = r.worstNamed(&d.traffic)
+		from := r.oldWay(d)
+		h.fault, _ = r.worstNamed(&d.traffic, d.way(from))
 		if lossy(&d.traffic) {
 			lossySince[d.Prefix] = cmp.Or(c.lossySince[d.Prefix], now)
 		}
@@ -61,7 +62,6 @@ func (c *Controller) choose(now clock.Time, r *reading) (decisions []Decision) {
 		if h.fault.ID == "" && !confirmed {
 			continue
 		}
-		from := d.oldWay()
 		to := c.best(now, r, d, from, h, confirmed)
 		if why := c.obstacle(now, d, from, to, share); why != "" {
 			left[d.Prefix] = why
@@ -84,19 +84,20 @@ func lossy(w *way) bool {
 	return c.rate() >= badLoss && c.surprise(usualLoss) >= plain
 }
 
-// oldWay names the egress that traffic takes. A trace may stop at a dead uplink, and then it is the only one that is lossy too.
-func (d *destination) oldWay() string {
-	if d.InUse != "" || !lossy(&d.traffic) {
+// oldWay names the egress that traffic takes. Its traces may stop at a dead uplink, or lag or have holes after it has moved to and fro.
+// So lossy traffic is taken to leave by the only egress that suffers too.
+func (r *reading) oldWay(d *destination) string {
+	if !lossy(&d.traffic) {
 		return d.InUse
 	}
 	var suspects []string
 	for egress, w := range d.by {
-		if lossy(w) {
+		if fault, _ := r.worstNamed(w); fault.Loss > 0 || lossy(w) {
 			suspects = append(suspects, egress)
 		}
 	}
 	if len(suspects) != 1 {
-		return ""
+		return d.InUse
 	}
 	return suspects[0]
 }

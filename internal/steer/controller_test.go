@@ -243,3 +243,13 @@ func TestNoDefaultRouteIsAnnounced(t *testing.T) {
 	w.reaches("b", all-1, 12)
 	w.stays("b", all-1, 30)
 }
+
+func TestTrafficThatNoTraceShowsIsTakenToLeaveByTheEgressThatSuffers(t *testing.T) {
+	play(t, onlyToB(), func(w *world) {
+		w.untraced = true
+		w.name("a", api.Fault{ID: "v-1", Named: true, Loss: 0.05})
+		w.stays("a", all, 20)
+		w.lose("a", 0.05)
+		w.reaches("b", all, 15)
+	})
+}

@@ -77,10 +77,6 @@ func read(ways *api.SiteWays) *reading {
 	for _, group := range groups {
 		pool(group)
 	}
-	// Traffic that has moved to and fro has holes in its traces, while its egress's own have none.
-	for _, d := range r.all {
-		d.traffic.crosses = slices.Concat(d.traffic.crosses, d.way(d.InUse).crosses)
-	}
 	return r
 }
 
@@ -117,11 +113,13 @@ func pool(group []*way) {
 	}
 }
 
-// worstNamed returns the named fault on a way that loses most.
-func (r *reading) worstNamed(w *way) (worst api.Fault, found bool) {
-	for _, id := range w.crosses {
-		if f := r.faults[id]; f.Named && (!found || f.Loss > worst.Loss) {
-			worst, found = f, true
+// worstNamed returns the named fault on any of the ways that loses most.
+func (r *reading) worstNamed(ways ...*way) (worst api.Fault, found bool) {
+	for _, w := range ways {
+		for _, id := range w.crosses {
+			if f := r.faults[id]; f.Named && (!found || f.Loss > worst.Loss) {
+				worst, found = f, true
+			}
 		}
 	}
 	return worst, found

@@ -24,7 +24,9 @@ type world struct {
 	faults     []api.Fault
 	astray     []string
 	// refused stops readings, and age makes them old.
-	refused   bool
+	refused bool
+	// untraced hides which way traffic takes.
+	untraced  bool
 	age       float64
 	decisions []Decision
 }
@@ -111,6 +113,9 @@ func (w *world) step() {
 	for _, p := range w.prefixes {
 		row := p.row
 		row.Traffic, row.By = w.probe(p, "", row.InUse, trafficRate), map[string]api.Way{}
+		if w.untraced {
+			row.InUse, row.Traffic.Crosses = "", nil
+		}
 		for _, egress := range egresses {
 			switch {
 			case slices.Contains(p.noRoute, egress):
