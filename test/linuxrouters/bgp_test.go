@@ -141,6 +141,9 @@ func TestSteerMovesALossyTransitsPrefixesAwayAndBack(t *testing.T) {
 		return named != ""
 	})
 	f.showsTheMove(named)
+	if page := f.fetch("/lookup?site=s0"); !strings.Contains(page, `id="moved"`) || !strings.Contains(page, "from </span>a<td>") {
+		t.Errorf("the site's page lacks the move:\n%s", page)
+	}
 	f.lose("s0-a", "s0", 0)
 	f.reaches(0, 3*namedIn, "the repair")
 }
