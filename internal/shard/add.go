@@ -79,6 +79,7 @@ func (s *Shard) add(b *evidence.Batch, date dating, route Route) {
 		s.topo.Retrace(func() { s.addLive(b, date, route, before) })
 	}
 	s.inHand.batch = nil
+	s.doDueChores()
 }
 
 // AddEncoded is Add for a batch as it is sent.

@@ -11,6 +11,9 @@ import (
 
 const fleetFlows, fleetCut = 500, time.Second / 4
 
+// busyAgents bring the news.
+const busyAgents = 4
+
 // fleet is a shard whose agents have each traced fleetFlows flows, by ways of their own. A third of the paths skip a router.
 type fleet struct {
 	*Shard

@@ -4,6 +4,7 @@ package shard
 // It keeps the map and the counts, and takes nothing else as told or known. Results starts again from 0.
 func (s *Shard) Resume() {
 	s.Results, s.Viewed, s.Traced, s.Granted = 0, 0, true, false
+	s.Chores = Chores{Prompt: true}
 	clear(s.Routers)
 	s.named = nil
 	s.desk.CatchUp()

@@ -10,9 +10,10 @@ import (
 
 // CutSeries is Cut for a shard with Config.Series. It also returns the cut's block of series.
 func (s *Shard) CutSeries(now clock.Time) (*Report, []byte) {
-	before := s.tally.Now
 	report := s.Cut(now)
-	return report, s.rollup.Cut(s.tally.Now.Sub(before))
+	s.rollup.Cut(s.Chores.Elapsed)
+	s.doIfSmall(paying)
+	return report, s.rollup.Block(s.Chores.Elapsed)
 }
 
 // Logged says that the log holds the shard's blocks up to a cut. Resume gives out the later ones again.

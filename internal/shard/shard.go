@@ -96,6 +96,7 @@ type own struct {
 	// Obeyed is the cut that the last directive answered.
 	Obeyed  clock.Time
 	Standby Standby
+	Chores  Chores
 }
 
 // New returns a shard that has seen nothing.
@@ -120,6 +121,7 @@ func (s *Shard) Plan(agent string, incarnation uint64, have plan.Versions) plan.
 // Cut counts all that was added, and reports it. A time before the last cut's is taken as the same.
 // It needs no directive, so counting never waits for solving.
 func (s *Shard) Cut(now clock.Time) *Report {
+	s.finishChores()
 	before := s.tally.Now
 	overdue := s.settleOrphans(now)
 	s.Traced = s.Traced || len(s.tally.Queue.Traces) > 0
@@ -132,10 +134,12 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	s.tally.Cut(now)
 	s.noteRefusals()
 	overdue = append(overdue, s.markUnsure()...)
-	s.forget(s.tally.Now/pruneEvery != before/pruneEvery)
+	s.Traced = s.Traced || len(s.tally.News.Expired) > 0
+	s.listChores(s.tally.Now.Sub(before), s.tally.Now/pruneEvery != before/pruneEvery)
+	s.doIfSmall(pruning)
 
 	r := &Report{Now: s.tally.Now, Results: s.Results, Probes: s.tally.Probes, Unplaced: s.tally.CountUnplaced(), Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}
-	r.Report, s.Mirrors, s.mirrored = s.desk.Report(), nil, nil
+	r.Report, s.Mirrors, s.mirrored = s.desk.Report(func() { s.doIfSmall(looking) }), nil, nil
 	r.Flows, r.Policed, r.Errands, s.desk.Errands = s.desk.Rates.Flows, s.desk.Counted, s.desk.Errands, nil
 	r.Idle, r.Obeyed = s.desk.Rates.Idle, s.Obeyed
 	for _, site := range s.topo.Sites[1:] {
@@ -148,8 +152,12 @@ func (s *Shard) Cut(now clock.Time) *Report {
 			s.planner.Restate(a.Agent, a.Incarnation)
 		}
 		s.chart.Refresh()
-		r.Seen, r.Plans = s.view(), *s.planner.Cover(s.tally.Now, s.chart)
+		s.planner.Tick(s.tally.Now)
 	})
+	s.doIfSmall(viewing)
+	s.doIfSmall(planning)
+	r.Seen, s.Chores.Seen = s.Chores.Seen, nil
+	r.Plans = *s.planner.Return()
 	if !s.Granted {
 		s.grant()
 	}
@@ -207,31 +215,30 @@ func (s *Shard) grant() {
 func (s *Shard) owns(site string) bool { return Of(site) == s.config.Index }
 
 // view sums up the paths for the resolver of aliases, if that is due: every second, or less often on a large map.
-func (s *Shard) view() *alias.Packed {
+func (s *Shard) view() {
 	seconds := len(s.topo.Flows) / viewedPerSecond
 	if !s.Traced || s.tally.Now.Sub(s.Viewed) < time.Second*time.Duration(1+seconds) {
-		return nil
+		return
 	}
 	s.Viewed, s.Traced = s.tally.Now, false
 	view := chart.View(s.topo)
 	view.Tests = s.chart.Tests.Outcomes()
-	return view.Pack()
+	s.Chores.Seen = view.Pack()
 }
 
-// forget tells all who keep ids of those that are free to be used again.
-func (s *Shard) forget(prune bool) {
-	if s.Traced = s.Traced || len(s.tally.News.Expired) > 0; prune {
-		gone := s.topo.Prune()
-		s.topo.PruneSites(s.tally.Now.Add(-keepSite))
-		topo.Clear(s.tally.Links, gone.Links)
-		if s.chart.Forget(gone); len(gone.Addrs)+len(gone.Dests) > 0 {
-			s.rollup.Rename(s.lists)
-		}
-		s.tidyShelf()
-		s.askForRestedPaths()
-		s.forgetFiledLinks(gone.Links)
-		s.Traced = s.chart.Tests.Review(s.tally.Now) || s.Traced
+// prune frees what has long been out of use, and tells all who keep its ids.
+func (s *Shard) prune() {
+	gone := s.topo.Prune()
+	s.topo.PruneSites(s.tally.Now.Add(-keepSite))
+	topo.Clear(s.tally.Links, gone.Links)
+	s.chart.Forget(gone)
+	if len(gone.Addrs)+len(gone.Dests) > 0 {
+		s.rollup.Rename(s.lists)
 	}
+	s.tidyShelf()
+	s.askForRestedPaths()
+	s.forgetFiledLinks(gone.Links)
+	s.Traced = s.chart.Tests.Review(s.tally.Now) || s.Traced
 }
 
 // tryPlanner replaces a planner that crashes, since a bug there must not cost the map and the counts.

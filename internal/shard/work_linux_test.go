@@ -9,8 +9,8 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-// The news comes from busyAgents, on a map of so many agents and on one of ten times as many.
-const busyAgents, fewAgents = 4, 70
+// fewAgents make the smaller of two maps.
+const fewAgents = 70
 
 // watched is a fleet whose flows are watched, both on the map and in the tally.
 type watched struct {
@@ -20,6 +20,7 @@ type watched struct {
 
 func newWatched(t *testing.T, agents int) watched {
 	f := newFleet(agents)
+	f.cut()
 	return watched{f, []watch{watchTable(t, &f.topo.Flows), watchTable(t, &f.tally.Flows)}}
 }
 
@@ -35,7 +36,7 @@ func (w watched) flowsTouchedBy(do func()) (flows int) {
 	return flows
 }
 
-// cutWork returns the flows that each of some cuts touches, in order of size.
+// cutWork returns the flows that each of some cuts touches before it reports, in order of size.
 func (w watched) cutWork() (flows []int) {
 	for range 24 {
 		w.probe(busyAgents)
@@ -70,10 +71,10 @@ func TestWorkFollowsTheNewsAndNotTheMap(t *testing.T) {
 	for _, agents := range []int{fewAgents, 10 * fewAgents} {
 		w := newWatched(t, agents)
 		flows := agents * fleetFlows
-		// Forgetting flows and paying their series each sweep a slice of the map.
+		// Each second, a slice of the map is swept for flows to forget.
 		most := 2*news + flows/16
 		cuts := w.cutWork()
-		if usual := cuts[len(cuts)/2]; cuts[0] < news || usual > most {
+		if cuts[0] < news || slices.Max(cuts) > most {
 			t.Errorf("with %d flows, and news of %d, cuts touch %v", flows, news, cuts)
 		}
 		for what, touched := range w.questionWork(t) {

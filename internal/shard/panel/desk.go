@@ -148,21 +148,17 @@ func (d *Desk) CatchUp() {
 	clear(d.views)
 }
 
-// Report returns the news of the tally's last cut. Call it once for each.
-func (d *Desk) Report() seam.Report {
+// Report returns the news of the tally's last cut. Call it once for each. It calls look at the point where Look would be in time for it.
+func (d *Desk) Report(look func()) seam.Report {
 	d.CatchUp()
 	d.forget(d.Tally.News.Expired)
 	report := seam.Report{Shard: d.Shard, Moves: d.Tally.News.Moves}
 	d.noteTraces()
 	report.Backlog = d.backlog()
-	looks := d.lookIsDue()
-	if looks {
-		report.Rates = d.look()
-		d.noteLives()
-		d.police()
-	}
+	look()
+	report.Rates, d.Rates.Changed = d.Rates.Changed, nil
 	d.warmNews()
-	report.Pinned = d.pinNews(looks)
+	report.Pinned = d.pinNews()
 	d.discount()
 	d.noteCounts()
 	report.Harm = d.harm()
@@ -174,6 +170,17 @@ func (d *Desk) Report() seam.Report {
 	}
 	slices.SortFunc(report.Panels, func(a, b seam.Panel) int { return cmp.Compare(a.Trial, b.Trial) })
 	return report
+}
+
+// Look measures the flows' rates for the next report, if that is due. Call it once for each cut.
+func (d *Desk) Look() {
+	if !d.lookIsDue() {
+		return
+	}
+	d.Rates.Changed = append(slices.Clip(d.Rates.Changed), d.look()...)
+	d.noteLives()
+	d.police()
+	d.retellPins()
 }
 
 // Retell has the next look report every step, and the next report every pinned flow, for a solver that starts afresh.

@@ -159,7 +159,7 @@ func (d *Desk) retraceStamp(p *Pin) clock.Time {
 }
 
 // pinNews reports on the pinned flows. It must come before results are discounted, which would thin out a backlog.
-func (d *Desk) pinNews(retell bool) (news []seam.Pinned) {
+func (d *Desk) pinNews() (news []seam.Pinned) {
 	if len(d.pinned) == 0 {
 		return nil
 	}
@@ -176,7 +176,7 @@ func (d *Desk) pinNews(retell bool) (news []seam.Pinned) {
 		}
 		n, live := seam.Pinned{Key: p.Key, Counts: counts[p.Flow]}, d.live(p.Flow)
 		n.Counts = slices.DeleteFunc(n.Counts, func(c seam.Count) bool { return c.TTL != 0 && p.aim(c.TTL) < 0 })
-		if _, traced := slices.BinarySearch(d.Tally.News.Traced, p.Flow); traced || !p.Told || live != p.Live || retell {
+		if _, traced := slices.BinarySearch(d.Tally.News.Traced, p.Flow); traced || !p.Told || live != p.Live {
 			n.Flow, p.Told, p.Live = d.view(p.Flow), true, live
 		}
 		if from := tally.SecondOf(p.Past); p.Past != 0 && !p.Replayed {

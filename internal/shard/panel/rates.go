@@ -28,6 +28,8 @@ type Rates struct {
 	// Links runs beside the map's. Ends holds the steps that are no one link of it.
 	Links []Load
 	Ends  map[End]Load
+	// Changed waits for the next report. It is replaced, never changed.
+	Changed []seam.Rate
 }
 
 // Load is the probes a second across a step, its share of all traffic, and the probes a second that are padded.

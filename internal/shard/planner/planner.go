@@ -153,13 +153,18 @@ func (p *Planner) Observe(b *evidence.Batch, offset time.Duration) {
 	}
 }
 
-// Cover plans the agents whose turn it is, and returns what the centre must know.
-func (p *Planner) Cover(now clock.Time, m Map) *Return {
-	if p.tick(now); p.Age >= p.FormerUntil {
+// Tick follows a cut. Return must follow it, and TakeTurns before the next.
+func (p *Planner) Tick(now clock.Time) {
+	p.tick(now)
+	if p.Age >= p.FormerUntil {
 		p.Former = nil
 	}
 	// Sweeping first gives a shrunken lease a cut to reach its agent, before others get what it held.
 	p.Buckets.sweep(&p.News, p.Clock)
+}
+
+// TakeTurns plans the agents whose turn it is.
+func (p *Planner) TakeTurns(m Map) {
 	from, to, last := p.turn(len(p.Agents), p.Fleet, p.shard)
 	for _, a := range p.Agents[from:to] {
 		if a.Turns > 0 && p.Age-a.Planned >= delivery {
@@ -171,6 +176,10 @@ func (p *Planner) Cover(now clock.Time, m Map) *Return {
 		p.News.Loads = p.Links.endRound(m)
 		p.expire()
 	}
+}
+
+// Return returns what the centre must know.
+func (p *Planner) Return() *Return {
 	r := p.News
 	r.Fresh, p.Begun, p.News = !p.Begun, true, Return{}
 	return &r

@@ -38,7 +38,7 @@ func (w *world) resume() {
 	for _, p := range w.planners {
 		p.Resume()
 		p.Restore(p.Clone(), nil)
-		returns = append(returns, p.Cover(w.now, w))
+		returns = append(returns, p.cut(w.now, w))
 	}
 	w.Resume(returns)
 	terms := w.Step(w.now, returns, w.Router)

@@ -113,7 +113,7 @@ func (w *world) Plan(agent string, incarnation uint64, have plan.Versions) plan.
 func (w *world) Cut(now clock.Time, m Map, requests []Request) {
 	var returns []*Return
 	for _, p := range w.planners {
-		returns = append(returns, p.Cover(now, m))
+		returns = append(returns, p.cut(now, m))
 	}
 	terms := w.Step(now, returns, w.Router)
 	for _, p := range w.planners {
@@ -290,4 +290,11 @@ func (m *model) steady() (sum float64) {
 		sum += float64(r.Rate)
 	}
 	return sum
+}
+
+// cut does all that a small shard's planner does at one.
+func (p *Planner) cut(now clock.Time, m Map) *Return {
+	p.Tick(now)
+	p.TakeTurns(m)
+	return p.Return()
 }

@@ -155,8 +155,8 @@ func (r *Rollup) Leave(id topo.FlowID, path *topo.Path) {
 	}
 }
 
-// Cut follows the tally's, which has moved the clock by elapsed. It returns the block for the log.
-func (r *Rollup) Cut(elapsed time.Duration) []byte {
+// Cut follows the tally's, which has moved the clock by elapsed. Block must follow it, and Sweep before the next.
+func (r *Rollup) Cut(elapsed time.Duration) {
 	if elapsed > phase && r.Round != 0 {
 		r.Owed, r.Owing = r.t.Now.Add(-elapsed), 1+min(r.Unswept+r.Unsent, 1)
 	}
@@ -166,9 +166,17 @@ func (r *Rollup) Cut(elapsed time.Duration) []byte {
 		r.tidyRoutes()
 	}
 	r.Routes.forget(r.t.News.Expired)
+}
+
+// Sweep pays a cut's part of the round's flows into rows.
+func (r *Rollup) Sweep(elapsed time.Duration) {
 	if r.Unswept > 0 {
 		r.sweep(r.share(elapsed))
 	}
+}
+
+// Block returns the cut's block for the log.
+func (r *Rollup) Block(elapsed time.Duration) []byte {
 	r.send(r.share(elapsed))
 	r.tellDebt()
 	block := append(slices.Clip(r.Again), r.block.End()...)
