@@ -22,6 +22,8 @@ What lies outside is the larger of the tables and what the kernel says, since a 
 
 The collector took 15% of the CPU with no limit, at least 20% with it, and 27% in the overloaded run. So there was no spiral, and no bound either once live data had passed the limit.
 
+A node with room still lets its heap double: a later full-size run peaked at 6.5 to 7.8 GiB, under a limit of 8. To halve that garbage would double the collector's 6% of the CPU, and cores are what is short.
+
 ## What I had missed
 
 - **Each change of Go's limit stops the world.** At full size a stop took up to 0.46 s, and what lies outside the heap wobbles. So the limit falls at once, but rises only by a sixteenth.

@@ -49,6 +49,8 @@ Of three checkpoints, one failed after 90 s and one took 50 s. One node never be
 | Found in reading: nodes could check a snapshot against their last 131,072 entries, which there is 8 s. | They keep two minutes, in 32 MiB. |
 | The slow node was probably late at every period's first cut, and so skipped it. | One that is overdue starts, unless the node's link is what is slow. |
 
+In a later run of 400 s, all five nodes saved all seven checkpoints. Those of 0.7 to 1 GB took 24 to 37 s under load.
+
 ## Left
 
 - Entries are 70% of the work of writing a checkpoint, since they pile up while shards are fetched. Fetching all 17 at once would cut that, but would take most of every node's cores for some seconds.
