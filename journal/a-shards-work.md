@@ -37,6 +37,8 @@ From profiles, which differ by up to 30% between runs.
 | a link's counts | 19 to 29 | 0.01 | Sum its own flows, and not the whole map. |
 | uplinks | 14 | 6 | Addresses' networks are in that table too. |
 
+On five real nodes and the wide network, with cuts still paced by the solver, all copies then took 4.0 cores: 2.4 for cuts, 0.8 for batches, 0.6 for orders and 0.2 for questions. That is one profile of 25 s, with faults open.
+
 ## Holding it
 
 `TestWorkFollowsTheNewsAndNotTheMap` puts the tables of flows in shared memory, unmaps their pages before a cut, and asks the kernel which came back.
@@ -45,7 +47,7 @@ Counters in each sweep were the other option, but the scan that does harm is the
 ## What failed, and what is left
 
 - Fetching ahead in the measuring of rates, in draws and in an agent's plan gained nothing in four pairs of runs: 2.9 s against 2.8, 3.4 against 3.1, and 2.4 against 2.4. It is not kept.
-- Measuring rates now finds a flow's first and last steps by id. The tape shows no gain, but it has 7,000 such steps. On real nodes and a wide network those look-ups were a third of that work, which was not measured again.
+- Measuring rates now finds a flow's first and last steps by id. The tape shows no gain, but it has 7,000 such steps. On real nodes and a wide network those look-ups were a third of that work, and it fell from 0.48 cores to 0.39 between two runs.
 - What is left is flat, and mostly waits for memory: plans 7, orders 4, draws 4, counting 4.5, series 4, the report 3.5, rates 3, traces 3 and the view for aliases 1.5.
 - Rates and the view still read the whole map, every 2 and 15 s. They make the p99. A view by what changed would need samples and sets that can forget a flow, for 3% of the work.
 - Half of a report of 207 KB is trials' counts, at 12.5 bytes each. By estimate, packing them by hand would save a tenth of it. Fewer trials save more.
