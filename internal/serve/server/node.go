@@ -103,6 +103,8 @@ type Node struct {
 	listBodies, evidenceBodies budget
 	// reading counts the reads that wait for a quorum.
 	reading atomic.Int32
+	// lastRead is when the last one began that showed an agent's node to be in touch.
+	lastRead atomic.Int64
 
 	// applying is held while an entry changes the state and its work is queued,
 	// so whoever holds it sees the state and the book at one index.
