@@ -23,9 +23,10 @@ type waySum struct {
 
 // prefixSum adds up a site's flows to one prefix. Those that go as traffic does are under nil.
 type prefixSum struct {
-	ways   map[*egress]*waySum
-	last   topo.AddrID
-	newest *topo.Flow
+	ways     map[*egress]*waySum
+	last     topo.AddrID
+	newest   *topo.Flow
+	newestID topo.FlowID
 }
 
 // siteWays reads the flows of one site, so its cost does not grow with the list or the fleet. It returns nil if that has no egress here.
@@ -59,6 +60,7 @@ func (s *Shard) siteWays(q *Question) *api.SiteWays {
 		}
 		if sum.newest != nil {
 			row.InUse = all.takenBy(sum.newest)
+			row.MovedFrom, row.MovedAt = all.lastMove(sum.newestID, row.InUse)
 		}
 		ways.Prefixes = append(ways.Prefixes, row)
 	}
@@ -89,7 +91,7 @@ func (all egresses) sumByPrefix(site topo.SiteID, q *Question) map[netip.Prefix]
 		}
 		sum.last = cmp.Or(sum.last, all.topo.Dests[flow.Dest].Last)
 		if by == nil && flow.Traced > sum.traced() {
-			sum.newest = flow
+			sum.newest, sum.newestID = flow, id
 		}
 		way := sum.ways[by]
 		if way == nil {
@@ -106,6 +108,30 @@ func (all egresses) sumByPrefix(site topo.SiteID, q *Question) map[netip.Prefix]
 		}
 	}
 	return sums
+}
+
+// lastMove finds the egress that a flow took before the one in use. It goes by traces, so a route that a router refused is no move.
+func (all egresses) lastMove(id topo.FlowID, inUse string) (from string, at clock.Time) {
+	if inUse == "" {
+		return "", 0
+	}
+	past := all.tally.Pasts[id]
+	at = past.Until
+	for _, stint := range slices.Backward(past.Stints) {
+		earlier := all.topo.Flows[id]
+		earlier.Path = topo.Path{}
+		earlier.Path.Len = uint8(copy(earlier.Path.Link[:], stint.Links))
+		var ttl uint8
+		for i, link := range earlier.Path.Links() {
+			ttl += 1 + all.topo.Links[link].Hidden
+			earlier.Path.TTL[i] = ttl
+		}
+		if from = all.takenBy(&earlier); from != "" && from != inUse && !stint.Partial {
+			return from, at
+		}
+		at = stint.From
+	}
+	return "", 0
 }
 
 func (p *prefixSum) traced() clock.Time {

@@ -49,6 +49,9 @@ type PrefixWays struct {
 	Traffic Way            `json:"traffic"`
 	InUse   string         `json:"in_use"`
 	By      map[string]Way `json:"by"`
+	// MovedFrom is the egress that traffic took before, while its earlier traces are kept. It was first seen on InUse at MovedAt.
+	MovedFrom string     `json:"moved_from,omitempty"`
+	MovedAt   clock.Time `json:"moved_at,omitzero"`
 }
 
 // Way is the round trips to one prefix by one way out.
