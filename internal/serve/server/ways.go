@@ -56,6 +56,9 @@ func (v *View) Ways(site string) (api.SiteWays, error) {
 	if err := v.knowsSite(site, nil); err != nil {
 		return api.SiteWays{}, err
 	}
+	if !v.hasEgresses() {
+		return api.SiteWays{Site: site, AsOf: v.Time, Egresses: []string{}, Faults: []api.Fault{}, Prefixes: []api.PrefixWays{}}, nil
+	}
 	asked := time.Now()
 	kept, _ := v.node.glances.ways.sites.LoadOrStore(site, new(siteLook))
 	last := kept.(*siteLook)
