@@ -26,7 +26,15 @@ The fleet's size counts because the centre works out prices whenever a round's l
 
 **Accuracy.** A build in which every shard counts as large was run against the plain one, with `lab bench --loop --size small --faults 8 --gap 3 --hold 45 --runs 20 --seed 12540188`.
 
-The runs had not ended when this was written.
+| of 160 faults | plain | all shards report first |
+| --- | --- | --- |
+| named in 90 s | 129 | 130 |
+| false blame; false all-clear | 1; 0 | 0; 0 |
+| p50, s | 7.8 | 8.4 |
+
+That build also kept the numbers of agents with no flows yet. Both changes deal the dice again, so the 0.6 s may be chance. Virtual time shows none of the gain.
+With every shard counting as large, `TestNothingClearsBeyondAGapIfPathsAreNeverRestated` cleared a repaired link on 1 seed of about 35, against none without.
+The solver had dated the calm 4.5 s before the repair, so traces from before it passed for traces in the calm. That is not mended.
 
 It was not judged at Kestrel size.
 
