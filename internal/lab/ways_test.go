@@ -18,12 +18,19 @@ func TestAnEgressProbesEachPrefixThroughAnIncident(t *testing.T) {
 	sc.DurationS = 80
 	var answer verdict.Answer
 	var ways api.SiteWays
+	var movedAway bool
 	fewest := float32(math.MaxFloat32)
 	_, err := Virtual{Scenario: sc, Answered: func(a verdict.Answer) { answer = a }, Inspect: func(now clock.Time, e *engine.Engine) {
 		if now.Sub(VirtualStart).Seconds() < 40 {
 			return
 		}
 		ways = e.Ways("s0", answer.Verdicts)
+		for _, row := range ways.Prefixes {
+			if row.MovedFrom != "" && row.MovedAt.Sub(VirtualStart).Seconds() < 55 {
+				t.Fatalf("before any move: %+v", row)
+			}
+			movedAway = movedAway || row.MovedFrom == "s0-a" && row.InUse == "s0-b"
+		}
 		for _, row := range ways.Prefixes {
 			fewest = min(fewest, row.By["s0-b"].Sent[0]+row.By["s0-b"].Sent[1])
 		}
@@ -34,7 +41,7 @@ func TestAnEgressProbesEachPrefixThroughAnIncident(t *testing.T) {
 	if fewest < 1 {
 		t.Errorf("some prefix got only %v probes in 8 s", fewest)
 	}
-	if len(ways.Prefixes) != 16 || len(ways.Faults) == 0 || !ways.Faults[0].Named {
+	if !movedAway || len(ways.Prefixes) != 16 || len(ways.Faults) == 0 || !ways.Faults[0].Named {
 		t.Fatalf("got %+v", ways)
 	}
 	var lostByA, lostByB float32

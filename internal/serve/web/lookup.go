@@ -36,6 +36,8 @@ type results struct {
 	Route []draw.Stop
 	Links []api.MapLink
 	Moves []move
+	// Ways is set for a site with egresses.
+	Ways  *waysOut
 	Pager pager
 	total api.Page
 }
@@ -70,6 +72,7 @@ func showLookup(p *page, r *http.Request, v *server.View) error {
 	if err != nil {
 		return err
 	}
+	data.Ways = waysOutOf(v, q.Site)
 	data.Pager, data.Verdicts.Now = newPager(r, q, data.total), p.Now
 	data.Ended = endedAmong(mentions, data.Verdicts)
 	data.Unknown = !data.Found() && q.Site != "" && site == "" && api.SiteNamed(agents, q.Site) == ""
