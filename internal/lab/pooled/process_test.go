@@ -22,6 +22,8 @@ func TestARealPackageIsJudged(t *testing.T) {
 		"SkipsFurtherDice":                 "misses on further dice",
 		"NoDice":                           "throws no dice",
 		"Promise":                          "must hold on any dice",
+		"PromiseBelowAMiss":                "broken promises on further dice",
+		"PromiseAboveAMiss":                "broken promises on further dice",
 		"PanicAfterAMiss":                  "panic: on further dice",
 		"Exit":                             "did not end",
 		"BugIsGone":                        "gone on 10 further dice",

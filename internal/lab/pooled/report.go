@@ -87,7 +87,10 @@ func (r *report) failedBelow(parent string) bool {
 }
 
 // of returns the flaws of a case that was played alone. To be skipped, or never reached, is a miss.
+// Its parents and subtests ran with it, and a promise that one of those broke is charged to it.
 func (r *report) of(name string) flaws {
 	t := r.test(name)
-	return flawsOf(t.output, t.failed || !t.passed)
+	f := flawsOf(t.output, t.failed || !t.passed)
+	f[broke] = min(1, f[broke]+sum(r.flawed())[broke])
+	return f
 }

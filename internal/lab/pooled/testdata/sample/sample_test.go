@@ -3,6 +3,7 @@ package sample
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"testing"
 
@@ -37,6 +38,24 @@ func TestPromise(t *testing.T) {
 	if usual() {
 		t.Error(pooled.Broken)
 	}
+}
+
+func breaksLater(t *testing.T) {
+	if dice.Seed(1) == rand.NewPCG(1, 2).Uint64() {
+		t.Error(pooled.Broken)
+	}
+}
+
+func TestPromiseBelowAMiss(t *testing.T) {
+	t.Run("a", breaksLater)
+	if usual() {
+		t.Error("late")
+	}
+}
+
+func TestPromiseAboveAMiss(t *testing.T) {
+	t.Run("a", unlucky)
+	breaksLater(t)
 }
 
 func TestPanicAfterAMiss(t *testing.T) {
