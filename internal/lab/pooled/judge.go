@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"hopscope/internal/base/parallel"
 )
@@ -38,10 +39,17 @@ func (s *suite) judge() error {
 		return err
 	}
 	tallies, errs := make([]floor, len(names)), make([]error, len(names))
+	repeats := make([]error, len(names))
+	var repeating sync.WaitGroup
+	for i, name := range names {
+		repeating.Go(func() { repeats[i] = s.repeat(name, flawed[name]) })
+	}
 	parallel.Each(len(names), len(names), func(_, i int) { tallies[i], errs[i] = s.retry(names[i], flawed[names[i]]) })
+	repeating.Wait()
 	for i, name := range names {
 		f := s.floors.of(name)
 		fmt.Fprintf(s.out, "%s: first %v; then %v in %d throws; its floor is %v in %d\n", name, flawed[name], tallies[i].flaws, tallies[i].throws, f.flaws, f.throws)
+		errs[i] = errors.Join(errs[i], repeats[i])
 		if errs[i] != nil {
 			errs[i] = fmt.Errorf("--- FAIL: %s\n%s    %w", name, first.tests[name].output, errs[i])
 		}
@@ -67,6 +75,21 @@ func sum(flawed map[string]flaws) (total flaws) {
 		total.add(f)
 	}
 	return total
+}
+
+// repeat plays a miss again on the usual dice. One that does not come again was no luck of theirs, and would pass on all the rest.
+func (s *suite) repeat(name string, first flaws) error {
+	if first[missed] == 0 {
+		return nil
+	}
+	r, err := s.play(name, 0)
+	if err != nil {
+		return err
+	}
+	if r.of(name)[missed] == 0 {
+		return errors.New("it passes alone on the usual dice, so it depends on timing or on another test")
+	}
+	return nil
 }
 
 // retry plays a case on further dice until the rest of them could not change its outcome.

@@ -97,9 +97,9 @@ func TestManyCasesThatMissOnceFailTogether(t *testing.T) {
 	}
 }
 
-func TestAnUnluckyThrowCostsFiveMore(t *testing.T) {
+func TestAnUnluckyThrowCostsSixMore(t *testing.T) {
 	c := &cases{says: map[string]func(int) string{"a": until(0, "late")}}
-	if !passes(floors{}.withRoom(), c) || c.plays.Load() != 6 {
+	if !passes(floors{}.withRoom(), c) || c.plays.Load() != 7 {
 		t.Errorf("it was played %d times", c.plays.Load())
 	}
 }

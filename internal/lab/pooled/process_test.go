@@ -20,6 +20,7 @@ func TestARealPackageIsJudged(t *testing.T) {
 		"Always":                           "misses on further dice",
 		"ParentOfAnUnluckyOne":             "misses on further dice",
 		"SkipsFurtherDice":                 "misses on further dice",
+		"InCompany":                        "passes alone on the usual dice",
 		"NoDice":                           "throws no dice",
 		"Promise":                          "must hold on any dice",
 		"PromiseBelowAMiss":                "broken promises on further dice",

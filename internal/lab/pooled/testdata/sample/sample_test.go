@@ -32,6 +32,16 @@ func TestParentOfAnUnluckyOne(t *testing.T) {
 	t.Error("late", usual())
 }
 
+func TestInCompany(t *testing.T) {
+	spoilt := false
+	t.Run("a", func(*testing.T) { spoilt = true })
+	t.Run("b", func(t *testing.T) {
+		if usual() && spoilt {
+			t.Error("late")
+		}
+	})
+}
+
 func TestNoDice(t *testing.T) { t.Error("wrong") }
 
 func TestPromise(t *testing.T) {
