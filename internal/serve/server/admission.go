@@ -54,7 +54,7 @@ type offer struct {
 	agent   string
 	size    int
 	backlog bool
-	// grows is set if it adds flows or links to the map.
+	// grows is set if it adds flows to the map. Links do not count: after a restart a node takes them all for new.
 	grows bool
 	// shard counts it, or is the solver if the cluster does not know its sender.
 	shard tier.ID

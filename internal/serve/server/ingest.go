@@ -126,7 +126,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	var out state.Outcome
 	awaitPlan := n.findPlan(w, receipt.ID, from)
 	if entry != nil {
-		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog, grows: receipt.Growth != state.Growth{}}
+		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog, grows: receipt.Growth.Flows > 0}
 		o.shard, o.pressure = n.pressureOn(receipt.ID)
 		out, err = n.saveEvidence(r.Context(), caller, o, ticket, entry)
 		if err != nil {
