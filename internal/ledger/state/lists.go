@@ -67,17 +67,6 @@ func (s Setting) Parse() (*shard.Lists, error) {
 	return index(), err
 }
 
-// Entries returns the list's length, or 0 if it cannot be read.
-func (s Setting) Entries() int {
-	if s.Name == api.Names {
-		text, _ := s.Text()
-		list, _ := listfile.StoredNames(string(s.Name), bytes.NewReader(text))
-		return len(list)
-	}
-	entries, _, _ := s.read()
-	return entries
-}
-
 func (s Setting) read() (int, func() *shard.Lists, error) {
 	read := listReaders[s.Name].stored
 	switch {

@@ -11,6 +11,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/listfile"
 	"hopscope/internal/model/plan"
+	"hopscope/internal/tier"
 )
 
 const (
@@ -33,13 +34,29 @@ func (n *Node) checkReplacement(name api.Setting, text []byte, allowed url.Value
 	if emptied || allowed.Has(api.AllowShrink) {
 		return saved, nil
 	}
-	had := n.packedSetting(name).Entries()
+	had := n.entriesIn(name)
 	lost := had - saved.Entries
 	if lost > editedByHand && float64(lost) > mostShrinkage*float64(had) {
 		return saved, api.Errorf(api.Invalid, "the %s list would go from %d entries to %d, so the file may be cut short; if that is meant, give --%s (or ?%[4]s)",
 			name, had, saved.Entries, api.AllowShrink)
 	}
 	return saved, nil
+}
+
+// entriesIn counts the list that is in force, as this node has parsed it. To parse a long one again would outlast the request for a short one.
+func (n *Node) entriesIn(name api.Setting) (entries int) {
+	switch name {
+	case api.Names:
+		return len(n.Names())
+	case api.Maintenance:
+		n.inspect(func(s *state.State) { entries = len(s.Windows) })
+		return entries
+	}
+	lists, err := n.host.Shop.Lists(tier.Settings{name: n.packedSetting(name)})
+	if err != nil {
+		return 0 // None was ever set.
+	}
+	return len(lists.Targets) + len(lists.Forbidden) + len(lists.Networks) + len(lists.Aliases)
 }
 
 func (n *Node) checkList(name api.Setting, text []byte) (api.Saved, error) {
