@@ -33,7 +33,7 @@ func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
 			s.across(v, places, true)
 		}
 		s.behindLastRouters(v)
-		s.Partial = !affected.Untraceable(v) && s.repliesMayCross(v, places)
+		s.Partial = s.Partial || !affected.Untraceable(v) && s.repliesMayCross(v, places)
 	}
 	// The solver's own lists have the flows that it saw suffer and no trace explains.
 	if e := v.Evidence; e != nil && (affected.AtHosts(v) || affected.Untraceable(v) || !standby && len(s.Summary().Sites) == 0) {
@@ -55,7 +55,7 @@ func (l Lookup) Crossed(v *verdict.Verdict, until clock.Time) *affected.Set {
 		s.add(f, false)
 		around.Add(f.Vicinity)
 	}
-	if len(around.After) == 0 {
+	if !s.looksBeside(v, around) {
 		return s.Set
 	}
 	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutWasBeside, Vicinity: around, Since: v.Began(), Until: until, Lulls: lulls}) {
@@ -71,6 +71,19 @@ type survey struct {
 	hurt map[shard.Goal]affected.Sites
 }
 
+// mostSuspectBranches bounds the ways across an unnamed verdict's suspects that are searched for flows beside them.
+// Hundreds of suspects have most of the map beside them, and each shard would take seconds to say so.
+const mostSuspectBranches = 1 << 16
+
+// looksBeside reports whether to ask for the flows beside a fault. If there are too many ways to try, the list is marked as partial.
+func (s survey) looksBeside(v *verdict.Verdict, around *shard.Vicinity) bool {
+	if v.State == verdict.Undetermined && len(around.Branches) > mostSuspectBranches {
+		s.Partial = true
+		return false
+	}
+	return len(around.After) > 0
+}
+
 // across reports whether any flow that is bound to an egress crosses too.
 func (s survey) across(v *verdict.Verdict, places []verdict.Place, back bool) (bound bool) {
 	around := shard.NewVicinity()
@@ -83,7 +96,7 @@ func (s survey) across(v *verdict.Verdict, places []verdict.Place, back bool) (b
 		bound, s.Joined, s.Left = bound || f.Found, max(s.Joined, f.Joined), max(s.Left, f.Left)
 		around.Add(f.Vicinity)
 	}
-	if len(around.After) == 0 {
+	if !s.looksBeside(v, around) {
 		return bound
 	}
 	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutBeside, Vicinity: around, Since: v.Began()}) {

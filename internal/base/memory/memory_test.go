@@ -12,7 +12,7 @@ import (
 )
 
 func TestOnlyALargeHeapGetsMoreRoomForGarbage(t *testing.T) {
-	for liveMiB, want := range map[int64]int{0: 100, 200: 100, 500: 50, 1024: 40, 1130: 70, 1300: 100, 8000: 100} {
+	for liveMiB, want := range map[int64]int{0: 100, 200: 100, 500: 50, 1024: 40, 1536: 40, 1750: 70, 2000: 100, 8000: 100} {
 		if got := garbagePercent(liveMiB << 20); got != want {
 			t.Errorf("%d MiB live: got %d%%, want %d%%", liveMiB, got, want)
 		}

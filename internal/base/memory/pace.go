@@ -28,7 +28,7 @@ func runtimeLimit(limit, present int64, use Use) int64 {
 // garbagePercent gives most heaps about the same room for garbage. With more, a flood adds over 1 GiB to a node.
 // Only a large fleet's map fills a heap past largeHeap. To mark that so often took a sixth of the CPU, so it may soon double, if the limit allows.
 func garbagePercent(live int64) int {
-	const room, largeHeap, tenPercentMore, leastPercent, mostPercent = 256 << 20, 1 << 30, 32 << 20, 40, 100
+	const room, largeHeap, tenPercentMore, leastPercent, mostPercent = 256 << 20, 1536 << 20, 64 << 20, 40, 100
 	if live > largeHeap {
 		return int(min(leastPercent+10*((live-largeHeap)/tenPercentMore), mostPercent))
 	}

@@ -46,6 +46,8 @@ type surveyed struct {
 	open *verdict.Verdict
 	// final is set once that survey is logged.
 	final bool
+	// rest is how long after that try the verdict must wait while it has no name.
+	rest time.Duration
 }
 
 // logged notes that the last try succeeded.
@@ -79,7 +81,7 @@ func (n *Node) surveyIncidents(ctx context.Context) {
 	}
 }
 
-// surveyNext marks the records that are final or late, and makes one survey if any is due.
+// surveyNext marks the records that are final or late, and makes one survey if any is due. Its cost is what the caller has to rest for.
 func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []verdict.Verdict, last map[string]surveyed, now time.Time) (cost time.Duration, due bool) {
 	records := n.affectedRecords()
 	marks := finalRecords(latest, changes, records, last, now)
@@ -92,11 +94,19 @@ func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []v
 		return 0, false
 	}
 	cost, hurting := n.survey(ctx, latest, verdicts, records, last)
+	// Suspects keep changing, and may be hundreds. They have an allowance of their own, so that no name's list waits for them.
+	var rest time.Duration
+	if verdicts[0].State == verdict.Undetermined && !affected.AtHosts(verdicts[0]) {
+		rest = n.classes.suspects.spend(cost, now)
+		cost = 0
+	}
 	for i, v := range verdicts {
 		tried := last[v.ID]
-		if tried.at = now; hurting != nil {
+		tried.at = now
+		if hurting != nil {
 			tried = tried.logged(v, hurting[i], latest.Time)
 		}
+		tried.rest = rest
 		last[v.ID] = tried
 	}
 	return cost, true
@@ -178,7 +188,7 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 			last[v.ID] = tried
 		}
 		switch {
-		case waited < resurveyAfter:
+		case waited < resurveyAfter, waited < tried.rest && v.State != verdict.Named:
 		case !v.Open() && tried.open != nil:
 			fresh = append(fresh, tried.open)
 		case !v.Open() && records[v.ID] != nil:

@@ -9,8 +9,8 @@ import (
 
 // These are shares of one node's cores. A look at the shards spends its share on all their nodes together.
 const (
-	// Only the leader surveys.
-	surveyShare = 0.1
+	// Only the leader surveys: names, and the suspects of verdicts with none.
+	surveyShare, suspectShare = 0.075, 0.025
 	// Every node has these, so five that are all besieged spend a tenth of their cores on each.
 	lookupShare   = 0.1
 	crossingShare = 0.1
@@ -27,13 +27,14 @@ const (
 
 // classes holds an allowance for each kind of work that somebody asks for. No verdict waits for any of it.
 type classes struct {
-	surveys, lookups, crossings, readers, scrapes allowance
+	surveys, suspects, lookups, crossings, readers, scrapes allowance
 }
 
 func newClasses(cores int) *classes {
 	all := float64(cores)
 	return &classes{
 		surveys:   allowance{cores: surveyShare * all, burst: askedBurst},
+		suspects:  allowance{cores: suspectShare * all, burst: askedBurst},
 		lookups:   allowance{cores: lookupShare * all, burst: askedBurst},
 		crossings: allowance{cores: crossingShare * all, burst: askedBurst},
 		readers:   allowance{cores: readerShare * all, burst: readerBurst},
@@ -42,7 +43,9 @@ func newClasses(cores int) *classes {
 }
 
 func (c *classes) addMetrics(add promauto.Factory) {
-	named := map[string]*allowance{"surveys": &c.surveys, "lookups": &c.lookups, "filters": &c.crossings, "readers": &c.readers, "scrapes": &c.scrapes}
+	named := map[string]*allowance{
+		"surveys": &c.surveys, "suspects": &c.suspects, "lookups": &c.lookups, "filters": &c.crossings, "readers": &c.readers, "scrapes": &c.scrapes,
+	}
 	for work, a := range named {
 		add.NewCounterFunc(prometheus.CounterOpts{
 			Name: "asked_cpu_seconds_total", Help: "CPU spent, on any node, on what was asked of this one.", ConstLabels: prometheus.Labels{"work": work},

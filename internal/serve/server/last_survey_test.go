@@ -74,3 +74,18 @@ func TestAnEndedVerdictsListIsWholeOnlyOnceItsLastSurveyIsIn(t *testing.T) {
 		})
 	}
 }
+
+func TestSuspectsWaitOutTheirCostAndANameDoesNot(t *testing.T) {
+	named, suspected, now := lossy(), lossy(), time.Now()
+	suspected.State = verdict.Undetermined
+	for _, c := range []struct {
+		v     verdict.Verdict
+		after time.Duration
+		due   bool
+	}{{suspected, 30 * time.Second, false}, {suspected, 2 * time.Minute, true}, {named, 2 * time.Second, true}} {
+		last := map[string]surveyed{c.v.ID: {at: now, rest: time.Minute}}
+		if due := dueForSurvey([]verdict.Verdict{c.v}, nil, last, now.Add(c.after)); (due != nil) != c.due {
+			t.Errorf("%s after %v: %d are due", c.v.State, c.after, len(due))
+		}
+	}
+}

@@ -47,7 +47,7 @@ func (n *Node) reviewNext(ctx context.Context, v *View, tried map[string]clock.T
 			n.log.Debug("could not review what an incident hurt", "verdict", next.id, "cause", err)
 			return cost, true
 		}
-		crossed.Partial = next.Until != 0 && v.Time.Sub(next.Late) > reviewWithin
+		crossed.Partial = crossed.Partial || next.Until != 0 && v.Time.Sub(next.Late) > reviewWithin
 	}
 	through := v.Time
 	if next.Until != 0 {
