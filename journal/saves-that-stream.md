@@ -11,7 +11,7 @@ A checkpoint's entries come before its shards, and its header names the last ent
 | --- | --- |
 | A new layout, with the shards first and the header patched | It writes each byte once. But every start would read past all shards for the state, and a fetch that breaks off must be unwritten. Not built. |
 | A file for each shard, and no whole checkpoint | Raft sends a checkpoint to a node that is behind, and trimming, salvage and `audit` all rest on one index. Not built. |
-| **Temporary files, and the same layout** | Shards are written twice, which costs about 1 CPU-s a GB. Each file is deleted as it is copied, so a full disk needs no more room than before. |
+| **Temporary files, and the same layout** | Shards are written twice, which costs a node about 2 CPU-s a GB. Each file is deleted as it is copied, so a full disk needs no more room than before. |
 
 A new copy loads from its twin's socket as the twin packs, so a move needs no disk. A rebuild reads its checkpoint twice, shards first, and keeps neither the shards nor the entries.
 
@@ -53,5 +53,5 @@ In a later run of 400 s, all five nodes saved all seven checkpoints. Those of 0.
 
 ## Left
 
-- Entries are 70% of the work of writing a checkpoint, since they pile up while shards are fetched. Fetching all 17 at once would cut that, but would take most of every node's cores for some seconds.
+- Entries are 40% to 70% of the work of writing a checkpoint, since they pile up while shards are fetched. Fetching all 17 at once would cut that, but would take most of every node's cores for some seconds.
 - Where the spare copy is on the leader, the one that speaks is packed, to [spare the leader's link](bug-checkpoints-across-regions.md). Its twin speaks after 0.2 s.
