@@ -37,7 +37,7 @@ A case's further throws are compared with its floor's by Fisher's exact test, at
 | misses that fail | 6 | 8 | 9 | 10 | 10 |
 | false blames, or all-clears, that fail | 5 | 7 | 8 | 9 | 10 |
 
-A lower floor is measured on 20 or 30 throws, which tell a collapse down to 7 passes in 30. No recorded case needed more than 20.
+A lower floor is measured on 20 or 30 throws, which tell a collapse down to 7 passes in 30. One case needed 30.
 
 This is the chance that a case fails its package, with the luck of its floor's own measurement. One pinned seed fails with the new rate itself.
 
