@@ -10,7 +10,6 @@ import (
 	"hopscope/internal/agent/uplink"
 	"hopscope/internal/client"
 	"hopscope/internal/model/clock"
-	"hopscope/internal/tier"
 	"hopscope/internal/tier/host"
 )
 
@@ -141,11 +140,10 @@ func TestOneShardsRefusalsThinNoOthersProbes(t *testing.T) {
 
 func TestAFleetsUsualRateForcesNoCutOnASlowSolver(t *testing.T) {
 	const resultsPerAgent, busiestShare = 667, 0.5
-	var b tier.Book
-	b.Shards[tier.Solver].Usual = 5 * time.Second
+	const pace = 5 * time.Second * 9 / 8
 	for _, agents := range []int{240, 1000, 3000} {
-		if held := float64(agents) * resultsPerAgent * busiestShare * b.Pace().Seconds(); held >= maxUncut(agents) {
-			t.Errorf("%d agents force a cut within %v", agents, b.Pace())
+		if held := float64(agents) * resultsPerAgent * busiestShare * pace.Seconds(); held >= maxUncut(agents) {
+			t.Errorf("%d agents force a cut within %v", agents, pace)
 		}
 	}
 }

@@ -69,12 +69,13 @@ type Host struct {
 	mu       sync.Mutex
 	book     *tier.Book
 	applied  uint64
-	imprints []imprint
+	imprints [][]imprint
 	// version is that of the book when runners last matched it.
 	version  uint64
 	runners  [tier.Count]*runner
 	backlog  backlog
 	strain   strain
+	pacer    tier.Pacer
 	rebuilds [beforeNewest + 1]*rebuild
 	silences [tier.Count]silence
 	gate     tier.Gate
@@ -166,6 +167,7 @@ func (h *Host) Apply(index uint64, s *state.State, out *state.Outcome) {
 	}
 	if it.For != 0 {
 		h.backlog.note(&it)
+		h.pacer.Note(h.book, &it, clock.Now())
 		h.deliver(it)
 	}
 	if h.version != h.book.Version {
