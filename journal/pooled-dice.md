@@ -69,3 +69,23 @@ It now wants 53, on most dice. With a spread of about 3, which is a guess, a tru
 
 ## Checks
 
+**The harmless change** passes both of the solver's packages. Five cases flipped in `internal/solve` and `scripts`: two misses, a false blame and two known bugs that hid. They took 21 more plays.
+It was not run on the other three packages, for want of CPU.
+
+**Planted bugs** were rules of the solver, switched off, in `internal/solve` without the tag `long`.
+
+| rule | cases that flip on the usual dice | of which fail | the package |
+| --- | --- | --- | --- |
+| `direction` | 4 | 2 | fails |
+| `dose` | 2 | 2 | fails |
+| `hops-agree` | 1, a fragile script that then passed both further throws | 0 | passes, where one seed failed it |
+| `lookalikes` | 0 | 0 | passes, as it did before |
+
+The package's own tests plant each kind of flaw in one case, and run a real test binary that panics, skips and exits.
+
+## What other dice showed of 636a9491
+
+- `TestAnEgressAloneKeepsNarrowsAndClearsAName` misses on 20 throws of 30. It had passed by luck.
+- `TestAdviceAgreesWithTheTruth/clos` calls an alternative clear that crosses the fault, on 1 throw of 10.
+- `TestPastFalseBlame` on `silent-router` in `clos` blames falsely on 2 of 10.
+- Three cases of `TestScripted` miss on about half. Their known bug, a name without a direction, hides about as often.
