@@ -79,7 +79,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		Log:                slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
 	}
 	if c.ASNFile != "" {
-		if config.Networks, err = readSetting(api.Networks, c.ASNFile); err != nil {
+		if config.Networks, err = readSetting(api.Networks, c.ASNFile, 0); err != nil {
 			return err
 		}
 	}

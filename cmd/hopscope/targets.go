@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
+	"hopscope/internal/offline/mrtdump"
 )
 
 type targetsCommands struct {
@@ -27,11 +29,12 @@ type targetsSetCommand struct {
 	listFlags
 	AllowEmpty  bool   `help:"Take a list of no targets. Unless agents have their own, reads are then refused."`
 	AllowShrink bool   `help:"Take a list that has lost over a quarter of its entries. Without this, it is taken for a file that was cut short."`
-	File        string `arg:"" help:"The new list."`
+	OwnASN      uint32 `name:"own-asn" placeholder:"N" help:"The network of an MRT dump's routes that have no AS path."`
+	File        string `arg:"" help:"The new list. For networks, it may be an MRT table dump."`
 }
 
 func (c *targetsSetCommand) Run(ctx context.Context) error {
-	text, err := wait.For(ctx, func() ([]byte, error) { return readSetting(c.List, c.File) })
+	text, err := wait.For(ctx, func() ([]byte, error) { return readSetting(c.List, c.File, c.OwnASN) })
 	if err != nil {
 		return err
 	}
@@ -55,17 +58,33 @@ func (c *targetsSetCommand) Run(ctx context.Context) error {
 }
 
 // readSetting checks a list here, where an error can name its file.
-func readSetting(name api.Setting, path string) ([]byte, error) {
+func readSetting(name api.Setting, path string, ownASN uint32) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, api.MaxSettingBytes+1))
+	var text []byte
+	if file := bufio.NewReader(f); name == api.Networks && mrtdump.Is(file) {
+		text, err = readDump(path, file, ownASN)
+	} else {
+		text, err = io.ReadAll(io.LimitReader(file, api.MaxSettingBytes+1))
+	}
 	if err == nil {
 		_, err = state.CheckSetting(name, path, text)
 	}
 	return text, err
+}
+
+func readDump(path string, file *bufio.Reader, ownASN uint32) ([]byte, error) {
+	networks, err := mrtdump.Read(file, ownASN)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if networks.Local > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: prefixes with no AS path are left out: %d. Give --own-asn to list them as your own.\n", networks.Local)
+	}
+	return networks.Text, nil
 }
 
 type targetsShowCommand struct {

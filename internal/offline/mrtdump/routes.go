@@ -1,0 +1,98 @@
+package mrtdump
+
+import (
+	"errors"
+	"net/netip"
+
+	"github.com/osrg/gobgp/v3/pkg/packet/bgp"
+	"github.com/osrg/gobgp/v3/pkg/packet/mrt"
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// GoBGP's own reader of these records refuses a whole dump for one attribute's flags, and BIRD leaves those unset where a filter wrote the attribute.
+// So this steps over all but the AS path, which GoBGP then decodes.
+
+// routes are those to one prefix. Origins has one for each that has an AS path.
+type routes struct {
+	prefix  netip.Prefix
+	origins []uint32
+}
+
+var errDamaged = errors.New("it is damaged")
+
+// parseRoutes returns nil for a record of another kind.
+func parseRoutes(kind mrt.MRTSubTypeTableDumpv2, body cryptobyte.String) (*routes, error) {
+	const sequenceBytes, peerAndTimeBytes, pathIDBytes = 4, 6, 4
+	addr, beforeAttributes := make([]byte, 16), peerAndTimeBytes
+	switch kind {
+	case mrt.RIB_IPV4_UNICAST, mrt.RIB_IPV4_UNICAST_ADDPATH:
+		addr = addr[:4]
+	case mrt.RIB_IPV6_UNICAST, mrt.RIB_IPV6_UNICAST_ADDPATH:
+	default:
+		return nil, nil
+	}
+	if kind >= mrt.RIB_IPV4_UNICAST_ADDPATH {
+		beforeAttributes += pathIDBytes
+	}
+	var bits uint8
+	var entries uint16
+	whole := body.Skip(sequenceBytes) && body.ReadUint8(&bits) && int(bits) <= 8*len(addr) &&
+		body.CopyBytes(addr[:(int(bits)+7)/8]) && body.ReadUint16(&entries)
+	if !whole {
+		return nil, errDamaged
+	}
+	first, _ := netip.AddrFromSlice(addr)
+	r := &routes{prefix: netip.PrefixFrom(first, int(bits)).Masked()}
+	for range entries {
+		var attributes cryptobyte.String
+		whole = body.Skip(beforeAttributes) && body.ReadUint16LengthPrefixed(&attributes)
+		origin, err := originOf(attributes)
+		if !whole || err != nil {
+			return nil, errDamaged
+		}
+		if origin != 0 {
+			r.origins = append(r.origins, origin)
+		}
+	}
+	if !body.Empty() {
+		return nil, errDamaged
+	}
+	return r, nil
+}
+
+// originOf returns 0 for a route with no AS path.
+func originOf(attributes cryptobyte.String) (uint32, error) {
+	for !attributes.Empty() {
+		var flags, kind uint8
+		var value cryptobyte.String
+		readValue := attributes.ReadUint8LengthPrefixed
+		whole := attributes.ReadUint8(&flags) && attributes.ReadUint8(&kind)
+		if bgp.BGPAttrFlag(flags)&bgp.BGP_ATTR_FLAG_EXTENDED_LENGTH != 0 {
+			readValue = attributes.ReadUint16LengthPrefixed
+		}
+		whole = whole && readValue(&value)
+		if !whole {
+			return 0, errDamaged
+		}
+		if bgp.BGPAttrType(kind) == bgp.BGP_ATTR_TYPE_AS_PATH {
+			return lastOf(value)
+		}
+	}
+	return 0, nil
+}
+
+// lastOf takes a path that ends in a set of several for an aggregate, which belongs to the network that made it.
+func lastOf(path []byte) (origin uint32, err error) {
+	for len(path) > 0 {
+		var segment bgp.As4PathParam
+		if err := segment.DecodeFromBytes(path); err != nil {
+			return 0, err
+		}
+		path = path[segment.Len():]
+		n := len(segment.AS)
+		if n > 0 && segment.Type == bgp.BGP_ASPATH_ATTR_TYPE_SEQ || n == 1 && segment.Type == bgp.BGP_ASPATH_ATTR_TYPE_SET {
+			origin = segment.AS[n-1]
+		}
+	}
+	return origin, nil
+}
