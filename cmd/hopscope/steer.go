@@ -5,28 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"net/netip"
-	"net/url"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
-	"hopscope/internal/client"
-	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
 	"hopscope/internal/steer"
 	"hopscope/internal/steer/speaker"
 )
 
-const (
-	steerEvery = time.Second
-	// steerPatience bounds a read, so that a silent cluster cannot hold up a withdrawal.
-	steerPatience = 1900 * time.Millisecond
-	bgpPort       = 179
-)
+const bgpPort = 179
 
 type steerCommand struct {
 	clusterFlags
@@ -138,118 +127,4 @@ func (c *steerCommand) sessions() (speaker.Config, error) {
 		return config, fmt.Errorf("%s must hold a password of 1 to %d bytes", c.PasswordFile, longestPassword)
 	}
 	return config, nil
-}
-
-// steering carries readings to a controller, and its decisions to the routers, which are nil in a dry run.
-type steering struct {
-	site       string
-	policy     steer.Config
-	cluster    *client.Client
-	controller *steer.Controller
-	routers    *speaker.Speaker
-	// trouble is the last that was logged.
-	trouble string
-}
-
-func (s *steering) loop(ctx context.Context) error {
-	ticks := time.NewTicker(steerEvery)
-	defer ticks.Stop()
-	for {
-		ways, err := s.read(ctx)
-		if ctx.Err() != nil {
-			slog.Info("stopping", "withdrawn", s.controller.Moved())
-			return nil
-		}
-		if refusal, ok := errors.AsType[*api.Error](err); ok && (refusal.Code == api.Unauthorized || refusal.Code == api.Denied) {
-			return err
-		}
-		for _, d := range s.controller.Step(clock.Now(), ways) {
-			if err := s.carryOut(ctx, d); err != nil {
-				return fmt.Errorf("%s %v: %w", d.Action, d.Prefix, err)
-			}
-		}
-		s.logTrouble(s.findTrouble(ctx, ways, err))
-		select {
-		case <-ticks.C:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (s *steering) read(ctx context.Context) (*api.SiteWays, error) {
-	ctx, cancel := context.WithTimeout(ctx, steerPatience)
-	defer cancel()
-	query := url.Values{"site": {s.site}}
-	if s.controller.Moved() == 0 {
-		query.Set("only", "hurt")
-	}
-	ways := new(api.SiteWays)
-	if err := s.cluster.Do(ctx, http.MethodGet, api.PathEgresses+"?"+query.Encode(), nil, ways); err != nil {
-		return nil, err
-	}
-	return ways, nil
-}
-
-func (s *steering) carryOut(ctx context.Context, d steer.Decision) (err error) {
-	verb := string(d.Action)
-	switch {
-	case s.routers == nil:
-		verb = "would " + verb
-	case d.Action == steer.Move:
-		err = s.routers.Announce(ctx, d.Prefix, d.NextHop)
-	case d.Action == steer.Withdraw:
-		err = s.routers.Withdraw(ctx, d.Prefix, d.NextHop)
-	}
-	if err != nil {
-		return err
-	}
-	var way string
-	switch d.Action {
-	case steer.Move:
-		way = fmt.Sprintf(" from %s to %s (%v)", d.From, d.To, d.NextHop)
-	case steer.Withdraw:
-		way = " from " + d.To
-	}
-	_, err = fmt.Printf("%s %s %v%s: %s\n", time.Now().UTC().Format(time.RFC3339), verb, d.Prefix, way, d.Why)
-	return err
-}
-
-// findTrouble says what keeps the controller from working, or gives "".
-func (s *steering) findTrouble(ctx context.Context, ways *api.SiteWays, readErr error) string {
-	if refusal, ok := errors.AsType[*api.Error](readErr); ok && (refusal.Code == api.Stale || refusal.Code == api.NoQuorum) {
-		return "the cluster refuses reads: " + string(refusal.Code) // Its message changes by the second.
-	}
-	if readErr != nil {
-		return readErr.Error()
-	}
-	var unknown []string
-	for egress := range s.policy.NextHops {
-		if !slices.Contains(ways.Egresses, egress) {
-			unknown = append(unknown, egress)
-		}
-	}
-	slices.Sort(unknown)
-	switch {
-	case unknown != nil:
-		return fmt.Sprintf("--via names %v, but the site's agents probe by %v", unknown, ways.Egresses)
-	case ways.Astray != nil:
-		return fmt.Sprintf("the egresses %v are astray", ways.Astray)
-	case s.routers == nil:
-		return ""
-	}
-	if up, err := s.routers.Established(ctx); err != nil || up == 0 {
-		return "no BGP session is up, so no move takes effect"
-	}
-	return ""
-}
-
-func (s *steering) logTrouble(trouble string) {
-	switch trouble {
-	case s.trouble:
-	case "":
-		slog.Info("ready to steer", "site", s.site)
-	default:
-		slog.Warn("cannot steer in full", "site", s.site, "why", trouble)
-	}
-	s.trouble = trouble
 }

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// blindFor outlasts an election, and leaves 2 s of the 10 in which a move that has turned bad must go.
-	blindFor = 8 * time.Second
+	// blindFor outlasts an election, and leaves slack in the 10 s in which a move that has turned bad must go.
+	blindFor = 7 * time.Second
 	// A prefix rests for firstRest after a withdrawal, by when its traffic's traces show the old way again. Each further one doubles that.
 	firstRest, longestRest = 10 * time.Second, 15 * time.Minute
 	// failedFor keeps a prefix off an egress that has lost its probes, until no window holds the calm before that.

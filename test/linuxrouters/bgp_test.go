@@ -38,11 +38,13 @@ const routesToB = "ip route replace 100.64.1.1 dev link1; ip route replace 2001:
 type steered struct {
 	twoProviders
 	dir string
+	// output, if set, takes the decisions in place of the controller's log.
+	output *os.File
 }
 
 func newSteered(t *testing.T, prepare ...func(twoProviders)) steered {
 	// A socket's path is short, and a test's own folder has its name.
-	f := steered{newTwoProviders(t, prepare...), must(os.MkdirTemp("", "bird"))}
+	f := steered{newTwoProviders(t, prepare...), must(os.MkdirTemp("", "bird")), nil}
 	t.Cleanup(func() { _ = os.RemoveAll(f.dir) })
 	f.relay(f.Router("s0"))
 	f.sh(f.Router("s0"), routesToB)
@@ -63,10 +65,12 @@ func (f steered) birdc(command string) string {
 	return f.sh(f.Router("s0"), "birdc -s %s %s", f.path("socket"), command)
 }
 
-// controller has its decisions in its log.
 func (f steered) controller(flags ...string) *exec.Cmd {
 	cmd := f.start(func(cmd *exec.Cmd) error {
 		cmd.Stdout = cmd.Stderr
+		if f.output != nil {
+			cmd.Stdout = f.output
+		}
 		return f.Router("s0").Start(cmd)
 	}, append([]string{
 		"steer", "--server", f.server, "--site", "s0", "--asn", "64500", "--neighbor", "127.0.0.1", "--local-address", "127.0.0.2",
@@ -258,4 +262,24 @@ func TestAnAgentOutlivesAHangUpAndWaitsForAnEgressesAddress(t *testing.T) {
 	if log := logOf(f.agents[2]); !ok || !strings.Contains(log, "SIGHUP") || !strings.Contains(log, "198.18.2.2") {
 		t.Errorf("b probes all prefixes: %v, and the agent logged:\n%s", ok, log)
 	}
+}
+
+// Its next line would block it for good, with the session up and its routes unwatched.
+func TestSteerExitsIfNobodyReadsItsOutput(t *testing.T) {
+	t.Parallel()
+	f := newSteered(t)
+	unread, full, err := os.Pipe()
+	must(0, err)
+	defer unread.Close()
+	defer full.Close()
+	must(0, full.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, _ = full.Write(make([]byte, 1<<20))
+	f.output = full
+	controller := f.controller("--apply")
+	f.warm()
+	f.lose("s0-a", "s0", 0.1)
+	if _, said := f.await(movedIn+withdrawnIn, func(verdict.Answer) bool { return strings.Contains(logOf(controller), "is stuck") }); !said {
+		t.Fatal("it goes on")
+	}
+	f.reaches(0, withdrawnIn, "it is stuck")
 }

@@ -19,7 +19,7 @@ import (
 
 const (
 	// holdS is how long a router keeps the routes of a controller that has frozen, or lost its host. Graceful restart is never offered.
-	holdS, keepaliveS = 9, 3
+	holdS, keepaliveS = 6, 2
 	// retryS is short, since a router has no moves until its session is back.
 	retryS   = 2
 	noListen = -1

@@ -1,0 +1,70 @@
+# Steering by BGP: a move is a lease
+
+## The problem
+
+The example controller followed three rules: move for a name, move back when it clears, and change nothing while reads are refused. On Linux routers that turned 3% loss into 100%: the second provider lost its route, the first verdict was still open, and the traffic stayed.
+It also kept its routes in the kernel and its memory of them in a file, so a link that flapped left the two at odds.
+
+Each rule assumed that a move stays good. So the new controller assumes the opposite: every second's probes must renew it.
+
+## What it reads
+
+| option | why |
+| --- | --- |
+| `affected` and its alternatives, as the example did | Rejected by reading. Its loss is a mean over 30 s, from a look that may be 10 s old, so it cannot show a change in 10 s. A page costs about 1 s of the shards' time at full size, for each verdict and site. It has no rows where no link has a name, as for a dead provider. |
+| The routers' own tables, by BGP or BMP | They show a withdrawn route, but not a black hole behind one that stands. GoBGP would hold every table in memory. Not built. |
+| **One site's counts by prefix and egress, in three windows** | It reads only that site's flows, so the list's length does not matter. Verdicts only label the flows that cross them. |
+
+The price is reach. A prefix that the new egress does not probe cannot be seen to lose its route, so it is never moved, where the example took a neighbour's word. An egress probes its agent's heaviest prefixes.
+
+## While reads are refused
+
+| option | worst case |
+| --- | --- |
+| Keep the moves | A black hole of our own making, for as long as the cluster is away. A move may be the very thing that cut the site off from it. |
+| **Withdraw after 7 s** | The fault that the operator would have had with no controller. |
+
+The same choice gives no graceful restart, no saved state, and a hold time of 6 s. With 9 s a frozen controller's routes went after up to 9.3 s, which left no slack.
+A controller whose output blocks would keep its sessions and stop watching, so it exits.
+
+## Deciding on few probes
+
+An egress sends a light prefix 1 to 3 probes a second. So prefixes behind one last router share counts, and all moves between two egresses are also weighed together.
+
+To prove the new way worse than the old takes too long: 6% against 3% gives about 3 nats in 7 s. But nothing is lost by leaving a way that is only as good. So the test is that the new way is no longer good, which the same probes show with about 20 nats, and that it is not plainly better.
+
+Seeded runs and Linux found these, in order:
+
+| what went wrong | change |
+| --- | --- |
+| With the old way dead and the new losing 30%, 9 runs of 10 sent some prefix back into the hole, on an unlucky few probes. | No loss is worse than a way that gives no answers. |
+| With 10% on both ways, 9 runs of 10 moved something within five minutes. A lucky prefix had left its neighbours' pool at 6 nats. | Leaving a pool, and moving on loss alone, take 12 nats. 1 run of 100 still moves, to a way that is no worse. |
+| On Linux a prefix went back to a way that lost 40%, 11 s after leaving it. Its window still held the calm before. | A way is judged by the worse of its windows, and one that has failed a prefix is barred for 30 s. |
+| After five moves in 20 s, a restarted controller left 1 to 6 of 16 prefixes on the fault, in 3 runs of 3. Their traces no longer showed the uplink, probably since the map hides the hops of a flow that moves so often. The silences below played a part. | Lossy traffic is taken to leave by the only egress that suffers too. |
+
+## An egress fell silent just when it mattered
+
+During an incident, the new egress sent some prefixes nothing for 8 s or more. These are four emulated runs with a 10% fault and repeated moves, as looks at one prefix's last 8 s, out of 17,984.
+The last column is from `TestAnEgressAloneKeepsNarrowsAndClearsAName`.
+
+| change | no probe | under 3 | segments that stay wide |
+| --- | --- | --- | --- |
+| None | 249 | 948 | 3 of 8 |
+| A floor under each target's planned rate | 141 | 671 | |
+| That, and the agent probes any silent target ahead of its orders | 95 | 678 | 9 of 11 |
+| The same, at the priority of traces | 142 | 635 | |
+| **A floor under the egress's lease on a full target** | 22 | 164 | 3 of 8 |
+| That, and the agent's probes ahead of its orders | 0 | 0 | 9 of 13 |
+
+Our first guess was that orders and traces took all of the egress's rate. That was the smaller cause. The larger was the target's cap, which is shared in proportion to wants: the egress got 0.3 probes a second, and one trace then put it 9 s in debt.
+Probing ahead of orders closes the rest, but takes what trials need to narrow a name. 924c6b18 has that design.
+
+## Exchanges
+
+An exchange's probes fall through to the main table where it has no route. It then seemed to take the transit's way, and the transit its way, so both were astray.
+A list of each egress's routes would have settled it, but operators would have had to keep it. Traces suffice: at some hop the exchange has addresses of its own for some destinations and shared ones for the rest, and the transit reaches the first kind by the shared ones.
+Two egresses on one way differ only where their destinations do, and a hash reaches one destination both ways, so those are still astray.
+
+## GoBGP
+
+Version 4 was tried first. 4.9 and 4.13 do not compile with the `bart` that the lists use, so it is 3.37. The program grows from 53 to 64 MB, and the agent's not at all.
