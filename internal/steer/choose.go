@@ -15,6 +15,9 @@ const (
 	// badLoss moves traffic that no verdict speaks of, once it has lasted confirmFor. That outlasts the newest window, and so a blip.
 	badLoss    = 0.02
 	confirmFor = 6 * time.Second
+	// That takes fewestWitnesses prefixes on one egress. One alone waits until every window holds its loss.
+	fewestWitnesses = 3
+	confirmAloneFor = 30 * time.Second
 	// usualLoss is what a healthy round trip may lose.
 	usualLoss = 0.005
 	// In 30 s, the new egress must have sent the prefix fewestOwn probes, and it and its neighbours fewestPooled.
@@ -40,59 +43,121 @@ func (h harm) String() string {
 
 func percent(c count) string { return fmt.Sprintf("%.1f%%", 100*c.rate()) }
 
+// candidate is a hurt prefix that has not been moved.
+type candidate struct {
+	*destination
+	harm
+	from string
+	// lossyFor is how long its traffic has been.
+	lossyFor time.Duration
+}
+
 // choose moves the hurt prefixes, heaviest first, as far as the caps allow.
 func (c *Controller) choose(now clock.Time, r *reading) (decisions []Decision) {
 	var share float64
 	for _, m := range c.moves {
 		share += m.share
 	}
-	lossySince, left := map[netip.Prefix]clock.Time{}, map[netip.Prefix]string{}
+	hurt := c.findHurt(now, r)
+	witnesses := c.countWitnesses(now, r, hurt)
+	left := map[netip.Prefix]string{}
+	for _, p := range hurt {
+		to := c.best(now, r, p, witnesses[p.from] >= fewestWitnesses)
+		if why := c.obstacle(now, p, to, share); why != "" {
+			// Some host is always losing probes for a few seconds.
+			if p.fault.ID == "" && to == "" && p.lossyFor < confirmAloneFor {
+				continue
+			}
+			left[p.Prefix] = why
+			if c.left[p.Prefix] != why {
+				decisions = append(decisions, Decision{Action: Leave, Prefix: p.Prefix, From: p.from, Why: p.harm.String() + ", but " + why})
+			}
+			continue
+		}
+		share += p.Share
+		c.moves[p.Prefix] = &move{from: p.from, to: to, share: p.Share, fault: p.fault, loss: p.loss.rate(), oldSeen: now}
+		why := fmt.Sprintf("%v, and %s loses %s", p.harm, to, percent(p.way(to).pooled.current()))
+		decisions = append(decisions, Decision{Move, p.Prefix, p.from, to, c.config.nextHop(to, p.Prefix), why})
+	}
+	c.left = left
+	return decisions
+}
+
+func (c *Controller) findHurt(now clock.Time, r *reading) (hurt []candidate) {
+	lossySince := map[netip.Prefix]clock.Time{}
 	for _, d := range r.all {
 		if c.moves[d.Prefix] != nil {
 			continue
 		}
-		h := harm{loss: d.traffic.pooled.current()}
-		from := r.oldWay(d)
-		h.fault, _ = r.worstNamed(&d.traffic, d.way(from))
-		if lossy(&d.traffic) {
+		p := candidate{destination: d, harm: harm{loss: d.traffic.pooled.current()}, from: r.oldWay(d)}
+		p.fault, _ = r.worstNamed(&d.traffic, d.way(p.from))
+		if lossy(d.traffic.pooled) {
 			lossySince[d.Prefix] = cmp.Or(c.lossySince[d.Prefix], now)
+			p.lossyFor = now.Sub(lossySince[d.Prefix])
 		}
-		since := lossySince[d.Prefix]
-		confirmed := since != 0 && now.Sub(since) >= confirmFor
-		if h.fault.ID == "" && !confirmed {
-			continue
-		}
-		to := c.best(now, r, d, from, h, confirmed)
-		if why := c.obstacle(now, d, from, to, share); why != "" {
-			left[d.Prefix] = why
-			if c.left[d.Prefix] != why {
-				decisions = append(decisions, Decision{Action: Leave, Prefix: d.Prefix, From: from, Why: h.String() + ", but " + why})
-			}
-			continue
-		}
-		share += d.Share
-		c.moves[d.Prefix] = &move{from: from, to: to, share: d.Share, fault: h.fault, loss: h.loss.rate(), oldSeen: now}
-		why := fmt.Sprintf("%v, and %s loses %s", h, to, percent(d.way(to).pooled.current()))
-		decisions = append(decisions, Decision{Move, d.Prefix, from, to, c.config.nextHop(to, d.Prefix), why})
+		hurt = append(hurt, p)
 	}
-	c.lossySince, c.left = lossySince, left
-	return decisions
+	c.lossySince = lossySince
+	dropUnfelt(hurt)
+	return slices.DeleteFunc(hurt, func(p candidate) bool { return p.fault.ID == "" && p.lossyFor < confirmFor })
 }
 
-func lossy(w *way) bool {
-	c := w.pooled.current()
+// dropUnfelt forgets a loss that the traffic said to cross it does not feel. A trace with a hole only may cross a link, and a segment has healthy links too.
+func dropUnfelt(all []candidate) {
+	// Traffic still feels a fault that is on one branch of four.
+	const felt = 1.0 / 4
+	type crossing struct{ fault, egress string }
+	probes := map[crossing]history{}
+	for _, p := range all {
+		// A host that loses far more than the fault does has its own trouble.
+		farMore := func(c count) bool { return c.rate() > 2*p.fault.Loss && c.surprise(p.fault.Loss) >= plain }
+		if own := p.traffic.own; !farMore(own.recent()) && !farMore(own.whole()) {
+			key := crossing{p.fault.ID, p.from}
+			probes[key] = probes[key].plus(p.traffic.own)
+		}
+	}
+	for i := range all {
+		p := &all[i]
+		h := probes[crossing{p.fault.ID, p.from}]
+		if p.fault.Loss > 0 && !lossAtLeast(h.recent(), felt*p.fault.Loss) && !lossAtLeast(h.whole(), felt*p.fault.Loss) {
+			p.fault = api.Fault{}
+		}
+	}
+}
+
+// lossAtLeast also asks for more than the usual loss, by half of what is plain, since a verdict has said where to look.
+func lossAtLeast(c count, rate float64) bool {
+	return c.rate() >= max(rate, usualLoss) && c.surprise(usualLoss) >= plain/2
+}
+
+// countWitnesses counts, for each egress, the prefixes that have left it, or whose own probes say that they should.
+func (c *Controller) countWitnesses(now clock.Time, r *reading, hurt []candidate) map[string]int {
+	witnesses := map[string]int{}
+	for _, m := range c.moves {
+		witnesses[m.from]++
+	}
+	for _, p := range hurt {
+		if lossy(p.traffic.own) && c.best(now, r, p, true) != "" {
+			witnesses[p.from]++
+		}
+	}
+	return witnesses
+}
+
+func lossy(h history) bool {
+	c := h.current()
 	return c.rate() >= badLoss && c.surprise(usualLoss) >= plain
 }
 
 // oldWay names the egress that traffic takes. Its traces may stop at a dead uplink, or lag or have holes after it has moved to and fro.
 // So lossy traffic is taken to leave by the only egress that suffers too.
 func (r *reading) oldWay(d *destination) string {
-	if !lossy(&d.traffic) {
+	if !lossy(d.traffic.pooled) {
 		return d.InUse
 	}
 	var suspects []string
 	for egress, w := range d.by {
-		if fault, _ := r.worstNamed(w); fault.Loss > 0 || lossy(w) {
+		if fault, _ := r.worstNamed(w); fault.Loss > 0 || lossy(w.pooled) {
 			suspects = append(suspects, egress)
 		}
 	}
@@ -103,7 +168,7 @@ func (r *reading) oldWay(d *destination) string {
 }
 
 // obstacle says why a hurt prefix must stay, or gives "".
-func (c *Controller) obstacle(now clock.Time, d *destination, from, to string, movedShare float64) string {
+func (c *Controller) obstacle(now clock.Time, d candidate, to string, movedShare float64) string {
 	// Shares that add up to the cap may round to just over it.
 	const rounding = 1e-9
 	shortest := shortest6
@@ -113,7 +178,7 @@ func (c *Controller) obstacle(now clock.Time, d *destination, from, to string, m
 	switch f := c.flaps[d.Prefix]; {
 	case d.Prefix.Bits() < shortest:
 		return "it is too wide to judge by one host"
-	case from == "":
+	case d.from == "":
 		return "no trace shows which egress it takes, so no repair would be seen"
 	case to == "":
 		return "no other egress is shown to be better"
@@ -128,21 +193,21 @@ func (c *Controller) obstacle(now clock.Time, d *destination, from, to string, m
 }
 
 // best returns the egress to move to, or "": of the better ones, the one that loses least, and then the quickest.
-func (c *Controller) best(now clock.Time, r *reading, d *destination, from string, h harm, confirmed bool) string {
+func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed bool) string {
 	var better []string
 	for _, egress := range r.Egresses {
 		w := d.way(egress)
-		if egress == from || !c.config.nextHop(egress, d.Prefix).IsValid() || !watched(w) {
+		if egress == d.from || !c.config.nextHop(egress, d.Prefix).IsValid() || !watched(w) {
 			continue
 		}
 		if f := c.flaps[d.Prefix]; f.failed == egress && now.Sub(f.last) < failedFor {
 			continue
 		}
 		// What review would withdraw is not announced.
-		if fails(w, d.way(from)) != "" || worse(w.pooled, h.loss) {
+		if fails(w, d.way(d.from)) != "" || worse(w.pooled, d.loss) {
 			continue
 		}
-		if avoids(r, w, &d.traffic, h) || confirmed && surelyBetter(w.pooled, h.loss) {
+		if avoids(r, w, &d.traffic, d.harm) || d.measuresBetter(w, witnessed) {
 			better = append(better, egress)
 		}
 	}
@@ -172,6 +237,15 @@ func avoids(r *reading, w, traffic *way, h harm) bool {
 		return loss <= max(h.fault.Loss, h.loss.rate())/2
 	}
 	return loss <= h.loss.rate()+usualLoss && w.rttMs > 0 && w.rttMs < traffic.rttMs
+}
+
+// measuresBetter is the case for a move on loss alone. A host that drops or rations its answers in bursts can look bad by one way
+// and good by another, since they probe at different moments. So with no other prefix to witness, it takes longer, and the old egress must agree.
+func (p candidate) measuresBetter(w *way, witnessed bool) bool {
+	if p.lossyFor < confirmFor || !surelyBetter(w.pooled, p.loss) {
+		return false
+	}
+	return witnessed || p.lossyFor >= confirmAloneFor && surelyBetter(w.pooled, p.way(p.from).pooled.whole())
 }
 
 // surelyBetter asks for a quarter of the loss. A fault that both ways have just met shows only in the recent probes.

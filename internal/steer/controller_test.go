@@ -253,3 +253,25 @@ func TestTrafficThatNoTraceShowsIsTakenToLeaveByTheEgressThatSuffers(t *testing.
 		w.reaches("b", all, 15)
 	})
 }
+
+func TestOneHostsLossMovesItOnlyIfItLasts(t *testing.T) {
+	play(t, onlyToB(), func(w *world) {
+		w.lose("a", 0.8, w.prefixes[0])
+		w.stays("a", all, 15)
+		w.lose("a", 0)
+		w.stays("a", all, 60)
+		w.lose("a", 1, w.prefixes[0])
+		w.reaches("b", 1, 35)
+	})
+}
+
+func TestAVerdictThatTrafficDoesNotFeelMovesNothing(t *testing.T) {
+	play(t, onlyToB(), func(w *world) {
+		w.lose("a", usualLoss)
+		w.lose("a", 0.5, w.prefixes[0])
+		w.lose("b", 0.5, w.prefixes[0])
+		w.run(10)
+		w.name("a", api.Fault{ID: "v-1", Named: true, Loss: 0.05})
+		w.stays("a", all, 120)
+	})
+}

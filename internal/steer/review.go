@@ -103,7 +103,7 @@ func worse(h history, old count) bool {
 
 // slower is for moves round a delay. One way's loss still outweighs the other's delay.
 func slower(w, old *way) bool {
-	return old.rttMs > 0 && w.rttMs > old.rttMs+slowerByMs && !lossy(old)
+	return old.rttMs > 0 && w.rttMs > old.rttMs+slowerByMs && !lossy(old.pooled)
 }
 
 // needless says why the old way will do again, or gives "".
