@@ -42,6 +42,24 @@ Seeded runs and Linux found these, in order:
 | On Linux a prefix went back to a way that lost 40%, 11 s after leaving it. Its window still held the calm before. | A way is judged by the worse of its windows, and one that has failed a prefix is barred for 30 s. |
 | After five moves in 20 s, a restarted controller left 1 to 6 of 16 prefixes on the fault, in 3 runs of 3. Their traces no longer showed the uplink, probably since the map hides the hops of a flow that moves so often. The silences below played a part. | Lossy traffic is taken to leave by the only egress that suffers too. |
 
+## On generated networks
+
+The seeded runs had independent losses, and the Linux network has clean hosts. A dry run at every site of two generated networks, with 5% loss just past one uplink, showed what both had hidden.
+
+| rules | moves in 70 calm seconds | `internet`: traffic with a clear way that is on it after 30 s | moved for nothing, against that traffic |
+| --- | --- | --- | --- |
+| As above | 13 | 87% | 0% |
+| **Loss alone needs three prefixes as witnesses, or 30 s and the old egress's word** | 0 | 88% | 315% |
+| **That, and the traffic that crosses a verdict must feel it** | 0 | 87% | 0.2% |
+
+The calm moves were of single hosts that lose in bursts, such as those that ration their answers. Two ways probe them at different moments, so one looks surely better.
+The second row had other dice, as it also had the agent's probes from the next section. There, flows of four other sites were taken to cross the named link, which they did not. It was not the witnesses' doing, and those dice were not tried again with the third rule.
+
+Asking each witness to be sure was too slow on crowded Linux routers: 0 lost of 124 against 10% is only about 9 nats, and 4 of 16 prefixes missed the 20 s. So the lossy prefixes also count together, and once a pair of egresses has its witnesses, each further prefix needs little proof.
+
+On `mesh`, under 1% of the hurt traffic moved. The egress probed most hurt prefixes too seldom, and the heaviest was never a candidate; we did not find why.
+The next step is for the planner to give an egress's rate to the prefixes that a verdict hurts.
+
 ## An egress fell silent just when it mattered
 
 During an incident, the new egress sent some prefixes nothing for 8 s or more. These are four emulated runs with a 10% fault and repeated moves, as looks at one prefix's last 8 s, out of 17,984.
@@ -55,9 +73,10 @@ The last column is from `TestAnEgressAloneKeepsNarrowsAndClearsAName`.
 | The same, at the priority of traces | 142 | 635 | |
 | **A floor under the egress's lease on a full target** | 22 | 164 | 3 of 8 |
 | That, and the agent's probes ahead of its orders | 0 | 0 | 9 of 13 |
+| That, but behind its orders | 4 | 25 | 8 of 12 |
 
 Our first guess was that orders and traces took all of the egress's rate. That was the smaller cause. The larger was the target's cap, which is shared in proportion to wants: the egress got 0.3 probes a second, and one trace then put it 9 s in debt.
-Probing ahead of orders closes the rest, but takes what trials need to narrow a name. 924c6b18 has that design.
+The agent's own probes close the rest, but names then narrow more slowly, even when orders go first. 924c6b18 has that design.
 
 ## Exchanges
 
@@ -68,3 +87,5 @@ Two egresses on one way differ only where their destinations do, and a hash reac
 ## GoBGP
 
 Version 4 was tried first. 4.9 and 4.13 do not compile with the `bart` that the lists use, so it is 3.37. The program grows from 53 to 64 MB, and the agent's not at all.
+
+Its reader of MRT refuses a whole dump if one attribute's flags are wrong, and BIRD leaves them unset where a filter wrote the attribute. So `mrtdump` steps over the attributes itself, and has GoBGP decode only headers and AS paths.

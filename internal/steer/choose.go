@@ -59,10 +59,10 @@ func (c *Controller) choose(now clock.Time, r *reading) (decisions []Decision) {
 		share += m.share
 	}
 	hurt := c.findHurt(now, r)
-	witnesses := c.countWitnesses(now, r, hurt)
+	witnessed := c.witnessed(hurt)
 	left := map[netip.Prefix]string{}
 	for _, p := range hurt {
-		to := c.best(now, r, p, witnesses[p.from] >= fewestWitnesses)
+		to := c.best(now, r, p, witnessed)
 		if why := c.obstacle(now, p, to, share); why != "" {
 			// Some host is always losing probes for a few seconds.
 			if p.fault.ID == "" && to == "" && p.lossyFor < confirmAloneFor {
@@ -70,7 +70,7 @@ func (c *Controller) choose(now clock.Time, r *reading) (decisions []Decision) {
 			}
 			left[p.Prefix] = why
 			if c.left[p.Prefix] != why {
-				decisions = append(decisions, Decision{Action: Leave, Prefix: p.Prefix, From: p.from, Why: p.harm.String() + ", but " + why})
+				decisions = append(decisions, Decision{Action: Leave, Prefix: p.Prefix, From: p.from, Why: p.String() + ", but " + why})
 			}
 			continue
 		}
@@ -130,18 +130,42 @@ func lossAtLeast(c count, rate float64) bool {
 	return c.rate() >= max(rate, usualLoss) && c.surprise(usualLoss) >= plain/2
 }
 
-// countWitnesses counts, for each egress, the prefixes that have left it, or whose own probes say that they should.
-func (c *Controller) countWitnesses(now clock.Time, r *reading, hurt []candidate) map[string]int {
-	witnesses := map[string]int{}
+// pair is the egress that traffic leaves, and the one that it goes to.
+type pair struct{ from, to string }
+
+// witnessed finds the pairs for which several prefixes speak: those that have moved, those that are each surely better off,
+// or all the lossy ones if together they are.
+func (c *Controller) witnessed(hurt []candidate) map[pair]bool {
+	type together struct {
+		prefixes int
+		traffic  count
+		to       history
+	}
+	each, all := map[pair]int{}, map[pair]together{}
 	for _, m := range c.moves {
-		witnesses[m.from]++
+		each[pair{m.from, m.to}]++
 	}
 	for _, p := range hurt {
-		if lossy(p.traffic.own) && c.best(now, r, p, true) != "" {
-			witnesses[p.from]++
+		for egress, w := range p.by {
+			if egress == p.from || p.lossyFor < confirmFor || !lossy(p.traffic.own) || !watched(w) {
+				continue
+			}
+			key := pair{p.from, egress}
+			if surelyBetter(w.pooled, p.loss) {
+				each[key]++
+			}
+			sum := all[key]
+			all[key] = together{sum.prefixes + 1, sum.traffic.plus(p.traffic.own.current()), sum.to.plus(w.own)}
 		}
 	}
-	return witnesses
+	witnessed := map[pair]bool{}
+	for key, n := range each {
+		witnessed[key] = n >= fewestWitnesses
+	}
+	for key, sum := range all {
+		witnessed[key] = witnessed[key] || sum.prefixes >= 2*fewestWitnesses && surelyBetter(sum.to, sum.traffic)
+	}
+	return witnessed
 }
 
 func lossy(h history) bool {
@@ -193,7 +217,7 @@ func (c *Controller) obstacle(now clock.Time, d candidate, to string, movedShare
 }
 
 // best returns the egress to move to, or "": of the better ones, the one that loses least, and then the quickest.
-func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed bool) string {
+func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed map[pair]bool) string {
 	var better []string
 	for _, egress := range r.Egresses {
 		w := d.way(egress)
@@ -207,7 +231,7 @@ func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed boo
 		if fails(w, d.way(d.from)) != "" || worse(w.pooled, d.loss) {
 			continue
 		}
-		if avoids(r, w, &d.traffic, d.harm) || d.measuresBetter(w, witnessed) {
+		if avoids(r, w, &d.traffic, d.harm) || d.measuresBetter(w, witnessed[pair{d.from, egress}]) {
 			better = append(better, egress)
 		}
 	}
@@ -242,13 +266,17 @@ func avoids(r *reading, w, traffic *way, h harm) bool {
 // measuresBetter is the case for a move on loss alone. A host that drops or rations its answers in bursts can look bad by one way
 // and good by another, since they probe at different moments. So with no other prefix to witness, it takes longer, and the old egress must agree.
 func (p candidate) measuresBetter(w *way, witnessed bool) bool {
-	if p.lossyFor < confirmFor || !surelyBetter(w.pooled, p.loss) {
-		return false
+	if witnessed {
+		return p.lossyFor >= confirmFor && muchBetter(w.pooled, p.loss) && p.loss.above(w.pooled.whole()) >= plain/2
 	}
-	return witnessed || p.lossyFor >= confirmAloneFor && surelyBetter(w.pooled, p.way(p.from).pooled.whole())
+	return p.lossyFor >= confirmAloneFor && surelyBetter(w.pooled, p.loss) && surelyBetter(w.pooled, p.way(p.from).pooled.whole())
 }
 
-// surelyBetter asks for a quarter of the loss. A fault that both ways have just met shows only in the recent probes.
+// muchBetter asks for a quarter of the loss. A fault that both ways have just met shows only in the recent probes.
+func muchBetter(h history, than count) bool {
+	return h.atWorst() <= than.rate()/4 && h.recent().rate() <= than.rate()/2
+}
+
 func surelyBetter(h history, than count) bool {
-	return h.atWorst() <= than.rate()/4 && h.recent().rate() <= than.rate()/2 && than.above(h.whole()) >= sure
+	return muchBetter(h, than) && than.above(h.whole()) >= sure
 }

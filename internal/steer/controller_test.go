@@ -26,7 +26,7 @@ func moved(w *world) {
 	w.t.Helper()
 	w.lose("a", 0.03)
 	w.run(5)
-	w.name("a", api.Fault{ID: "v-1", Named: true, Loss: 0.03})
+	w.name(api.Fault{ID: "v-1", Named: true, Loss: 0.03})
 	w.reaches("b", all, 1)
 	w.stays("b", all, 30)
 }
@@ -192,7 +192,7 @@ func TestTheBestOfSeveralWaysIsTakenAndThenTheNext(t *testing.T) {
 
 func TestADelayMovesTrafficOnlyWhileTheNewWayIsQuicker(t *testing.T) {
 	w := newWorld(t, 1, onlyToB(), 12)
-	w.name("a", api.Fault{ID: "v-1", Named: true, AddedDelayMs: 5})
+	w.name(api.Fault{ID: "v-1", Named: true, AddedDelayMs: 5})
 	w.each(func(p *truth) { p.rttMs["a"] = 15 })
 	w.stays("a", all, 10)
 	w.each(func(p *truth) { p.rttMs["a"] = 40 })
@@ -247,7 +247,7 @@ func TestNoDefaultRouteIsAnnounced(t *testing.T) {
 func TestTrafficThatNoTraceShowsIsTakenToLeaveByTheEgressThatSuffers(t *testing.T) {
 	play(t, onlyToB(), func(w *world) {
 		w.untraced = true
-		w.name("a", api.Fault{ID: "v-1", Named: true, Loss: 0.05})
+		w.name(api.Fault{ID: "v-1", Named: true, Loss: 0.05})
 		w.stays("a", all, 20)
 		w.lose("a", 0.05)
 		w.reaches("b", all, 15)
@@ -271,7 +271,19 @@ func TestAVerdictThatTrafficDoesNotFeelMovesNothing(t *testing.T) {
 		w.lose("a", 0.5, w.prefixes[0])
 		w.lose("b", 0.5, w.prefixes[0])
 		w.run(10)
-		w.name("a", api.Fault{ID: "v-1", Named: true, Loss: 0.05})
+		w.name(api.Fault{ID: "v-1", Named: true, Loss: 0.05})
 		w.stays("a", all, 120)
 	})
+}
+
+// No one prefix has enough probes by b to be sure.
+func TestPrefixesWithNoNeighboursMoveTogether(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(t, seed, onlyToB(), 1)
+		w.lose("a", 0.15)
+		w.run(20)
+		if w.on("b") < all*9/10 {
+			t.Errorf("with seed %d, only %d have moved", seed, w.on("b"))
+		}
+	}
 }

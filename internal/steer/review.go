@@ -34,7 +34,8 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 		}
 		m.share = d.Share
 		if why := fails(d.way(m.to), d.way(m.from)); why != "" {
-			m.lossy = true
+			// A pause in its probes is no fault of the way's.
+			m.lossy = d.way(m.to).pooled.whole().lost > 0
 			return m.to + " " + why
 		}
 		if m.fault.AddedDelayMs > 0 && slower(d.way(m.to), d.way(m.from)) {
@@ -47,7 +48,6 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 
 // reviewTogether pools all that went from one egress to another. A fault near the site may show in no one prefix's few probes.
 func (c *Controller) reviewTogether(now clock.Time, r *reading) []Decision {
-	type pair struct{ from, to string }
 	olds, news := map[pair]history{}, map[pair]history{}
 	for prefix, m := range c.moves {
 		d, key := r.byPrefix[prefix], pair{m.from, m.to}

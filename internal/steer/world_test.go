@@ -74,10 +74,11 @@ func (w *world) lose(egress string, loss float64, prefixes ...*truth) {
 	}
 }
 
-func (w *world) name(egress string, fault api.Fault) {
+// name opens a verdict on the way by a.
+func (w *world) name(fault api.Fault) {
 	w.faults = append(w.faults, fault)
 	for _, p := range w.prefixes {
-		p.crosses[egress] = []string{fault.ID}
+		p.crosses["a"] = []string{fault.ID}
 	}
 }
 

@@ -34,11 +34,11 @@ func (d *dryRun) step(now clock.Time, look engine.Lookup, verdicts []verdict.Ver
 		ways := look.Ways(d.sc.Sites[site].ID, verdicts)
 		for _, decision := range controller.Step(now, &ways) {
 			at := slices.IndexFunc(d.sc.Prefixes, func(p scenario.Prefix) bool { return p.Prefix == decision.Prefix })
-			switch {
-			case decision.Action == steer.Withdraw:
+			switch decision.Action {
+			case steer.Withdraw:
 				d.withdrawn++
 				delete(d.moved, [2]int{site, at})
-			case decision.Action == steer.Move:
+			case steer.Move:
 				egress := 1 + slices.Index(d.sc.Sites[site].Egresses, decision.To)
 				d.moved[[2]int{site, at}] = d.exits(site, egress, &d.sc.Prefixes[at], d.fault) == nil
 				if now.Sub(lab.VirtualStart).Seconds() < dryFaultS {
