@@ -78,6 +78,8 @@ The last column is from `TestAnEgressAloneKeepsNarrowsAndClearsAName`.
 Our first guess was that orders and traces took all of the egress's rate. That was the smaller cause. The larger was the target's cap, which is shared in proportion to wants: the egress got 0.3 probes a second, and one trace then put it 9 s in debt.
 The agent's own probes close the rest, but names then narrow more slowly, even when orders go first. 924c6b18 has that design.
 
+On Linux, one move in about 30 still silenced both egresses for 8 s, and was withdrawn for it. So the traffic's own probes, which by then take the new way, may stand in for up to 30 s.
+
 ## Exchanges
 
 An exchange's probes fall through to the main table where it has no route. It then seemed to take the transit's way, and the transit its way, so both were astray.

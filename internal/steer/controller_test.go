@@ -287,3 +287,17 @@ func TestPrefixesWithNoNeighboursMoveTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestTrafficsOwnProbesBridgeAPauseInTheEgresses(t *testing.T) {
+	for _, hole := range []bool{false, true} {
+		w := newWorld(t, 1, onlyToB(), 12)
+		moved(w)
+		w.paused = true
+		w.stays("b", all, 15)
+		if hole {
+			w.lose("b", 1)
+			w.reaches("a", all, 3)
+		}
+		w.reaches("a", all, 20)
+	}
+}

@@ -33,7 +33,7 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 			return m.to + " no longer probes it"
 		}
 		m.share = d.Share
-		if why := fails(d.way(m.to), d.way(m.from)); why != "" {
+		if why := fails(d.way(m.to), d.way(m.from)); why != "" && !m.trafficVouches(d) {
 			// A pause in its probes is no fault of the way's.
 			m.lossy = d.way(m.to).pooled.whole().lost > 0
 			return m.to + " " + why
@@ -44,6 +44,14 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 		return m.needless(now, r, d)
 	})
 	return append(decisions, c.reviewTogether(now, r)...)
+}
+
+// trafficVouches reports whether the traffic's own probes stand in for the new egress's, which have paused.
+// A move has the site's agents check their paths again, and an egress's small rate can then go to traces for over 8 s.
+func (m *move) trafficVouches(d *destination) bool {
+	w, traffic := d.way(m.to), d.traffic.pooled[0]
+	paused := !w.noRoute && w.pooled.recent().sent == 0 && w.own.whole().answered()
+	return paused && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss, usualLoss)
 }
 
 // reviewTogether pools all that went from one egress to another. A fault near the site may show in no one prefix's few probes.

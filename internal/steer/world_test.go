@@ -26,8 +26,10 @@ type world struct {
 	// refused stops readings, and age makes them old.
 	refused bool
 	// untraced hides which way traffic takes.
-	untraced  bool
-	age       float64
+	untraced bool
+	age      float64
+	// paused egresses send nothing.
+	paused    bool
 	decisions []Decision
 }
 
@@ -110,6 +112,10 @@ func (w *world) probe(p *truth, way, egress string, rate int) api.Way {
 
 func (w *world) step() {
 	w.second++
+	rate := egressRate
+	if w.paused {
+		rate = 0
+	}
 	ways := &api.SiteWays{AgeS: w.age, Egresses: egresses, Astray: w.astray, Faults: w.faults}
 	for _, p := range w.prefixes {
 		row := p.row
@@ -122,7 +128,7 @@ func (w *world) step() {
 			case slices.Contains(p.noRoute, egress):
 				row.By[egress] = api.Way{NoRoute: true}
 			case !slices.Contains(p.absent, egress) && !slices.Contains(w.astray, egress):
-				row.By[egress] = w.probe(p, egress, egress, egressRate)
+				row.By[egress] = w.probe(p, egress, egress, rate)
 			}
 		}
 		ways.Prefixes = append(ways.Prefixes, row)
