@@ -79,6 +79,7 @@ Our first guess was that orders and traces took all of the egress's rate. That w
 The agent's own probes close the rest, but names then narrow more slowly, even when orders go first. 924c6b18 has that design.
 
 On Linux, one move in about 30 still silenced both egresses for 8 s, and was withdrawn for it. So the traffic's own probes, which by then take the new way, may stand in for up to 30 s.
+The same pause held up IPv6 prefixes, which had no verdict yet, past 20 s once IPv4's had moved. Prefixes that follow witnesses now skip the 6 s of waiting.
 
 ## Exchanges
 

@@ -99,7 +99,7 @@ func (c *Controller) findHurt(now clock.Time, r *reading) (hurt []candidate) {
 	}
 	c.lossySince = lossySince
 	dropUnfelt(hurt)
-	return slices.DeleteFunc(hurt, func(p candidate) bool { return p.fault.ID == "" && p.lossyFor < confirmFor })
+	return slices.DeleteFunc(hurt, func(p candidate) bool { return p.fault.ID == "" && p.lossyFor == 0 })
 }
 
 // dropUnfelt forgets a loss that the traffic said to cross it does not feel. A trace with a hole only may cross a link, and a segment has healthy links too.
@@ -267,7 +267,8 @@ func avoids(r *reading, w, traffic *way, h harm) bool {
 // and good by another, since they probe at different moments. So with no other prefix to witness, it takes longer, and the old egress must agree.
 func (p candidate) measuresBetter(w *way, witnessed bool) bool {
 	if witnessed {
-		return p.lossyFor >= confirmFor && muchBetter(w.pooled, p.loss) && p.loss.above(w.pooled.whole()) >= plain/2
+		// The witnesses have done the waiting. Their move also slows the site's probes for some seconds.
+		return p.lossyFor > 0 && muchBetter(w.pooled, p.loss) && p.loss.above(w.pooled.whole()) >= plain/2
 	}
 	return p.lossyFor >= confirmAloneFor && surelyBetter(w.pooled, p.loss) && surelyBetter(w.pooled, p.way(p.from).pooled.whole())
 }

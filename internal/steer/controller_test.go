@@ -301,3 +301,15 @@ func TestTrafficsOwnProbesBridgeAPauseInTheEgresses(t *testing.T) {
 		w.reaches("a", all, 20)
 	}
 }
+
+func TestLossyPrefixesSoonFollowThoseThatAVerdictHasMoved(t *testing.T) {
+	play(t, onlyToB(), func(w *world) {
+		w.lose("a", 0.2)
+		w.run(3)
+		w.name(api.Fault{ID: "v-1", Named: true, Loss: 0.2})
+		for _, p := range w.prefixes[all/2:] {
+			clear(p.crosses)
+		}
+		w.reaches("b", all, 4)
+	})
+}
