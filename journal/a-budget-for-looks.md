@@ -45,6 +45,15 @@ The three second ids were on links behind silent routers. The last row also had 
 
 In the last, looks took 180 ms a cut, from 450 to 550, and the whole step about 480, from 750 to 900. It was timed at idle priority on a machine with seven times too much work, so both are high.
 
+Four fresh networks of 240 agents got `--size medium --faults 20 --gap 1 --hold 60 --warm 30`, with seeds 90411 to 90414, and all of these changes. Runs ended at 90 or 110 s, before some faults began.
+
+| | named | false blames | vague | second ids |
+| --- | --- | --- | --- | --- |
+| every look | 8, 13, 13, 12 | 0 | 3 | 0 |
+| the budget, and evictions | 8, 13, 12, 11 | 0 | 3 | 1 |
+
+Their histories differ, so at 240 agents the changes already bite. Two names fewer is within chance. Second ids came only with a budget, 4 in six runs against none in five, and are worth watching.
+
 ## What stands in the way
 
 **The solver still takes well over its 0.8 core.** Most of what is left follows the counts, and those did not fall: 453,000 a second. All 200 places for trials stay full, since more alarms wait than the highest threshold stops.
