@@ -3,6 +3,7 @@ package sample
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"testing"
 
@@ -31,12 +32,40 @@ func TestParentOfAnUnluckyOne(t *testing.T) {
 	t.Error("late", usual())
 }
 
+func TestInCompany(t *testing.T) {
+	spoilt := false
+	t.Run("a", func(*testing.T) { spoilt = true })
+	t.Run("b", func(t *testing.T) {
+		if usual() && spoilt {
+			t.Error("late")
+		}
+	})
+}
+
 func TestNoDice(t *testing.T) { t.Error("wrong") }
 
 func TestPromise(t *testing.T) {
 	if usual() {
 		t.Error(pooled.Broken)
 	}
+}
+
+func breaksLater(t *testing.T) {
+	if dice.Seed(1) == rand.NewPCG(1, 2).Uint64() {
+		t.Error(pooled.Broken)
+	}
+}
+
+func TestPromiseBelowAMiss(t *testing.T) {
+	t.Run("a", breaksLater)
+	if usual() {
+		t.Error("late")
+	}
+}
+
+func TestPromiseAboveAMiss(t *testing.T) {
+	t.Run("a", unlucky)
+	breaksLater(t)
 }
 
 func TestPanicAfterAMiss(t *testing.T) {
