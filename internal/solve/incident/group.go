@@ -123,13 +123,15 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 		in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool { return g.Sight == readWell })
 	}
 	switch {
-	case !in.Open() || len(p.Flows) == 0, g == nil && len(in.Groups) >= mostGroups:
+	case !in.Open() || len(p.Flows) == 0:
 		return
 	case g == nil && !p.Placed && in.Former == nil && in.covers(p):
 		return
 	case g == nil && !p.Placed && p.Added > 0 && in.Detoured(0, 2*p.Added):
 		return // A far smaller delay after a reroute is likely the longer way itself, which no repair will end.
 	case g == nil && len(in.Groups) > 0 && p.Added > 0 && milliseconds(p.Added) < leastDelayMs:
+		return
+	case g == nil && len(in.Groups) >= mostGroups && !in.makeRoom(now):
 		return
 	case g == nil:
 		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now, Strong: now.Add(-lately)}
@@ -166,6 +168,27 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 		fresh = append(fresh, w)
 	}
 	in.fill(g, fresh, now)
+}
+
+// makeRoom drops the group that has been calm for longest, and reports whether there was one.
+// Harm that goes on needs witnesses more than harm that has stopped, or their calm would clear the verdict in its midst.
+// If there is none, the harm that finds no room keeps the verdict open for as long as its trial goes on offering it.
+func (in *Incident) makeRoom(now clock.Time) bool {
+	calmest := -1
+	for i, g := range in.Groups {
+		settled := g.Sight == readCalm && g.Calm != 0 && now.Sub(g.Calm) > 2*lately
+		if settled && !g.Placed && (calmest < 0 || g.Calm < in.Groups[calmest].Calm) {
+			calmest = i
+		}
+	}
+	if calmest >= 0 {
+		in.Groups, in.Stale = slices.Delete(in.Groups, calmest, calmest+1), true
+		return true
+	}
+	for _, g := range in.Groups {
+		g.Settled = max(g.Settled, now.Add(proofTakes))
+	}
+	return false
 }
 
 // covers reports whether a panel is only a lesser harm, beside another fault or to hosts that already have witnesses. That may be what is left of theirs, or an echo.
