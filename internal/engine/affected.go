@@ -37,7 +37,7 @@ func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
 	}
 	// The solver's own lists have the flows that it saw suffer and no trace explains.
 	if e := v.Evidence; e != nil && (affected.AtHosts(v) || affected.Untraceable(v) || !standby && len(s.Summary().Sites) == 0) {
-		s.AddListed(e.Sites, e.Prefixes)
+		s.AddListed(listedSites(v), e.Prefixes)
 	}
 	if affected.AtHosts(v) && v.Evidence != nil {
 		for _, p := range places {
@@ -45,6 +45,16 @@ func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
 		}
 	}
 	return s.Set
+}
+
+// listedSites returns the sites that suffer toward the verdict's prefixes where no trace shows it.
+// If that is only a named place's echo, the other sites' traffic is all on the map.
+func listedSites(v *verdict.Verdict) []string {
+	e := v.Evidence
+	if v.State == verdict.Named && e.EchoSites != nil && !e.BetweenSites {
+		return e.EchoSites
+	}
+	return e.Sites
 }
 
 // Crossed returns the traffic whose flows met a verdict's places, or ran beside them, in its spells until a time. With no time, it is only what has left them.

@@ -36,7 +36,10 @@ func (l Lookup) Alternatives(v *verdict.Verdict, rows []affected.Row) []affected
 				r.Alternatives = append(r.Alternatives, known.judge(way, hosts[r.Prefix]))
 			}
 		}
-		r.InferEgress()
+		// A row that no trace led across the fault may be hurt on its way back, and so never have taken the egress that crosses it.
+		if r.Measured || !affected.Untraceable(v) {
+			r.InferEgress()
+		}
 		r.Weigh(v.Loss)
 	}
 	return advice

@@ -111,7 +111,7 @@ func (s *Shard) egresses() egresses {
 
 // bound reports whether a flow was sent by an egress. It then says nothing of where traffic goes.
 func (all egresses) bound(f *topo.Flow) bool {
-	return len(all.byAgent) > 0 && (all.byAgent[f.Agent] != nil || (f.Guest || f.Reflects) && all.byAgent[all.topo.Flows[f.Mirror].Agent] != nil)
+	return len(all.byAgent) > 0 && all.topo.ByEgress(f)
 }
 
 // of returns a site's egresses, by name.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
@@ -107,7 +108,7 @@ func (s *Solver) survey(in *problem) {
 func (tl *toll) hear(w *harm, senders []string, counted *verdict.Evidence) {
 	const least = 3
 	missed := slices.DeleteFunc(slices.Clone(w.Sufferers), func(f *seam.Flow) bool {
-		return f.Peer || counted == nil || slices.Contains(senders, f.Site) && (len(counted.Prefixes) < counted.PrefixCount || slices.Contains(counted.Prefixes, f.Prefix))
+		return f.Peer || evidence.IsEgress(f.Agent) || counted == nil || slices.Contains(senders, f.Site) && (len(counted.Prefixes) < counted.PrefixCount || slices.Contains(counted.Prefixes, f.Prefix))
 	})
 	if len(missed) < least {
 		return
@@ -212,6 +213,7 @@ func (in *problem) shown() verdict.Verdict {
 	hurt.Prefixes = max(hurt.Prefixes, len(prefixes), int(math.Ceil(tl.Across.PrefixCount-1e-6)))
 	e.Sites, e.Prefixes, e.PrefixCount = sites, prefixes[:min(len(prefixes), seam.MaxPrefixes)], hurt.Prefixes
 	e.Site, e.BetweenSites, e.Echoed = tl.Site, tl.BetweenSites, len(tl.Replies.Sites) > 0
+	e.EchoSites = distinct(slices.Clone(tl.Replies.Sites), cmp.Compare)
 	v.Impact, v.Evidence = &hurt, &e
 	return v
 }

@@ -97,6 +97,12 @@ type Move struct {
 	Loss, RTTMs float64
 }
 
+// neverCrossed reports whether a row's traffic leaves by a way that goes round the fault, and is not known to have left by any other.
+// Only its replies can suffer then, and no move is to be made or counted.
+func (r *Advice) neverCrossed() bool {
+	return r.Egress == "" && !r.Measured && slices.ContainsFunc(r.Alternatives, func(a Alternative) bool { return a.InUse && a.Clear() })
+}
+
 // Moves groups the rows that have alternatives, in the order of their first rows.
 func Moves(rows []Advice) (moves []Move) {
 	type key struct {
@@ -106,7 +112,7 @@ func Moves(rows []Advice) (moves []Move) {
 	at := map[key]int{}
 	for i := range rows {
 		r := &rows[i]
-		if len(r.Alternatives) == 0 {
+		if len(r.Alternatives) == 0 || r.neverCrossed() {
 			continue
 		}
 		k, best := key{site: r.Site, from: r.Egress}, r.Best()

@@ -193,11 +193,15 @@ func (d *Desk) census(ids []topo.FlowID) *seam.Reach {
 	}
 	for _, id := range ids {
 		f, share := &d.Map.Flows[id], d.censusShare(id)
-		reach.Flows, reach.Share, sites[d.Map.Sites[f.Site].Name] = reach.Flows+1, reach.Share+float64(share), true
+		reach.Flows, reach.Share = reach.Flows+1, reach.Share+float64(share)
+		if !d.Tally.Flows[id].Peer && !agents[f.Tuple.Dst.Addr()] {
+			senders[d.Map.Sites[f.Site].Name] = true
+		}
+		if d.Map.ByEgress(f) {
+			continue
+		}
+		sites[d.Map.Sites[f.Site].Name] = true
 		if !d.Tally.Flows[id].Peer {
-			if !agents[f.Tuple.Dst.Addr()] {
-				senders[d.Map.Sites[f.Site].Name] = true
-			}
 			prefix := d.Prefix(f.Tuple.Dst.Addr())
 			if _, seen := shares[prefix]; !seen {
 				reach.PrefixCount += d.partOf(f)
