@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -132,7 +133,9 @@ func (s *sim) snapshot(id ID) []byte {
 	for _, n := range s.nodes {
 		if n.copies[id] != nil && n.back <= s.now {
 			if s.work(n, id); n.copies[id].Unsound == nil {
-				return must(n.copies[id].Snapshot(uint64(len(s.log)))())
+				var packed bytes.Buffer
+				must(0, n.copies[id].Snapshot(uint64(len(s.log)))(&packed))
+				return packed.Bytes()
 			}
 		}
 	}
@@ -143,11 +146,11 @@ func (s *sim) load(id ID) *Copy {
 	if snapshot := s.snapshot(id); snapshot != nil {
 		return must(RestoreCopy(id, s.shop, snapshot))
 	}
-	from := Empty()
+	replay := NewReplay(s.Context(), Empty(), 1<<id, s.shop)
 	if s.checkpoint != nil {
-		from, s.rebuilt = must(ReadCheckpoint(bytes.NewReader(s.checkpoint), 1<<id)), s.rebuilt+1
+		open := func(read func(io.Reader) error) error { return read(bytes.NewReader(s.checkpoint)) }
+		replay, s.rebuilt = must(ReplayCheckpoint(s.Context(), open, 1<<id, s.shop)), s.rebuilt+1
 	}
-	replay := NewReplay(s.Context(), from, 1<<id, s.shop)
 	for i := s.saved; i < uint64(len(s.log)); i++ {
 		replay.Apply(i+1, s.log[i])
 	}
@@ -170,7 +173,10 @@ func (s *sim) save() {
 		if snapshot == nil {
 			return
 		}
-		c.AddSnapshot(id, snapshot)
+		c.AddSnapshot(id, int64(len(snapshot)), func(w io.Writer) error {
+			_, err := w.Write(snapshot)
+			return err
+		})
 	}
 	for i := from; i < len(s.log); i++ {
 		c.Add(uint64(i+1), s.log[i])

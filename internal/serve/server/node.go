@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hopscope/internal/base/memory"
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/base/wait"
 	"hopscope/internal/engine"
@@ -57,6 +58,8 @@ type Config struct {
 	Started time.Time
 	// RemoteWrite is used if it has a URL.
 	RemoteWrite archive.Remote
+	// Memory is the process's budget. Without one, its Share is always 0.
+	Memory *memory.Budget
 
 	// The rest have defaults.
 	Engine             engine.Config
@@ -80,12 +83,14 @@ type Node struct {
 	serving sync.WaitGroup
 	peers   *http.Transport
 	metrics *metrics
+	trip    *trip
 
 	mux        *http.ServeMux
 	guard      *auth.Guard
 	sameOrigin http.CrossOriginProtection
 	rates      requestRates
 	admission  admission
+	classes    *classes
 	seen       seen
 	proposals  proposals
 	clocks     clocks
@@ -134,11 +139,13 @@ func Open(config Config) (*Node, error) {
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
+	n.classes = newClasses(config.Engine.Shards)
 	n.checkpoints.last.Store(int64(clock.Now()))
 	n.recallTime()
 	n.archive = n.newArchive()
 	n.host = n.newHost()
 	n.metrics = newMetrics(n)
+	n.trip = newTrip(n.Metrics())
 	serverTLS, err := n.secure()
 	if err != nil {
 		return nil, err
@@ -169,7 +176,7 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.stopServing())
 	}
 	n.host.Attach(n.ledger)
-	n.Metrics().MustRegister(fleetMetrics{n})
+	n.Metrics().MustRegister(&fleetMetrics{node: n})
 	n.route()
 	return n, nil
 }
