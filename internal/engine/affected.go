@@ -19,7 +19,7 @@ import (
 //   - those that pass a router before it and one after it, between which another flow crosses it;
 //   - from each of those flows' sites, every prefix behind the same last router. A silent one is known by the routers before it.
 func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
-	s, places := survey{l, new(affected.Set), map[shard.Goal]affected.Sites{}}, affected.Places(v)
+	s, places := survey{l, new(affected.Set), map[shard.Goal]affected.Sites{}, map[string]bool{}}, affected.Places(v)
 	standby := false
 	if !affected.AtHosts(v) && len(places) > 0 {
 		standby = s.across(v, places, false)
@@ -37,7 +37,7 @@ func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
 	}
 	// The solver's own lists have the flows that it saw suffer and no trace explains.
 	if e := v.Evidence; e != nil && (affected.AtHosts(v) || affected.Untraceable(v) || !standby && len(s.Summary().Sites) == 0) {
-		s.AddListed(listedSites(v), e.Prefixes)
+		s.AddListed(e.Sites, e.Prefixes, s.onlyOutward(v)...)
 	}
 	if affected.AtHosts(v) && v.Evidence != nil {
 		for _, p := range places {
@@ -47,19 +47,44 @@ func (l Lookup) Affected(v *verdict.Verdict) *affected.Set {
 	return s.Set
 }
 
-// listedSites returns the sites that suffer toward the verdict's prefixes where no trace shows it.
-// If that is only a named place's echo, the other sites' traffic is all on the map.
-func listedSites(v *verdict.Verdict) []string {
+// onlyOutward returns the sites whose traffic crosses a named place, and never takes it the other way.
+// Replies tend to come back by the links that their probes took, so the place's echo is put down to the other sites.
+func (s survey) onlyOutward(v *verdict.Verdict) []string {
 	e := v.Evidence
-	if v.State == verdict.Named && e.EchoSites != nil && !e.BetweenSites {
-		return e.EchoSites
+	if v.State != verdict.Named || len(v.Links) == 0 || !e.Echoed || e.BetweenSites || e.Site != "" {
+		return nil
 	}
-	return e.Sites
+	outward := maps.Clone(s.senders)
+	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutCrossing, Places: affected.Places(v), Back: true, Since: v.Began()}) {
+		for site := range sendersIn(f) {
+			delete(outward, site)
+		}
+	}
+	// Some site's replies do suffer.
+	if !slices.ContainsFunc(e.Sites, func(site string) bool { return !outward[site] }) {
+		return nil
+	}
+	return slices.Collect(maps.Keys(outward))
+}
+
+// sendersIn returns the sites that have a flow to a prefix in a finding.
+func sendersIn(f *shard.Finding) map[string]bool {
+	sends, sites := make([]bool, len(f.Sites)), map[string]bool{}
+	for _, ends := range f.Ends {
+		sends[ends.Site] = sends[ends.Site] || ends.Dest != (topo.IP{})
+	}
+	for i, origin := range f.Sites {
+		if sends[i] {
+			site, _ := evidence.Origin.Split(origin)
+			sites[site] = true
+		}
+	}
+	return sites
 }
 
 // Crossed returns the traffic whose flows met a verdict's places, or ran beside them, in its spells until a time. With no time, it is only what has left them.
 func (l Lookup) Crossed(v *verdict.Verdict, until clock.Time) *affected.Set {
-	s := survey{l, new(affected.Set), map[shard.Goal]affected.Sites{}}
+	s := survey{l, new(affected.Set), map[shard.Goal]affected.Sites{}, map[string]bool{}}
 	around, lulls := shard.NewVicinity(), affected.Lulls(v)
 	for _, f := range s.Ask(&shard.Question{Topic: shard.AboutCrossed, Places: affected.Places(v), Since: v.Began(), Until: until, Lulls: lulls}) {
 		s.add(f, false)
@@ -79,6 +104,8 @@ type survey struct {
 	*affected.Set
 	// hurt holds the sites whose way to each goal may cross the fault.
 	hurt map[shard.Goal]affected.Sites
+	// senders holds the sites whose flows to prefixes do cross it.
+	senders map[string]bool
 }
 
 // across reports whether any flow that is bound to an egress crosses too.
@@ -89,6 +116,9 @@ func (s survey) across(v *verdict.Verdict, places []verdict.Place, back bool) (b
 		met := !back && v.State != verdict.Undetermined
 		if s.add(f, met); !met && v.Evidence != nil {
 			s.addSufferers(f, v.Evidence)
+		}
+		if !back {
+			maps.Copy(s.senders, sendersIn(f))
 		}
 		bound, s.Joined, s.Left = bound || f.Found, max(s.Joined, f.Joined), max(s.Left, f.Left)
 		around.Add(f.Vicinity)

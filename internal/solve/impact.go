@@ -213,7 +213,6 @@ func (in *problem) shown() verdict.Verdict {
 	hurt.Prefixes = max(hurt.Prefixes, len(prefixes), int(math.Ceil(tl.Across.PrefixCount-1e-6)))
 	e.Sites, e.Prefixes, e.PrefixCount = sites, prefixes[:min(len(prefixes), seam.MaxPrefixes)], hurt.Prefixes
 	e.Site, e.BetweenSites, e.Echoed = tl.Site, tl.BetweenSites, len(tl.Replies.Sites) > 0
-	e.EchoSites = distinct(slices.Clone(tl.Replies.Sites), cmp.Compare)
 	v.Impact, v.Evidence = &hurt, &e
 	return v
 }

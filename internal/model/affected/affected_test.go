@@ -234,3 +234,11 @@ func FuzzABlockIsReadOrRefused(f *testing.F) {
 		}
 	})
 }
+
+func TestTrafficThatNeverCrossedIsNoMove(t *testing.T) {
+	inUse := []Alternative{{Egress: "b", CrossesFault: new(false), InUse: true, Loss: new(0.0), RTTMs: new(9.0)}}
+	moved, replies := Advice{Row{Site: "ams", Egress: "a"}, inUse}, Advice{Row{Site: "ams"}, inUse}
+	if moves := Moves([]Advice{moved, replies}); len(moves) != 1 || moves[0].From != "a" || moves[0].InUse != 1 {
+		t.Errorf("got %+v", moves)
+	}
+}

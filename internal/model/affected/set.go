@@ -131,10 +131,13 @@ func (s *Set) Has(sites Sites, prefix netip.Prefix) bool {
 
 // AddListed takes prefixes that suffered from some of the sites, and leaves alone those that it has.
 // Such lists do not say from which site, unless there is only one of either.
-func (s *Set) AddListed(names []string, prefixes []netip.Prefix) {
+// The spared sites get no rows from it.
+func (s *Set) AddListed(names []string, prefixes []netip.Prefix, spared ...string) {
 	var sites Sites
 	for _, name := range names {
-		sites = sites.Or(s.Site(name))
+		if !slices.Contains(spared, name) {
+			sites = sites.Or(s.Site(name))
+		}
 	}
 	for _, prefix := range prefixes {
 		if s.cells[prefix.Masked()].all == "" {

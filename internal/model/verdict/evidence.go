@@ -34,8 +34,6 @@ type Evidence struct {
 	BetweenSites bool `json:"between_sites,omitempty"`
 	// Echoed is set if replies suffer with it between ends whose own flows do not cross it. Sites and Prefixes have those that were seen.
 	Echoed bool `json:"echoed,omitempty"`
-	// EchoSites are those of Sites whose replies were seen to suffer so.
-	EchoSites []string `json:"echo_sites,omitempty"`
 	// IntoSilence is set if only some flows across hidden hops suffer. The fault may then lie on the link into one of several silent routers, and hurt its other ways out.
 	IntoSilence bool `json:"into_silence,omitempty"`
 }
