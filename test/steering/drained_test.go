@@ -31,7 +31,7 @@ type drained struct {
 // How long the name stands is logged, since it goes by the dice. The probes that it rests on are asserted.
 func TestAnUplinksVerdictCountsTrafficAndIsWatchedAfterADrain(t *testing.T) {
 	t.Parallel()
-	for i, site := range withEgresses(t, "internet", "tiny").Scenario.Sites {
+	for i, site := range withEgresses(t, "internet", "tiny").Sites {
 		if len(site.Egresses) < 2 {
 			continue
 		}
