@@ -17,6 +17,7 @@ import (
 	"hopscope/internal/engine"
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/even"
+	"hopscope/internal/lab/pooled"
 	"hopscope/internal/lab/recount"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
@@ -76,6 +77,8 @@ type script struct {
 	shows string
 	// contradicted marks a known claim that is right, but lists a link that the raw evidence clears.
 	contradicted bool
+	// seldom says that it does so on few seeds.
+	seldom bool
 }
 
 // A want is a state that a verdict must have reached by a time, or must be in at that time.
@@ -104,7 +107,7 @@ func parse(t *testing.T, body string) *script {
 		case "shows":
 			s.shows = strings.Join(words[1:], " ")
 		case "contradicted":
-			s.contradicted = true
+			s.contradicted, s.seldom = true, words[len(words)-1] == "sometimes"
 		case "allow":
 			s.worries, s.names = true, words[1] == "right"
 		case "all":
@@ -160,12 +163,12 @@ func (s *script) play(t *testing.T, sc *scenario.Scenario) []verdict.Line {
 	}
 	contradicted := joined(checker.CheckHistory(result.History.Lines))
 	switch {
-	case s.contradicted && sc.Seed == s.seed:
+	case s.contradicted && !s.seldom && sc.Seed == s.seed:
 		knownbug.Shows(t, s.shows, contradicted)
 	case s.contradicted:
 		knownbug.MayShow(t, s.shows, contradicted)
 	case contradicted != nil:
-		t.Error("the raw evidence contradicts", contradicted)
+		t.Error(pooled.Broken, "the raw evidence contradicts", contradicted)
 	}
 	return result.History.Lines
 }
@@ -244,6 +247,16 @@ func (s *script) check(t *testing.T, sc *scenario.Scenario) {
 	}
 	if err := joined(blames); err != nil {
 		t.Error(err)
+		logAllClears(t, report)
+	}
+}
+
+// logAllClears has a script that failed count as a false all-clear, if it had one.
+func logAllClears(t *testing.T, report score.Report) {
+	for _, f := range report.Faults {
+		if f.FalseAllClear != "" {
+			t.Log(pooled.FalseAllClear, f.What, f.FalseAllClear)
+		}
 	}
 }
 

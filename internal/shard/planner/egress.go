@@ -131,3 +131,6 @@ func (g *grants) divideEgresses(ends []int) {
 		}
 	}
 }
+
+// egressWatchRate is the probes a second to a target that show a black hole within a few seconds. Traffic may be moved to any of an egress's.
+const egressWatchRate = 2
