@@ -9,7 +9,7 @@ A group made way only once it was proved well, and a relapse takes that proof fr
 | --- | --- |
 | More groups | Each costs up to 360 probes a second in a hold-down, and any number fills. Not built. |
 | A verdict for each fault | It is the real cure, and far larger. |
-| The longest calm group with no place makes way. If none is calm, the harm holds the verdict open for 25 s (chosen) | The new group's own hold-down outlasts what is left of the old one's. |
+| The longest calm group with no place makes way. If none is calm, the harm holds the verdict open for 10 s (chosen) | The new group's own hold-down outlasts what is left of the old one's. |
 
 | | before | after |
 | --- | --- | --- |
@@ -17,6 +17,9 @@ A group made way only once it was proved well, and a relapse takes that proof fr
 | The same: clears that were taken back within 7 s | 9 | 1, of a lossy host that had one group |
 | 128 fresh faults: named, false blame, stuck, second ids | 81.2%, 0, 0, 7 | the same |
 | The same: false all-clears | 1 | 1, of a named verdict |
+
+The table is of a first version, which held for 25 s. That could delay a clear past the usual hold-down, so it was cut. Three of the four scenarios were run again, with no false all-clear and no clear taken back within 30 s.
+The script `one branch of the way back` misses its 30 s to clear on its usual dice with either hold, so the hold was a wrong guess at that cause. It missed on 5 of 10 other dice, where its floor is 7 in 20.
 
 The fresh faults are `lab bench --loop --faults 8 --gap 35 --runs 16 --seed 88100`. They show no cost, and no gain either: few of their verdicts fill up.
 

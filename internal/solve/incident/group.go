@@ -188,7 +188,7 @@ func (in *Incident) makeRoom(now clock.Time) bool {
 		return true
 	}
 	for _, g := range in.Groups {
-		g.Settled = max(g.Settled, now.Add(proofTakes))
+		g.Settled = max(g.Settled, now.Add(2*lately))
 	}
 	return false
 }

@@ -35,7 +35,7 @@ func TestHarmThatFindsNoRoomKeepsItsVerdictOpen(t *testing.T) {
 	in, latest := full(readHurt)
 	in.Watch(latest, at(40))
 	for _, g := range in.Groups {
-		if g.ID == latest.ID || g.Settled < at(60) {
+		if g.ID == latest.ID || g.Settled < at(50) {
 			t.Errorf("group %d may be well from %v on", g.ID, g.Settled.Sub(start))
 		}
 	}
