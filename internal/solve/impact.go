@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
@@ -107,7 +108,7 @@ func (s *Solver) survey(in *problem) {
 func (tl *toll) hear(w *harm, senders []string, counted *verdict.Evidence) {
 	const least = 3
 	missed := slices.DeleteFunc(slices.Clone(w.Sufferers), func(f *seam.Flow) bool {
-		return f.Peer || counted == nil || slices.Contains(senders, f.Site) && (len(counted.Prefixes) < counted.PrefixCount || slices.Contains(counted.Prefixes, f.Prefix))
+		return f.Peer || evidence.IsEgress(f.Agent) || counted == nil || slices.Contains(senders, f.Site) && (len(counted.Prefixes) < counted.PrefixCount || slices.Contains(counted.Prefixes, f.Prefix))
 	})
 	if len(missed) < least {
 		return
