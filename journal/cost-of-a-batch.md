@@ -40,9 +40,9 @@ Hurrying only for losses would save most, but a trial needs the answered probes 
 
 **The lane gains less than I expected,** which was a tenth of the total by itself. Three rounds at a lighter load and the lowest priority showed no gain from it either, with or without the move.
 Profiles of three further pairs put taking batches at 0.30, 0.32 and 0.29 cores without it, and 0.25, 0.24 and 0.24 with it, but the log's part varied by more than that.
-It stays for that fifth, and for real nodes, where `net/http`'s own part was 0.47 cores at 5,000 batches a second. That figure includes the plans' requests. If a quiet machine shows no gain, delete the lane.
+**It was taken out again.** At best it saved 0.2 of 13 cores, none of them the solver's, and it was a second reader of HTTP on the one port that agents can reach. Its own test also failed once by a race. The code is in e2bda77d and 7aaacc52. The full-size figures below were taken with it.
 
-**The lane** takes a connection over once it has posted a batch, and calls the same handler. It knows one exact form of request, and gives the connection back unread for any other. A test sends both the same odd requests, cut at random places, and compares the answers.
+**The lane** took a connection over once it had posted a batch, and called the same handler. It knew one exact form of request, and gave the connection back unread for any other.
 A framed stream would cost about the same, since what remains is the read, the write and TLS. It would help only new agents, and need its own failover, proxies and tests.
 
 **Moving agents** has two traps. If all went to the copy that speaks, a restarted node would never get its agents back. So they are dealt by hash to both hosts.

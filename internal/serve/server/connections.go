@@ -3,6 +3,7 @@ package server
 import (
 	"container/list"
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
@@ -83,16 +84,12 @@ func (c *connections) delist(conn net.Conn) {
 func (c *connections) track(conn net.Conn, state http.ConnState) {
 	evicted := c.note(conn, state)
 	// Closing the TLS layer would wait to say goodbye.
+	if secure, ok := evicted.(*tls.Conn); ok {
+		evicted = secure.NetConn()
+	}
 	if evicted != nil {
-		socketOf(evicted).Close()
+		evicted.Close()
 	}
-}
-
-func socketOf(conn net.Conn) net.Conn {
-	if layer, is := conn.(interface{ NetConn() net.Conn }); is {
-		return socketOf(layer.NetConn())
-	}
-	return conn
 }
 
 func (c *connections) note(conn net.Conn, state http.ConnState) (evicted net.Conn) {

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"sync"
 
-	"hopscope/internal/base/express"
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
@@ -75,12 +74,6 @@ func keepToSite(caller auth.Principal, r *state.Receipt) error {
 	return nil
 }
 
-// batchForm is how agents send nearly all their batches.
-var batchForm = express.Form{Path: api.PathBatches, MaxBody: smallBody, Headers: []string{
-	"Authorization", "User-Agent", "Accept-Encoding",
-	api.HeaderClock, api.HeaderNotBefore, api.HeaderPlan, api.HeaderBacklog, api.HeaderVersion,
-}}
-
 func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 	rounds.Enrol(r)
 	began := clock.Now()
@@ -142,7 +135,6 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	n.traces.offer(w.Header(), receipt.ID.Agent)
 	n.writeAck(w, receipt.ID, api.Ack{Duplicate: !out.Took, Plan: awaitPlan()}, from, out.Restate)
 	n.metrics.ackSeconds.Observe(clock.Now().Sub(began).Seconds())
-	n.batchLane.Take(w, r)
 	return nil
 }
 

@@ -18,10 +18,6 @@ type lastAckKey struct{}
 const looseBound = 2 * time.Second
 
 func withLastAck(connection context.Context) context.Context {
-	// One that is back from the lane for batches has its own already.
-	if connection.Value(lastAckKey{}) != nil {
-		return connection
-	}
 	return context.WithValue(connection, lastAckKey{}, new(clock.Time))
 }
 

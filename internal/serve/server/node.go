@@ -25,7 +25,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hopscope/internal/base/express"
 	"hopscope/internal/base/memory"
 	"hopscope/internal/base/rounds"
 	"hopscope/internal/base/wait"
@@ -87,7 +86,6 @@ type Node struct {
 	trip    *trip
 
 	mux        *http.ServeMux
-	batchLane  *express.Lane
 	guard      *auth.Guard
 	sameOrigin http.CrossOriginProtection
 	rates      requestRates
@@ -169,7 +167,6 @@ func Open(config Config) (*Node, error) {
 		listener = tls.NewListener(listener, serverTLS)
 	}
 	n.web = n.newWebServer()
-	n.batchLane = express.New(n.web, batchForm)
 	n.serving.Go(func() { n.fail(rounds.Serve(n.web, listener)) })
 	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers, serverTLS != nil, n.log
 	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.lapsed, state.Revokes
@@ -188,7 +185,6 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) stopServing() error {
 	defer n.serving.Wait()
-	defer n.batchLane.Close()
 	return n.web.Close()
 }
 
