@@ -32,7 +32,7 @@ A recorder with no code of the product noted what clients sent and got while nod
 
 | run | outcome |
 | --- | --- |
-| 3 voters and 2 workers, 18 faults in 240 s, then silence | All 55 lines held, on 5.1M results. |
+| 3 voters and 2 workers, 18 faults in 240 s, then silence | All 55 lines held, on 5.1M results. So they did on a later build, with 18 other faults. |
 | 5 voters and 3 workers, with full, damaged and wiped disks, and a power loss | All 54 held. |
 | Links' totals under ten kinds of disorder | No link had too much, and all that links lacked was unplaced. |
 | A build whose spools go to files from 1 kB, and whose shards all count as large, with 17 faults | All 53 held. The runs above are too small to reach that code. |
