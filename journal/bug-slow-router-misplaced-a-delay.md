@@ -19,3 +19,7 @@
 **A router that was timed on under three flows** was always heard. One that had been slow has few usable round trips for that very reason, so the second script was false on 3 seeds of 20. One flow is now enough to stop hearing it. It is now right on all 20.
 
 **One flow was too few.** With that rule, a second delay's verdict read `may_be_echo` for one cut in `TestASecondFaultHasAVerdictOfItsOwn`. It now takes two flows, and that test passes. How the one led to the other was not traced.
+
+**One flow is enough where it is late by less than its flow.** With a constant added to the seed of the draws, the second script named the link after the router again. Only one flow had timed it, at 0.27 of a crossing, so it was heard, and its replies passed for timely.
+The two flows were asked for since a reply's own way back may add delay. That cannot make part of a crossing, so one flow now mutes a router that is late by less than a whole one.
+It showed on none of 60 other runs, so the test holds the counts of that look.

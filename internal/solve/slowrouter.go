@@ -38,8 +38,9 @@ func (v *view) muteSlowRouters() {
 		}
 	}
 	for router, all := range crossings {
-		// One flow's reply may be late by its own way back.
-		v.muted[router] = len(all) > 1 && !slices.ContainsFunc(wholes, func(whole float64) bool { return lateBy(whole, all, v.Excess) })
+		// One flow's reply may be later than the flow by its own way back. No way back makes it late by a part of a crossing.
+		telling := len(all) > 1 || all[0] < 1
+		v.muted[router] = telling && !slices.ContainsFunc(wholes, func(whole float64) bool { return lateBy(whole, all, v.Excess) })
 	}
 	for _, w := range v.byID {
 		w.hops = slices.DeleteFunc(w.hops, func(h hopCount) bool { return v.muted[h.router] })

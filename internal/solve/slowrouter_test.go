@@ -1,11 +1,9 @@
 package solve
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/seam"
 )
 
@@ -28,11 +26,9 @@ func TestARouterThatIsLateByWholeCrossingsIsHeardOnOneFlow(t *testing.T) {
 	}
 }
 
-// Its replies then pass for timely, and the healthy link after it is named. That is rare in slowrouter.txt, whose second script it is.
-func TestKnownARouterThatHasBecomeQuickIsHeardOnOneFlow(t *testing.T) {
-	var wrong error
+// Its replies would pass for timely, and the healthy link after it be named.
+func TestARouterThatHasBecomeQuickIsNotHeardOnOneFlow(t *testing.T) {
 	if hearsRouter(8 * time.Millisecond) {
-		wrong = errors.New("it is heard")
+		t.Error("it is heard")
 	}
-	knownbug.Shows(t, "it is heard", wrong)
 }
