@@ -77,8 +77,6 @@ type script struct {
 	shows string
 	// contradicted marks a known claim that is right, but lists a link that the raw evidence clears.
 	contradicted bool
-	// seldom says that it does so on few seeds.
-	seldom bool
 }
 
 // A want is a state that a verdict must have reached by a time, or must be in at that time.
@@ -107,7 +105,7 @@ func parse(t *testing.T, body string) *script {
 		case "shows":
 			s.shows = strings.Join(words[1:], " ")
 		case "contradicted":
-			s.contradicted, s.seldom = true, words[len(words)-1] == "sometimes"
+			s.contradicted = true
 		case "allow":
 			s.worries, s.names = true, words[1] == "right"
 		case "all":
@@ -163,7 +161,7 @@ func (s *script) play(t *testing.T, sc *scenario.Scenario) []verdict.Line {
 	}
 	contradicted := joined(checker.CheckHistory(result.History.Lines))
 	switch {
-	case s.contradicted && !s.seldom && sc.Seed == s.seed:
+	case s.contradicted && sc.Seed == s.seed:
 		knownbug.Shows(t, s.shows, contradicted)
 	case s.contradicted:
 		knownbug.MayShow(t, s.shows, contradicted)

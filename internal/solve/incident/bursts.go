@@ -34,6 +34,11 @@ func (in *Incident) BurstLoss() (mean float64, known bool) {
 	if time.Duration(last[1]-last[0])*slotLength > longest {
 		return 0, true
 	}
+	// Steady loss has a bad second now and then. That holds few of its losses, and a burst holds most.
+	rest := count{s.sum().Sent - during.Sent, s.sum().Bad - during.Bad}
+	if len(spells) == 1 && rest.Bad-g.Baseline*rest.Sent > 2*during.Bad && rest.exceeds(g.Baseline) >= sure {
+		return 0, true
+	}
 	// Without a pause for each burst, the first few would read as one outage.
 	end := s[last[1]].At
 	if len(spells) > 1 {

@@ -1,11 +1,9 @@
 package incident
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/model/clock"
 )
 
@@ -26,7 +24,7 @@ func TestTwoCloseBurstsDoNotReadAsAnOutage(t *testing.T) {
 }
 
 // The oldest of the witnesses' counts have few probes, so a bad second there is soon had.
-func TestKnownABadSecondOfSteadyLossPassesForABurst(t *testing.T) {
+func TestABadSecondOfSteadyLossIsNoBurst(t *testing.T) {
 	w := &witness{}
 	w.Agent, w.Position = "a", onStretch
 	counts := []count{{1, 0}, {2, 0}, {3, 0}, {4, 0}, {2, 0}, {4, 2}, {4, 0}, {4, 1}, {3, 0}, {6, 1}, {6, 2}, {6, 2}}
@@ -37,10 +35,8 @@ func TestKnownABadSecondOfSteadyLossPassesForABurst(t *testing.T) {
 		w.Counts.add(clock.Time(time.Duration(i+1)*slotLength), c)
 	}
 	in := Incident{Groups: []*group{{Placed: true, Baseline: usualLoss, Rate: 0.03, Share: 1, Members: []*witness{w}}}}
-	var wrong error
 	mean, known := in.BurstLoss()
 	if !known || mean > 0 {
-		wrong = fmt.Errorf("the mean is %.2f, known %v", mean, known)
+		t.Errorf("the mean is %.2f, known %v", mean, known)
 	}
-	knownbug.Shows(t, `the mean is 0.1\d, known true`, wrong)
 }
