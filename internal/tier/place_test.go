@@ -141,3 +141,16 @@ func TestTheSolverWeighsNoMoreCoresThanANodeHas(t *testing.T) {
 		}
 	}
 }
+
+func TestABusySolverKeepsOffTheLeader(t *testing.T) {
+	b, up := busyCluster(t)
+	for leader := range up {
+		for i := range up {
+			up[i].Leads = i == leader
+		}
+		settle(t, b, up)
+		if _, hosts := b.Shards[Solver].Host(up[leader].Addr); hosts {
+			t.Errorf("%s leads, and holds the solver", up[leader].Addr)
+		}
+	}
+}

@@ -80,17 +80,21 @@ func (n *Node) ReadAs(ctx context.Context, caller auth.Principal) (*View, error)
 }
 
 // inTouch returns cluster time, once it is sure that this node is no more than
-// moments behind the cluster. A recent cut proves that for free.
+// moments behind the cluster. A recent cut proves that for free, and so does a recent read.
 func (n *Node) inTouch(ctx context.Context, caller auth.Principal) (clock.Time, error) {
 	var lastCut clock.Time
 	n.inspect(func(s *state.State) { lastCut = s.Time() })
-	if now, timed := n.clocks.now(); timed && now.Sub(lastCut) < state.SlowCutInterval {
+	now, timed := n.clocks.now()
+	justRead := clock.Now().Sub(clock.Time(n.lastRead.Load())) < state.SlowCutInterval/2
+	if timed && (justRead || now.Sub(lastCut) < state.SlowCutInterval) {
 		return now, n.recheck(caller)
 	}
+	began := clock.Now()
 	view, err := n.ReadAs(ctx, caller)
 	if err != nil {
 		return 0, err
 	}
+	n.lastRead.Store(int64(began))
 	return view.Now, nil
 }
 

@@ -261,7 +261,7 @@ func (w *watch) up(b *tier.Book, status *ledger.Status, quiet tier.Set) (up []ti
 		behind := func(by int) bool { return len(w.commits) > by && m.Last < w.commits[len(w.commits)-1-by] }
 		down := !m.Reachable || behind(reviews) || quiet != 0 && behind(reviews/2)
 		if gone := lasted(w.down, m.Addr, down); !down || hosts && (gone < b.Inertia() || !missed && gone < graceFor) {
-			up = append(up, tier.Node{Addr: m.Addr, Voter: m.Voter, Shunned: w.mute(b, &m) || m.Addr == w.shunned && time.Since(w.shunnedAt) < shunFor})
+			up = append(up, tier.Node{Addr: m.Addr, Voter: m.Voter, Leads: m.Addr == status.Leader, Shunned: w.mute(b, &m) || m.Addr == w.shunned && time.Since(w.shunnedAt) < shunFor})
 		}
 	}
 	return up
