@@ -81,6 +81,8 @@ The agent's own probes close the rest, but names then narrow more slowly, even w
 On Linux, one move in about 30 still silenced both egresses for 8 s, and was withdrawn for it. So the traffic's own probes, which by then take the new way, may stand in for up to 30 s.
 The same pause held up IPv6 prefixes, which had no verdict yet, past 20 s once IPv4's had moved. Prefixes that follow witnesses now skip the 6 s of waiting.
 
+It also hid a second fault: the new way lost 40%, the egress sent two prefixes 5 probes in 8 s, and they stayed past 10 s. Traffic had lost 33 probes of 67. So its own loss now ends a move too.
+
 ## Exchanges
 
 An exchange's probes fall through to the main table where it has no route. It then seemed to take the transit's way, and the transit its way, so both were astray.

@@ -313,3 +313,12 @@ func TestLossyPrefixesSoonFollowThoseThatAVerdictHasMoved(t *testing.T) {
 		w.reaches("b", all, 4)
 	})
 }
+
+func TestTrafficsOwnLossEndsAMoveWhileTheEgressIsSilent(t *testing.T) {
+	play(t, onlyToB(), func(w *world) {
+		moved(w)
+		w.paused = true
+		w.lose("b", 0.4)
+		w.reaches("a", all, 6)
+	})
+}

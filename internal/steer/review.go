@@ -38,6 +38,10 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 			m.lossy = d.way(m.to).pooled.whole().lost > 0
 			return m.to + " " + why
 		}
+		if m.trafficSuffers(d) {
+			m.lossy = true
+			return fmt.Sprintf("its traffic loses %s by %s", percent(d.traffic.pooled.recent()), m.to)
+		}
 		if m.fault.AddedDelayMs > 0 && slower(d.way(m.to), d.way(m.from)) {
 			return fmt.Sprintf("%s is slower than %s", m.to, m.from)
 		}
@@ -52,6 +56,19 @@ func (m *move) trafficVouches(d *destination) bool {
 	w, traffic := d.way(m.to), d.traffic.pooled[0]
 	paused := !w.noRoute && w.pooled.recent().sent == 0 && w.own.whole().answered()
 	return paused && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss, usualLoss)
+}
+
+// trafficSuffers reports whether traffic loses more than the old way ever did, while the new egress has too few probes to say otherwise.
+// Flows that have yet to be traced again still hold the old way's loss, so no less will do.
+func (m *move) trafficSuffers(d *destination) bool {
+	const margin = 1.5
+	before := max(usualLoss, m.loss, m.fault.Loss, d.way(m.from).pooled.current().rate())
+	for _, c := range []count{d.traffic.pooled[0], d.traffic.pooled.recent()} {
+		if d.InUse != m.from && c.rate() > margin*before && c.surprise(before) >= plain && !c.plainlyAbove(d.way(m.to).pooled[0]) {
+			return true
+		}
+	}
+	return false
 }
 
 // reviewTogether pools all that went from one egress to another. A fault near the site may show in no one prefix's few probes.
