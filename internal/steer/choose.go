@@ -224,7 +224,7 @@ func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed map
 		if egress == d.from || !c.config.nextHop(egress, d.Prefix).IsValid() || !watched(w) {
 			continue
 		}
-		if f := c.flaps[d.Prefix]; f.failed == egress && now.Sub(f.last) < failedFor {
+		if f := c.flaps[d.Prefix]; f.failed.to == egress && f.failedLately(now) {
 			continue
 		}
 		// What review would withdraw is not announced.

@@ -81,8 +81,13 @@ type move struct {
 type flaps struct {
 	last clock.Time
 	rest time.Duration
-	// failed is the egress that it left for its loss, if it did.
-	failed string
+	// failed is the move that ended for its new way's loss, if one did.
+	failed pair
+}
+
+// failedLately reports whether the prefix's probes by its last new way may still hold that loss.
+func (f flaps) failedLately(now clock.Time) bool {
+	return f.failed != pair{} && now.Sub(f.last) < failedFor
 }
 
 // Controller holds one site's moves.
@@ -135,7 +140,7 @@ func (c *Controller) withdrawEach(now clock.Time, reason func(netip.Prefix, *mov
 		delete(c.moves, prefix)
 		f := flaps{last: now, rest: min(max(2*c.flaps[prefix].rest, firstRest), longestRest)}
 		if m.lossy {
-			f.failed = m.to
+			f.failed = pair{m.from, m.to}
 		}
 		c.flaps[prefix] = f
 		decisions = append(decisions, Decision{Withdraw, prefix, m.from, m.to, c.config.nextHop(m.to, prefix), why})

@@ -322,3 +322,23 @@ func TestTrafficsOwnLossEndsAMoveWhileTheEgressIsSilent(t *testing.T) {
 		w.reaches("a", all, 6)
 	})
 }
+
+// With two prefixes behind each last router, the last few have too few probes to show the loss by themselves.
+func TestThePrefixesThatAWayHasFailedSpeakForTheRest(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, onlyToB(), 2)
+		moved(w)
+		w.lose("b", 0.2)
+		w.reaches("a", all, 4)
+	}
+}
+
+func TestAFaultBehindSomeLastRoutersSendsOnlyTheirPrefixesBack(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(t, seed, onlyToB(), 2)
+		moved(w)
+		w.lose("b", 1, w.prefixes[:8]...)
+		w.reaches("a", 8, 3)
+		w.stays("a", 8, 60)
+	}
+}

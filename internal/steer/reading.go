@@ -51,6 +51,14 @@ type neighbours struct {
 	traffic bool
 }
 
+// neighbours leaves the way for the caller to set.
+func (d *destination) neighbours() neighbours {
+	if !d.LastRouter.IsValid() {
+		return neighbours{alone: d.Prefix}
+	}
+	return neighbours{lastRouter: d.LastRouter}
+}
+
 func read(ways *api.SiteWays) *reading {
 	r := &reading{SiteWays: ways, byPrefix: map[netip.Prefix]*destination{}, faults: map[string]api.Fault{}}
 	for _, f := range ways.Faults {
@@ -62,10 +70,8 @@ func read(ways *api.SiteWays) *reading {
 		d := &destination{PrefixWays: row, traffic: wayOf(row.Traffic), by: map[string]*way{}}
 		r.all = append(r.all, d)
 		r.byPrefix[row.Prefix] = d
-		key := neighbours{lastRouter: row.LastRouter, egress: row.InUse, traffic: true}
-		if !row.LastRouter.IsValid() {
-			key.alone = row.Prefix
-		}
+		key := d.neighbours()
+		key.egress, key.traffic = row.InUse, true
 		groups[key] = append(groups[key], &d.traffic)
 		key.traffic = false
 		for egress, measured := range row.By {

@@ -71,25 +71,61 @@ func (m *move) trafficSuffers(d *destination) bool {
 	return false
 }
 
-// reviewTogether pools all that went from one egress to another. A fault near the site may show in no one prefix's few probes.
-func (c *Controller) reviewTogether(now clock.Time, r *reading) []Decision {
-	olds, news := map[pair]history{}, map[pair]history{}
-	for prefix, m := range c.moves {
-		d, key := r.byPrefix[prefix], pair{m.from, m.to}
-		// Where the old way is dead, any loss on the new one is the lesser harm.
-		if old := d.way(m.from).own; old.whole().answered() {
-			olds[key] = olds[key].plus(old)
-			news[key] = news[key].plus(d.way(m.to).own)
+// convoy is the probes to all that went from one egress to another.
+type convoy struct {
+	old, new    history
+	lastRouters map[neighbours]bool
+}
+
+type convoys map[pair]*convoy
+
+func (all convoys) add(key pair, d *destination) {
+	// Where the old way is dead, any loss on the new one is the lesser harm.
+	if !d.way(key.from).own.whole().answered() {
+		return
+	}
+	if all[key] == nil {
+		all[key] = &convoy{lastRouters: map[neighbours]bool{}}
+	}
+	c := all[key]
+	c.old = c.old.plus(d.way(key.from).own)
+	c.new = c.new.plus(d.way(key.to).own)
+	c.lastRouters[d.neighbours()] = true
+}
+
+// convoys also counts the prefixes that the new way has just failed, or each withdrawal would take its proof away from the rest.
+// It leaves them out if the fault is theirs alone: they are behind few last routers, or surely lose more.
+func (c *Controller) convoys(now clock.Time, r *reading) convoys {
+	moved, failed := convoys{}, convoys{}
+	for _, d := range r.all {
+		m, f := c.moves[d.Prefix], c.flaps[d.Prefix]
+		if m != nil {
+			moved.add(pair{m.from, m.to}, d)
+		} else if f.failedLately(now) {
+			failed.add(f.failed, d)
 		}
 	}
+	for key, gone := range failed {
+		rest := moved[key]
+		if rest != nil && len(gone.lastRouters) >= fewestWitnesses && !gone.new.surelyAbove(rest.new) {
+			rest.old = rest.old.plus(gone.old)
+			rest.new = rest.new.plus(gone.new)
+		}
+	}
+	return moved
+}
+
+// reviewTogether pools all that went from one egress to another. A fault near the site may show in no one prefix's few probes.
+func (c *Controller) reviewTogether(now clock.Time, r *reading) []Decision {
+	convoys := c.convoys(now, r)
 	return c.withdrawEach(now, func(prefix netip.Prefix, m *move) string {
-		d, key := r.byPrefix[prefix], pair{m.from, m.to}
+		d, all := r.byPrefix[prefix], convoys[pair{m.from, m.to}]
 		old := d.way(m.from).pooled
-		if !worse(news[key], olds[key].current()) || !old.whole().answered() || old.current().plainlyAbove(d.way(m.to).pooled.recent()) {
+		if all == nil || !worse(all.new, all.old.current()) || !old.whole().answered() || old.current().plainlyAbove(d.way(m.to).pooled.recent()) {
 			return ""
 		}
 		m.lossy = true
-		return fmt.Sprintf("%s loses %s of all that was moved to it, and %s %s", m.to, percent(news[key].recent()), m.from, percent(olds[key].current()))
+		return fmt.Sprintf("%s loses %s of all that was moved to it, and %s %s", m.to, percent(all.new.recent()), m.from, percent(all.old.current()))
 	})
 }
 
