@@ -68,6 +68,8 @@ type Decision struct {
 type move struct {
 	from, to string
 	share    float64
+	// at is when it was announced.
+	at clock.Time
 	// fault is the verdict that caused it, or has no id if loss alone did. Loss is what traffic then lost.
 	fault api.Fault
 	loss  float64

@@ -342,3 +342,18 @@ func TestAFaultBehindSomeLastRoutersSendsOnlyTheirPrefixesBack(t *testing.T) {
 		w.stays("a", 8, 60)
 	}
 }
+
+// A move that comes early knows the old way's loss only as thinned by the calm before it.
+func TestTheOldWaysLossIsNotHeldAgainstTheNew(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, onlyToB(), 2)
+		w.lingering = true
+		w.lose("a", 0.1)
+		w.run(2)
+		w.name(api.Fault{ID: "v-1", Named: true, Loss: 0.02})
+		w.run(20)
+		if w.on("b") != all || w.count(Withdraw) > 0 {
+			t.Fatalf("seed %d: %d prefixes are moved, and %d were withdrawn", seed, w.on("b"), w.count(Withdraw))
+		}
+	}
+}

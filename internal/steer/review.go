@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 )
 
@@ -16,6 +17,8 @@ const (
 	mendedFor = 10 * time.Second
 	// forgetAfter is how long a move outlasts the last probes by its old way.
 	forgetAfter = 10 * time.Minute
+	// takesEffectIn covers a router's installing a route, and the rounding of windows to seconds.
+	takesEffectIn = 2 * time.Second
 	// slowerByMs is beyond the jitter of a usual round trip.
 	slowerByMs = 2
 	// deadLoss is about where agents begin to give up flows.
@@ -38,7 +41,7 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 			m.lossy = d.way(m.to).pooled.whole().lost > 0
 			return m.to + " " + why
 		}
-		if m.trafficSuffers(d) {
+		if m.trafficSuffers(c.measured, d) {
 			m.lossy = true
 			return fmt.Sprintf("its traffic loses %s by %s", percent(d.traffic.pooled.recent()), m.to)
 		}
@@ -59,11 +62,14 @@ func (m *move) trafficVouches(d *destination) bool {
 }
 
 // trafficSuffers reports whether traffic loses more than the old way ever did, while the new egress has too few probes to say otherwise.
-// Flows that have yet to be traced again still hold the old way's loss, so no less will do.
-func (m *move) trafficSuffers(d *destination) bool {
+// Flows that have yet to be traced again still hold the old way's loss, so only windows that began after the move count.
+func (m *move) trafficSuffers(measured clock.Time, d *destination) bool {
 	const margin = 1.5
 	before := max(usualLoss, m.loss, m.fault.Loss, d.way(m.from).pooled.current().rate())
-	for _, c := range []count{d.traffic.pooled[0], d.traffic.pooled.recent()} {
+	for i, c := range []count{d.traffic.pooled[0], d.traffic.pooled.recent()} {
+		if measured.Sub(m.at) < takesEffectIn+time.Duration(api.WindowEnds[i])*time.Second {
+			break
+		}
 		if d.InUse != m.from && c.rate() > margin*before && c.surprise(before) >= plain && !c.plainlyAbove(d.way(m.to).pooled[0]) {
 			return true
 		}

@@ -29,7 +29,9 @@ type world struct {
 	untraced bool
 	age      float64
 	// paused egresses send nothing.
-	paused    bool
+	paused bool
+	// lingering keeps traffic's counts through a move, as for flows that have yet to be traced again.
+	lingering bool
 	decisions []Decision
 }
 
@@ -154,7 +156,9 @@ func (w *world) obey(d Decision) {
 	default:
 		w.t.Fatalf("traffic takes %s, and the decision is %+v", p.row.InUse, d)
 	}
-	p.past[""] = nil // A flow's counts start again on a new path.
+	if !w.lingering {
+		p.past[""] = nil // A flow's counts start again on a new path.
+	}
 }
 
 func (w *world) run(seconds int) {
