@@ -75,7 +75,7 @@ func (c *Controller) choose(now clock.Time, r *reading) (decisions []Decision) {
 			continue
 		}
 		share += p.Share
-		c.moves[p.Prefix] = &move{from: p.from, to: to, share: p.Share, fault: p.fault, loss: p.loss.rate(), oldSeen: now}
+		c.moves[p.Prefix] = &move{from: p.from, to: to, share: p.Share, at: now, fault: p.fault, loss: p.loss.rate(), oldSeen: now}
 		why := fmt.Sprintf("%v, and %s loses %s", p.harm, to, percent(p.way(to).pooled.current()))
 		decisions = append(decisions, Decision{Move, p.Prefix, p.from, to, c.config.nextHop(to, p.Prefix), why})
 	}
@@ -224,7 +224,7 @@ func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed map
 		if egress == d.from || !c.config.nextHop(egress, d.Prefix).IsValid() || !watched(w) {
 			continue
 		}
-		if f := c.flaps[d.Prefix]; f.failed == egress && now.Sub(f.last) < failedFor {
+		if f := c.flaps[d.Prefix]; f.failed.to == egress && f.failedLately(now) {
 			continue
 		}
 		// What review would withdraw is not announced.

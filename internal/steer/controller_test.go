@@ -313,3 +313,47 @@ func TestLossyPrefixesSoonFollowThoseThatAVerdictHasMoved(t *testing.T) {
 		w.reaches("b", all, 4)
 	})
 }
+
+func TestTrafficsOwnLossEndsAMoveWhileTheEgressIsSilent(t *testing.T) {
+	play(t, onlyToB(), func(w *world) {
+		moved(w)
+		w.paused = true
+		w.lose("b", 0.4)
+		w.reaches("a", all, 6)
+	})
+}
+
+// With two prefixes behind each last router, the last few have too few probes to show the loss by themselves.
+func TestThePrefixesThatAWayHasFailedSpeakForTheRest(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, onlyToB(), 2)
+		moved(w)
+		w.lose("b", 0.2)
+		w.reaches("a", all, 4)
+	}
+}
+
+func TestAFaultBehindSomeLastRoutersSendsOnlyTheirPrefixesBack(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(t, seed, onlyToB(), 2)
+		moved(w)
+		w.lose("b", 1, w.prefixes[:8]...)
+		w.reaches("a", 8, 3)
+		w.stays("a", 8, 60)
+	}
+}
+
+// A move that comes early knows the old way's loss only as thinned by the calm before it.
+func TestTheOldWaysLossIsNotHeldAgainstTheNew(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, onlyToB(), 2)
+		w.lingering = true
+		w.lose("a", 0.1)
+		w.run(2)
+		w.name(api.Fault{ID: "v-1", Named: true, Loss: 0.02})
+		w.run(20)
+		if w.on("b") != all || w.count(Withdraw) > 0 {
+			t.Fatalf("seed %d: %d prefixes are moved, and %d were withdrawn", seed, w.on("b"), w.count(Withdraw))
+		}
+	}
+}
