@@ -191,7 +191,6 @@ func (s *Shard) noteMissing() {
 }
 
 // tidyStarts keeps a start while it has flows on the map, or may have some on the shelf or in a missing batch.
-// One that takes orders may have none yet. Were it forgotten, its first batches would seem to be missing.
 func (s *Shard) tidyStarts() {
 	now := s.tally.Now
 	s.noteMissing()
@@ -202,8 +201,7 @@ func (s *Shard) tidyStarts() {
 	maps.DeleteFunc(s.Shelf.Starts, func(who start, run Run) bool {
 		shelved := s.Shelf.Behind[who.Agent] != 0 && now.Sub(run.Heard) <= keepShelved
 		awaited := run.lacks() && now.Sub(run.Heard) <= backlogWait
-		running := s.planner.Heeds(who.Agent, who.Incarnation)
-		return !shelved && !awaited && !running && s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation) == nil
+		return !shelved && !awaited && s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation) == nil
 	})
 }
 
