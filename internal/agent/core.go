@@ -155,7 +155,6 @@ func (c *Core) Tick(now clock.Time, send Send) {
 	if c.now >= c.nextUpkeep {
 		c.upkeep()
 	}
-	c.keepWatch(elapsed)
 	c.sendWitnesses()
 	if c.probesGoFirst() {
 		c.probeFocus(0)

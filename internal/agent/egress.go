@@ -56,27 +56,3 @@ func (c *Core) probesGoFirst() bool {
 	const turn = 100 * time.Millisecond
 	return c.now/clock.Time(turn)%2 == 0 && evidence.IsEgress(c.cfg.Name)
 }
-
-// watchShare is the part of an egress's rate that the planner keeps from investigations.
-const watchShare = 0.25
-
-// keepWatch gives an egress's steady probes their part of its rate first. Otherwise they come last, and an incident's
-// orders, loans and traces take it all, just when traffic is moved to the egress and depends on them.
-func (c *Core) keepWatch(elapsed time.Duration) {
-	if !evidence.IsEgress(c.cfg.Name) {
-		return
-	}
-	p, rate := &c.prober, watchShare*c.cfg.Rate
-	p.watch.Fill(elapsed, rate, 1+rate*longestTick.Seconds())
-	for p.watch.Ready() && c.canSend() {
-		f, due := p.steady.Next()
-		if !due {
-			return
-		}
-		before := c.Sent()
-		c.probeEnds([]*flow{f}, steadyPriority)
-		if c.Sent() > before {
-			p.watch.Take()
-		}
-	}
-}

@@ -16,8 +16,6 @@ type prober struct {
 	stale    bool
 	reviseAt clock.Time
 	thin     float64
-	// watch is the part of an egress's rate that its steady probes have before all else.
-	watch pace.Bucket
 }
 
 // stream is ordered probing of a flow: at a hop, or end to end if ttl is 0.
