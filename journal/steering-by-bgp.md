@@ -83,6 +83,37 @@ The same pause held up IPv6 prefixes, which had no verdict yet, past 20 s once I
 
 It also hid a second fault: the new way lost 40%, the egress sent two prefixes 5 probes in 8 s, and they stayed past 10 s. Traffic had lost 33 probes of 67. So its own loss now ends a move too.
 
+## The rest of the pause, and why it stays
+
+Even then, one run in four on Linux left a prefix past 10 s on a way that lost 40%. Counting each packet of an emulated egress by its purpose showed the pause's cause.
+Orders and loans may take three quarters of its 83 packets a second. Ordered traces and the witnesses of lost probes are outside that budget, and take the rest. Steady probes come last, and for seconds got no turn. Leases were not short, and the new way's flows were not in doubt.
+
+b178558b gave steady probes a part of the rate before all else. The second column is from six emulated moves, as looks at a prefix whose new way had no probe in 4 s, out of about 1,700.
+The last two are for 10% loss on a link that only egresses cross, with 50 packets a second each.
+
+| reserved | silent looks | median time to the name | not named in 45 s |
+| --- | --- | --- | --- |
+| **Nothing** | 34 | 16 s | 1 of 24 |
+| An eighth | | 18 s | 4 of 24 |
+| A fifth | | 20 s | 2 of 12 |
+| A quarter | 0 | 20 s | 1 of 12 |
+
+The samples are small, but all lean one way, and a test of that name failed. So the reserve was taken out, once the late withdrawals proved to have a cause in the controller.
+
+The first prefixes went back after 2 to 3 s. But each took its losses out of the pool that the others were judged by, so the last few had to prove the fault alone, during the pause.
+Now they stay in the pool for 30 s, if they are behind three last routers and do not surely lose more than the rest.
+
+| on Linux | runs | seconds until all 16 are back |
+| --- | --- | --- |
+| Before | 4 | 2.8, 3.0, 5.8, and over 10 |
+| The pool keeps them, and a quarter is reserved | 10 | 2.8 to 5.6 |
+| **The pool keeps them** | 12 | 2.5 to 5.9 |
+
+A black hole takes 6 to 7 s either way, since its probes show as lost only after about 5 s.
+
+These runs also found sound moves withdrawn after a second. The move had recorded 4.6% loss, thinned by the calm before a 10% fault, and flows that had yet to be traced again showed 7.9% of the old way's.
+So traffic's own loss now counts only in windows that began after the move.
+
 ## Exchanges
 
 An exchange's probes fall through to the main table where it has no route. It then seemed to take the transit's way, and the transit its way, so both were astray.
