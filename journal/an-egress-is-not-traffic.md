@@ -9,7 +9,7 @@
 | Such rows had an egress inferred, and their clear way out counted as a move. | They get neither. | Not counted. |
 | After a drain, ordered traces took all of an egress's 55 packets a second. It sent 40 probes in 10 s, and then none. | Ordered probes go first in every other 100 ms. | See below. |
 
-We drained the busiest uplink of 14 sites during 8% loss, on three tiny networks. Between the drain and the repair the verdict was named 55% of the time before these changes, and 80% after.
+We drained the busiest uplink of 14 sites during 8% loss, on three tiny networks. Between the drain and the repair the verdict was named 55% of the time before these changes, and 80% after. That was with ordered probes taking turns with ordered traces (932c2a38), which was taken back: a prefix then went 8 s with no probe by an egress. The gain without it is not measured.
 It read as unseen 12% of the time before, and 13% after. That is two sites now. In the one that we traced, the provider's router answers from another address once the drain moves its replies, so no flow seems to cross the link. That is not fixed.
 
 Fewer traces do not seem to slow narrowing. On 48 seeds of two providers, 8 of 15 segments were still wide 21 s after the move, and 9 of 15 before the change. On the test's own 24 seeds it is 7 of 8, and was 3 of 8.

@@ -156,9 +156,6 @@ func (c *Core) Tick(now clock.Time, send Send) {
 		c.upkeep()
 	}
 	c.sendWitnesses()
-	if c.probesGoFirst() {
-		c.probeFocus(0)
-	}
 	c.runOrderedJobs()
 	c.testOverlaps()
 	c.testBehindFilter()

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
 )
@@ -48,11 +47,4 @@ func (c *Core) withoutSharedPeers(u plan.Update, others []*vantage) plan.Update 
 	})
 	u.Assignment = &a
 	return u
-}
-
-// probesGoFirst reports whether ordered probes have this turn before ordered traces. An egress gives them every other one.
-// Its rate is so low that the traces which follow a drain would take all of it, while it alone can still see the fault.
-func (c *Core) probesGoFirst() bool {
-	const turn = 100 * time.Millisecond
-	return c.now/clock.Time(turn)%2 == 0 && evidence.IsEgress(c.cfg.Name)
 }
