@@ -29,6 +29,10 @@ These stand.
 - [Four rows about clocks, and one rule](dating-by-proof.md)
 - [The solver grew for as long as it ran](memory-over-an-hour.md)
 - [Thinning steady probes under overload](thinning-under-overload.md)
+- [Shedding load must shed work](shedding-work.md)
+- [What a batch costs](cost-of-a-batch.md)
+- [Saves that stream, and come seldom](saves-that-stream.md)
+- [One limit on all of a node's memory](a-limit-on-memory.md)
 
 ## Agents and the map
 
@@ -74,6 +78,11 @@ These stand.
 - [A probe is on its path, or it is counted as unplaced](unplaced-probes.md)
 - [Weights for each site, and searches that settle late](weights-at-sites.md)
 - [Series that outlive the log](series-beyond-the-log.md)
+- [Cuts that wait for the solver, and not the other way](timing-cuts.md)
+- [A site shard's work follows its news](a-shards-work.md)
+- [Missing batches must not cost more than those that come](room-for-gaps.md)
+- [A large shard reports first](reporting-first.md)
+- [Writing the history with less work](history-with-less-work.md)
 
 ## The solver
 
@@ -114,6 +123,9 @@ These stand.
 - [Trials wait by the clock of their orders](late-orders.md)
 - [A prior is no probe](only-probes-remove-a-link.md)
 - [What erases the signs of a drain](what-erases-a-drain.md)
+- [A cheaper solver, with the same outputs](a-cheaper-solver.md)
+- [A budget for looks](a-budget-for-looks.md)
+- [A verdict cleared while harm that it held went on](room-for-new-harm.md)
 
 ## Pages, alerts and files
 
@@ -134,6 +146,12 @@ These stand.
 - [Charts, route changes, names and versions](charts-routes-and-names.md)
 - [One event, three pages](one-event-three-pages.md)
 - [Pages of the manual that disagreed](promises-that-disagreed.md)
+- [Steering by BGP: a move is a lease](steering-by-bgp.md)
+- [An egress's probes are not traffic](an-egress-is-not-traffic.md)
+- [Lists that are sound line by line, and wrong as a whole](lists-that-look-like-mistakes.md)
+- [Remote write keeps its place](remote-write-by-its-specification.md)
+- [A ticket is for the provider](what-a-ticket-tells.md)
+- [Flows that begin during a delay diluted its chart](delay-that-flows-are-born-with.md)
 
 ## The lab
 
@@ -161,6 +179,9 @@ These stand.
 - [Emulated routers refused the agents of another release](lab-routers-and-other-releases.md)
 - [Many machines share tokens, and not routers](walking-on-many-machines.md)
 - [Where the rig's stalls and cores go](rig-stalls-and-cores.md)
+- [The product times its own trip](timing-the-trip.md)
+- [Judging tests by their rates](pooled-dice.md)
+- [Checking the cheaper cluster](checking-the-cheaper-cluster.md)
 
 ## Past runs
 
@@ -188,6 +209,8 @@ These are records, and decide nothing.
 - [What may fail by chance on Linux routers](chance-on-linux-routers.md)
 - [An outside check of the promises and the upgrade, at 240534c6](promises-with-pauses-and-first-batches.md)
 - [Accuracy and cost before and after the fixes, at 7ffd4380](before-and-after-7ffd4380.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Full-size runs of the builds before 636a9491](runs-before-636a9491.md)
 
 ## The first solver
 
@@ -831,3 +854,6 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A verdict outlasts a branch's firewall that opens all but the probe port](bug-verdict-outlasts-a-branchs-firewall.md)
 - [Ways of very different lengths make false loss](bug-ways-of-different-lengths-make-loss.md)
 - [A firewall's resets passed for a shorter way back, or for an open port](bug-resets-passed-for-a-shorter-way-back.md)
+- [A first batch was taken for a missing one](bug-first-batch-taken-for-missing.md)
+- [A restored solver watched an echo that its twin refused](bug-restored-solver-watched-an-echo.md)
+- [A steady 3% loss was shown as 14%](bug-bad-second-taken-for-a-burst.md)

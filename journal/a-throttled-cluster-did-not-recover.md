@@ -44,6 +44,6 @@ Only room emptied the backlog every time. Surveys named more both times. Order s
 
 **Tests.** `TestAFleetsUsualRateForcesNoCutOnASlowSolver`, `TestOnlyASolverThatIsFarBehindHoldsAgentsBack`, `TestSteadyProbesMakeRoomForBacklogsButNotForImports` and `TestSurveysRestOnlyWhileProbesAreThinned` each hold one rule. None runs the whole circle.
 
-**Memory is still not bounded.** With all that was kept, 2 of [the last 10 runs](../docs/performance.md#on-the-wall-clock) lost most of their nodes at 17 to 19 GiB of 20, with no panic logged. Nothing limits the journals or the snapshots in flight by bytes.
+**Memory is still not bounded.** With all that was kept, 2 of [the last 10 runs](runs-before-636a9491.md#on-the-wall-clock) lost most of their nodes at 17 to 19 GiB of 20, with no panic logged. Nothing limits the journals or the snapshots in flight by bytes.
 
 **Still open, with no test.** Two dead nodes of five nearly always held both copies of some shard. To rebuild one took 14 to 73 s, so the promised 30 s was missed in three runs of four, and acknowledgements stopped for up to 17 s. A third copy would end that, for half as much CPU again.

@@ -80,7 +80,7 @@ On 58 runs of six agents the second round changed nothing: 53 of 88 named agains
 
 ### Both solvers on a fresh seed
 
-[The manual](../docs/performance.md#time-to-verdict) has the command. The 41 faults each had their full 90 s.
+[The manual](runs-before-636a9491.md#time-to-verdict) has the command. The 41 faults each had their full 90 s.
 
 | solver | named | within 15 s | false claims | vague | no verdict in 30 s |
 | --- | --- | --- | --- | --- | --- |

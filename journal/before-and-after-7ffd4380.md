@@ -58,7 +58,7 @@ The manual's earlier 33 failures in 300 days did not count faults with no verdic
 
 ## Under load
 
-[performance.md](../docs/performance.md#a-fixed-load-on-one-machine) has the command and all six runs. These are their medians, at 2.0M results/s on five 4-core nodes.
+[performance.md](runs-before-636a9491.md#a-fixed-load-on-one-machine) has the command and all six runs. These are their medians, at 2.0M results/s on five 4-core nodes.
 
 | | b632c0dd | 04d67fa5 |
 | --- | --- | --- |

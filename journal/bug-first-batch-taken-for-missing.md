@@ -9,3 +9,6 @@ In virtual time the first cut is a tidying, so it hit every agent. On a cluster 
 
 **It changes verdict histories,** which was not expected. A journal changes when a flow pays its links, and backing off from a policer reads what the flow still owes. So runs in virtual time backed off on other counts than a cluster does.
 It was judged together with [reporting first](reporting-first.md).
+
+**It was taken back,** and the bug is open. With it, a policer on the usual seed of `TestHabitsInVirtualTime` gets an `undetermined` verdict: 5 seeds of 261 do, against 1 without, which may be chance.
+The cause to mend first is in `Desk.backOff`, which takes what a flow owes its links for all that it has sent. The fix and its test are in 9f23be88.

@@ -67,7 +67,7 @@ The run was spoilt: 1.7% of packets were late, mostly from the seventh minute on
 ## With one solver
 
 Four runs on the same kind of machines, after the solver of trials had become the only one. The budget for machines allowed about half an hour in all, so the last three share one deployment, and none reached its 300th fault.
-The first had seed 6101, with 60 faults and 80 s of calm. The others had [the manual's scenario](../docs/performance.md#on-the-wall-clock), and nothing that the solver decides was changed between them.
+The first had seed 6101, with 60 faults and 80 s of calm. The others had [the manual's scenario](runs-before-636a9491.md#on-the-wall-clock), and nothing that the solver decides was changed between them.
 
 | nodes | build | what happened | what changed |
 | --- | --- | --- | --- |

@@ -8,3 +8,69 @@ The smallest cluster that answers it has five machines for the nodes, seven of 8
 
 The same faults with no lag say how many names the cluster loses, and whether a false blame is the cluster's or the inference's.
 Two such runs at Kestrel size take six core-hours and 50 GiB. Beside the tests they made 50 s of progress in ten minutes, so they had one machine of 32 cores to themselves.
+
+## The steps
+
+Every run has 3,000 real agents, TLS and history, and five nodes held to four cores. The network has 10,747 routers, of which nine in ten limit their replies (seed 58211), and the run takes its first 100 faults in 330 s.
+Figures are from second 115 to 320. **Each column is one run on machines of its own kind of luck,** except that D and E shared theirs, so only large differences mean anything.
+
+- **A** is 636a9491.
+- **C** adds [streamed saves](saves-that-stream.md), [a limit on memory](a-limit-on-memory.md), [thinning by shard and allowances](shedding-work.md), [cheaper shards](a-shards-work.md), [a cheaper solver](a-cheaper-solver.md) and [a budget for looks](a-budget-for-looks.md).
+- **D** adds [timed cuts](timing-cuts.md), a smaller budget, and the solver off the leader.
+- **E** adds [reporting first](reporting-first.md), and ends a search of all past repairs in each look.
+
+| | A | C | D | E | limit |
+| --- | --- | --- | --- | --- | --- |
+| named in 90 s; in 15 s | 0; 0 | 41; 0 | 60; 6 | 63; 15 | |
+| median time of those named, s | | 45 | 28 | 22 | 2.6 |
+| false blames | 0 | 0 | 1 | 3 | |
+| results/s | 0.39M | 1.82M | 1.94M | 1.95M | 2M |
+| probes thinned | 74% to 90% | 0 | 0 | 0 | |
+| watermark's age: p50; p99, s | 12.5; 21 | 9.3; 18 | 4.8; 11 | 3.9; 8.2 | 0.2 |
+| between cuts, p50, s | 4.8 | 4.1 | 1.9 | 2.0 | 0.1 |
+| cut to half of the site shards; 90%; the last, p50, s | 1.6; 3.1; 4.3 | 0.77; 1.3; 1.4 | 0.33; 0.63; 0.73 | 0.20; 0.38; 0.43 | 0.04 |
+| reports' wait for the solver, mean, s | 1.6 | 1.8 | 0.21 | 0.14 | 0 |
+| the solver's step, p50, s | 3.5 | 3.5 | 1.4 | 1.4 | 0.08 |
+| cut to ruling: p50; p99, s | 9.3; 14 | 6.7; 14 | 2.5; 7.6 | 2.2; 5.0 | 0.12 |
+| the nodes' cores | 15.8 | 12.5 | 13.3 | 13.7 | 0.6 |
+| largest node, GiB | 15.2 | 7.9 | 8.0 | 7.6 | |
+| most cores that a host took from a node | 0.7 | 1.7 | 0.2 | 0.1 | |
+| late packets, of about 700M | 1,142 | 8,905 | 197 | 0 | |
+
+The limits are estimates. A verdict takes 4.3 trips of 0.6 s, of which 0.5 s is the probe's timeout, its batch and the network. The 0.6 cores count only cache misses, fsyncs and framed requests.
+
+B had the first of C's changes, on A's machines, of which one could not follow the log. It took all 536M results with no backlog left, and named 40, with 2 false blames and 8 false all-clears while the watermark was up to 25 s old. Its samples were lost.
+A further run was stopped, since hosts took 4 to 5.6 of 8 cores from three of the agents' machines.
+
+**In E, machines compute or wait for a core.** A shard up to the 90% spent 26 ms on the cut's way, 12 behind its earlier work, 34 waiting for a core and 154 working. Disks were 6% to 9% busy, and the leader sent 97 MB/s.
+The last shard waited for a core at 61% of cuts, had more work at 21%, and was behind at 11%. Two nodes serve the solver, so three hold 28 of the 32 other copies.
+That tail is 0.05 s. **The solver's step and the wait for its next cut are 2.3 s of a trip of about 4.**
+
+| cores in E, at second 240 | | the study's | budget |
+| --- | --- | --- | --- |
+| trials' looks | 1.7 | 2.3 | 0.8 |
+| the rest of the solver, and aliases | 2.0 | 1.3 | 0.8 |
+| panels | 1.8 | 1.9 | 0.8 |
+| counting and traces | 1.5 | 1.7 | 1.2 |
+| planner | 0.9 | 0.8 | 0.4 |
+| the log | 1.2 | 2.2 | 0.7 |
+| agents' HTTP and TLS | 1.2 | 1.9 | 0.8 |
+| history, with rollups | 0.9 | 1.3 | 0.4 |
+| look-ups and surveys | 0.4 | 3.3 | 0.4 |
+| saves: none in this profile, and about 0.5 over a run | 0 | 2.9 | 0.3 |
+| collector and other | 1.2 | 1.7 | 0.4 |
+| **in all** | **12.8** | **21.3** | **7.0** |
+
+The rows are cut a little differently from the study's, and E made twice as many cuts.
+
+## With no lag
+
+Both runs slowed to a crawl at the 27 GiB that I gave each, and were stopped before they wrote their histories. So these come from the lines that they printed, matched to the faults' routers by a rougher rule than the scorer's, and false blames were not counted.
+
+| seed 730915 | faults | named | in 15 s | median, s |
+| --- | --- | --- | --- | --- |
+| 636a9491, to second 186 | 39 | 24 | 21 | 7.0 |
+| with the budget for looks, to second 186 | 39 | 23 | 17 | 9.7 |
+| the same, to second 275 | 53 | 30 | 20 | 10.2 |
+
+**So on this network the inference itself names only about six faults in ten,** and the budget costs a name about 3 s.
