@@ -141,6 +141,8 @@ type Fitness struct {
 	Slowness float64 `json:"slowness,omitempty"`
 	// Strained is set while it has no core to spare.
 	Strained bool `json:"strained,omitempty"`
+	// Full is set while it has no memory to spare.
+	Full bool `json:"full,omitempty"`
 }
 
 // Ready reports whether a host has said that its copy runs.

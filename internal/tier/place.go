@@ -232,13 +232,13 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 	return hosts
 }
 
-// balance makes the moves that most lower the sum of the squares of the loads, at most one to each node, and none to one that is strained.
+// balance makes the moves that most lower the sum of the squares of the loads, at most one to each node, and none to one that is strained or full.
 func (p *placer) balance() {
 	var mean float64
 	for _, addr := range p.fit {
 		mean += p.load[addr] / float64(len(p.fit))
 	}
-	free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return p.Nodes[addr].Strained })
+	free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return p.Nodes[addr].Strained || p.Nodes[addr].Full })
 	for {
 		id, from, to := p.bestMove(free, worthMoving*mean)
 		if to == "" {
@@ -254,7 +254,12 @@ func (p *placer) balance() {
 
 func (p *placer) bestMove(free []string, leastRelief float64) (shard ID, from int, to string) {
 	var best float64
-	for _, id := range All() {
+	ids := All()
+	if p.Inertia() > 0 {
+		// A busy solver's new copy takes gigabytes, and may never catch up. Site shards leave its nodes instead.
+		ids = Askable()
+	}
+	for _, id := range ids {
 		hosts, w := p.Shards[id].Hosts, p.weight(id)
 		for i, h := range hosts {
 			for _, addr := range free {

@@ -154,3 +154,19 @@ func TestABusySolverKeepsOffTheLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestBalanceMovesNoBusySolverAndFillsNoFullNode(t *testing.T) {
+	b, up := busyCluster(t)
+	solvers := slices.Clone(b.Shards[Solver].Hosts)
+	full := up[slices.IndexFunc(up, func(n Node) bool { return indexOf(solvers, n.Addr) < 0 })].Addr
+	before := settle(t, b, up)[full]
+	b.setFitness(full, Fitness{Full: true})
+	b.setFitness(solvers[0].Addr, Fitness{Slowness: 8})
+	b.Shards[Solver].Cores = 0.5
+	if after := settle(t, b, up)[full]; after > before {
+		t.Errorf("the full node went from %.1f to %.1f", before, after)
+	}
+	if now := b.Shards[Solver].Hosts; !slices.Equal(now, solvers) {
+		t.Errorf("the solver went from %v to %v", solvers, now)
+	}
+}

@@ -45,6 +45,8 @@ type Config struct {
 	Current func() bool
 	// Behind reports that the log is reaching the node late, and that a checkpoint can wait for it.
 	Behind func() bool
+	// Memory, if set, returns the share of its limit that the node holds.
+	Memory func() float64
 	// Solved is told what each cut took the solver, and Failed of each fault in inference.
 	Solved func(time.Duration)
 	Failed func()

@@ -177,7 +177,10 @@ func (h *Host) fitness() tier.Fitness {
 	}
 	cores := max(1, h.Engine.Shards)
 	h.strain.note(h.Busy(), usual, cores, time.Now())
-	return tier.Fitness{Cores: cores, Slowness: h.strain.slowness, Strained: h.strain.strained}
+	if h.Memory != nil {
+		h.strain.noteMemory(h.Memory())
+	}
+	return tier.Fitness{Cores: cores, Slowness: h.strain.slowness, Strained: h.strain.strained, Full: h.strain.full}
 }
 
 // watch is a node's memory of the members, for when it leads.

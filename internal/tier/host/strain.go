@@ -10,6 +10,8 @@ const (
 	// The rest goes to agents and the log.
 	strainedShare, relievedShare = 0.75, 0.6
 	strainMemory                 = 5 * time.Second
+	// It is full once it holds fullShare of its memory limit, and until that falls under roomyShare. Past that the collector takes a core.
+	fullShare, roomyShare = 0.65, 0.55
 	// slownessMemory is that of the shards' own loads in the book.
 	slownessMemory = 30 * time.Second
 	// Below measurableCores, a machine's speed cannot be told from noise, and does not matter.
@@ -26,7 +28,7 @@ type strain struct {
 	// recent and lasting are the cores that its copies keep busy. usual is what the log says that those shards take.
 	recent, lasting, usual float64
 
-	strained bool
+	strained, full bool
 	// slowness is 0 unless it takes longer over the same work than the twins that speak.
 	slowness float64
 }
@@ -57,6 +59,10 @@ func (s *strain) note(worked time.Duration, usual float64, cores int, now time.T
 	case measured > told*slownessStep || measured < told/slownessStep:
 		s.slowness = measured
 	}
+}
+
+func (s *strain) noteMemory(share float64) {
+	s.full = share > fullShare || s.full && share > roomyShare
 }
 
 func fading(span, memory time.Duration) float64 {

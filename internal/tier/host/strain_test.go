@@ -29,3 +29,15 @@ func TestANodeMeasuresItsSlownessAndItsRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeStaysFullUntilItHasRoomForACopy(t *testing.T) {
+	var s strain
+	for _, c := range []struct {
+		share float64
+		full  bool
+	}{{0.6, false}, {0.7, true}, {0.6, true}, {0.5, false}} {
+		if s.noteMemory(c.share); s.full != c.full {
+			t.Errorf("at %.1f, full is %v", c.share, s.full)
+		}
+	}
+}
