@@ -89,3 +89,8 @@ The package's own tests plant each kind of flaw in one case, and run a real test
 - `TestAdviceAgreesWithTheTruth/clos` calls an alternative clear that crosses the fault, on 1 throw of 10.
 - `TestPastFalseBlame` on `silent-router` in `clos` blames falsely on 2 of 10.
 - Three cases of `TestScripted` miss on about half. Their known bug, a name without a direction, hides about as often.
+
+## Rates alone were too lax
+
+[An independent check](checking-the-cheaper-cluster.md) planted three bugs that each failed one or two pinned cases, and passed by their rates. More throws would cost hours of CPU for each run.
+So a new miss on the usual dice fails again, and the rates decide only whether it may be accepted by name. A change that keeps the dice meets the old gate. One that deals them again must pass by its rates, and shows each miss in its diff.

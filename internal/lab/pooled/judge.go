@@ -18,6 +18,8 @@ type suite struct {
 	floors  floors
 	out     io.Writer
 	verbose bool
+	// first is the play on the usual dice, once it is judged.
+	first *report
 }
 
 // judge plays every case on the usual dice, and those with flaws on further ones.
@@ -26,6 +28,7 @@ func (s *suite) judge() error {
 	if err != nil {
 		return err
 	}
+	s.first = first
 	if s.verbose {
 		fmt.Fprint(s.out, strings.NewReplacer("--- FAIL", "--- MISS", "\nFAIL\n", "\n", "\nPASS\n", "\n").Replace(first.text))
 	}

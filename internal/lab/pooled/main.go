@@ -2,7 +2,8 @@
 //
 // Every case first runs on its usual dice. One that misses is played on further, fixed dice, and fails if it misses
 // clearly more often than its floor. The first misses of all cases together have a floor too. A broken promise,
-// a panic, or a miss in a case that throws no dice fails at once. docs/testing.md is the manual.
+// a panic, or a miss in a case that throws no dice fails at once. A miss that passes by its rate must be accepted once, by name.
+// docs/testing.md is the manual.
 //
 // The test binary runs itself to do this, so a test needs no change but to say what kind of flaw it found.
 package pooled
@@ -22,6 +23,7 @@ func Main(m *testing.M, floors string) {
 	throw := flag.Int("dice", -1, "play this throw only, as plain tests; 0 is the usual one")
 	survey := flag.Int("survey", 0, "play so many throws, and record the floor of each case that misses")
 	raise := flag.Bool("raise", false, "with -survey or -measure, change only the floors that have clearly risen")
+	accept := flag.Bool("accept", false, "after a change that deals the luck again, list the cases that now miss on the usual dice, if all pass by their rates")
 	var named []string
 	flag.Func("measure", "record this case's floor; may be repeated", func(name string) error {
 		named = append(named, name)
@@ -39,7 +41,11 @@ func Main(m *testing.M, floors string) {
 	if *survey > 0 || named != nil {
 		exit(s.record(*survey, named, *raise))
 	}
-	exit(s.judge())
+	err = s.judge()
+	if err != nil {
+		exit(err)
+	}
+	exit(hold(s.first, *accept))
 }
 
 func runsOnlyTests() bool {

@@ -14,9 +14,9 @@ func TestARealPackageIsJudged(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	for name, failure := range map[string]string{
-		"Unlucky":                          "",
+		"Unlucky":                          "run with -accept",
 		"BugHides":                         "",
-		"UnluckyBesideAKnownContradiction": "",
+		"UnluckyBesideAKnownContradiction": "run with -accept",
 		"Always":                           "misses on further dice",
 		"ParentOfAnUnluckyOne":             "misses on further dice",
 		"SkipsFurtherDice":                 "misses on further dice",
