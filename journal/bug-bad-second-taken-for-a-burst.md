@@ -9,4 +9,7 @@ A lone burst is averaged only up to its own end, so the other 12,000 probes did 
 
 **Fix.** A lone spell is no burst if the rest of the window surely has harm, and over twice its losses. That run now ends at 3.1%.
 
+**That was half of it.** In `TestMendedClaims`, a verdict of 3% then showed 25% for 75 s. Its witnesses were a second old, and had sent 10 probes: the one loss was the burst, and the rest were too few to speak against it.
+I first suspected the budget for looks, which had only dealt the dice again. A burst now needs three lost probes. That changes the figure that is shown, and no probe.
+
 **Left.** Loss that really comes and goes is sometimes shown at over three times its mean. The floors of `internal/solve` list those scripts.

@@ -8,6 +8,8 @@ import (
 // BurstLoss returns the witnesses' mean loss if that comes in short, heavy spells, and 0 if it is steady. Their counts may show neither.
 func (in *Incident) BurstLoss() (mean float64, known bool) {
 	const longest = 5 * time.Second
+	// Any loss takes one or two probes in a row, and new witnesses may have sent no more.
+	const fewestLost = 3
 	if len(in.Groups) == 0 {
 		return 0, false
 	}
@@ -33,6 +35,9 @@ func (in *Incident) BurstLoss() (mean float64, known bool) {
 	}
 	if time.Duration(last[1]-last[0])*slotLength > longest {
 		return 0, true
+	}
+	if during.Bad < fewestLost {
+		return 0, false
 	}
 	// Steady loss has a bad second now and then. That holds few of its losses, and a burst holds most.
 	rest := count{s.sum().Sent - during.Sent, s.sum().Bad - during.Bad}

@@ -40,3 +40,15 @@ func TestABadSecondOfSteadyLossIsNoBurst(t *testing.T) {
 		t.Errorf("the mean is %.2f, known %v", mean, known)
 	}
 }
+
+func TestOneLostProbeOfANewWitnessIsNoBurst(t *testing.T) {
+	w := &witness{}
+	w.Agent, w.Position = "a", onStretch
+	for i, c := range []count{{1, 0}, {2, 1}, {7, 0}} {
+		w.Counts.add(clock.Time(time.Duration(i+1)*slotLength), c)
+	}
+	in := Incident{Groups: []*group{{Placed: true, Baseline: usualLoss, Rate: 0.03, Share: 1, Members: []*witness{w}}}}
+	if mean, _ := in.BurstLoss(); mean > 0 {
+		t.Errorf("the mean is %.2f", mean)
+	}
+}
