@@ -63,9 +63,41 @@ That tail is 0.05 s. **The solver's step and the wait for its next cut are 2.3 s
 
 The rows are cut a little differently from the study's, and E made twice as many cuts.
 
+## Fifteen minutes are harder than five
+
+The [manual](../docs/performance.md#against-the-goals) has three runs of 300 faults. **E had said that the collapse was over, and on one network it was not.**
+
+| | seed 264418 | seed 730915 |
+| --- | --- | --- |
+| the solver's step: p50; p99, s | 2.3; 6.9 | 3.0; 17 |
+| reports' wait for the solver, mean, s | 0.37 | 3.9 |
+| cut to the last site shard, p50, s | 1.0 | 2.4 |
+| named, of those that began before second 300; in the next 200 s; later | 96 of 119; 100 of 117; 56 of 64 | 52 of 116; 23 of 132; 2 of 52 |
+| copies that fell behind and loaded again | 3 | 18 |
+| changes of leader, to second 840 | 0 | 3 |
+
+On seed 730915, live memory reached 6.3 to 8 GiB, and the collector took 1.2 to 1.4 cores of a node's four. Placement then moved the solver off a slow machine.
+Its new copy took 195 s to load, three copies ran at once, and no checkpoint could be saved. So a busy solver is no longer moved for balance, and no copy goes to a node at 65% of its limit. The table is from before that change.
+It does not touch the cause: a solver's copy holds about 3 GiB and nearly two cores, in one piece. Dividing it comes next.
+
+A third cluster, on seed 905377, is left out. Hosts took up to 3.5 of 8 cores from its agents' machines, and only 1.05M results/s came.
+
+## On fresh faults
+
+Small networks in virtual time, with the same 304 faults. The new build still had a fix for forgotten starts, which was later taken back.
+
+| | 636a9491 | new |
+| --- | --- | --- |
+| named in 90 s | 76.0% | 76.6% |
+| median, s | 9.5 | 10.5 |
+| false blames; false all-clears | 1; 0 | 1; 0 |
+| vague; renamed; dropped; second ids | 9; 5; 0; 7 | 14; 9; 4; 10 |
+
+The last row is worse in all four. Each count is small, and I have not looked for a cause.
+
 ## With no lag
 
-Both runs slowed to a crawl at the 27 GiB that I gave each, and were stopped before they wrote their histories. So these come from the lines that they printed, matched to the faults' routers by a rougher rule than the scorer's, and false blames were not counted.
+Both runs slowed to a crawl at the 27 GiB that I gave each, and were stopped before they wrote their histories. So these come from the lines that they printed, matched to the faults' routers by a rougher rule than the scorer's, and false blames were not counted. On a cluster's run of this seed, both rules gave 26 of 53, and the same median.
 
 | seed 730915 | faults | named | in 15 s | median, s |
 | --- | --- | --- | --- | --- |
