@@ -65,22 +65,33 @@ The rows are cut a little differently from the study's, and E made twice as many
 
 ## Fifteen minutes are harder than five
 
-The [manual](../docs/performance.md#against-the-goals) has three runs of 300 faults. **E had said that the collapse was over, and on one network it was not.**
+The [manual](../docs/performance.md#against-the-goals) has four runs of 300 faults. **E had said that the collapse was over, and twice it was not.**
 
-| | seed 264418 | seed 730915 |
-| --- | --- | --- |
-| the solver's step: p50; p99, s | 2.3; 6.9 | 3.0; 17 |
-| reports' wait for the solver, mean, s | 0.37 | 3.9 |
-| cut to the last site shard, p50, s | 1.0 | 2.4 |
-| named, of those that began before second 300; in the next 200 s; later | 96 of 119; 100 of 117; 56 of 64 | 52 of 116; 23 of 132; 2 of 52 |
-| copies that fell behind and loaded again | 3 | 18 |
-| changes of leader, to second 840 | 0 | 3 |
+| | seed 264418 | seed 730915, first | again, on the same machines | seed 905377 |
+| --- | --- | --- | --- | --- |
+| named in 90 s; false blames | 252; 3 | 77; 4 | 121; 9 | 130; 43 |
+| results/s; probes thinned | 1.72M; 0 | 1.48M; 40% | 1.82M; 1% | 1.36M; 51% |
+| watermark's age: p50; p99, s | 6.6; 15 | 15; 46 | 7.2; 16 | 14; 67 |
+| the solver's step: p50; p99, s | 2.3; 6.9 | 3.0; 17 | 2.7; 6.7 | 1.3; 5.5 |
+| reports' wait for the solver, mean, s | 0.37 | 3.9 | 0.60 | 0.61 |
+| cut to the last site shard: p50; p99, s | 1.0; 2.7 | 2.4; 12 | 1.1; 3.0 | 0.43; 43 |
+| named, of those that began before second 300 | 96 of 119 | 52 of 116 | 64 of 116 | 80 of 112 |
+| in the next 200 s | 100 of 117 | 23 of 132 | 42 of 132 | 43 of 131 |
+| later | 56 of 64 | 2 of 52 | 15 of 52 | 7 of 57 |
+| copies that fell behind and loaded again | 3 | 18 | 2 | 20 |
+| changes of leader, to second 840 | 0 | 3 | 0 | 1 |
 
-On seed 730915, live memory reached 6.3 to 8 GiB, and the collector took 1.2 to 1.4 cores of a node's four. Placement then moved the solver off a slow machine.
-Its new copy took 195 s to load, three copies ran at once, and no checkpoint could be saved. So a busy solver is no longer moved for balance, and no copy goes to a node at 65% of its limit. The table is from before that change.
+In the first run of seed 730915, live memory reached 6.3 to 8 GiB, and the collector took 1.2 to 1.4 cores of a node's four. Placement then moved the solver off a slow machine.
+Its new copy took 195 s to load, three copies ran at once, and no checkpoint could be saved. So a busy solver is no longer moved for balance, and no copy goes to a node at 65% of its limit. The last two columns have that change.
 It does not touch the cause: a solver's copy holds about 3 GiB and nearly two cores, in one piece. Dividing it comes next.
 
-A third cluster, on seed 905377, is left out. Hosts took up to 3.5 of 8 cores from its agents' machines, and only 1.05M results/s came.
+The second run kept up, and still named only a third of the faults after second 300. **So lag is not all:** names grow rarer as a run goes on. Of its 9 false blames, 2 were names that outlasted a repair. I have not found the cause of the rest.
+
+Seed 905377 ran well until second 400. Then for 30 s the cluster acknowledged a tenth of the load. Its leader's host was taking 1.7 cores, on average over the run.
+One node lost all nine of its copies at second 434, and the old leader all eight at 486. The other three took them, up to 13 on one node, and reached their memory limits. The watermark was a minute old, and stayed over 10 s for five more minutes.
+Why the log slowed is not known. **Moving every copy off a node that is only late turns a stall into an overload,** and is the first thing to mend.
+
+An earlier run of seed 905377 is left out. Hosts took up to 3.5 of 8 cores from its agents' machines, and only 1.05M results/s came.
 
 ## On fresh faults
 
