@@ -35,11 +35,15 @@ func (t *tracker) blamesOtherNetworks(v version) bool {
 		if !slices.Contains(v.about, ep) && (v.tie == byName || !ep.mayCause(v.Symptom, v.read)) {
 			return false
 		}
-		// A router with no AS number may be anyone's.
-		return slices.ContainsFunc(t.routersOf(ep.Event), func(r int) bool {
-			asn := t.view.Scenario.Routers[r].ASN
-			return asn == 0 || slices.Contains(v.ASNs, asn)
-		})
+		return t.liesIn(ep, v.ASNs)
+	})
+}
+
+// liesIn reports whether an episode is in one of some networks. A router with no AS number may be anyone's.
+func (j *Judge) liesIn(ep *episode, asns []uint32) bool {
+	return slices.ContainsFunc(j.routersOf(ep.Event), func(r int) bool {
+		asn := j.view.Scenario.Routers[r].ASN
+		return asn == 0 || slices.Contains(asns, asn)
 	})
 }
 

@@ -48,6 +48,9 @@ type Fault struct {
 	// Found is false for a miss.
 	Found bool    `json:"found"`
 	TimeS float64 `json:"time_to_verdict_s"`
+	// Placed is set for a miss that an undetermined verdict of its own put in a few routers and one or two networks, after PlacedS.
+	Placed  bool    `json:"placed,omitempty"`
+	PlacedS float64 `json:"time_to_place_s,omitempty"`
 	// Single is set if a right claim listed one link and no other.
 	Single bool `json:"single_link"`
 	// ClearS runs from the repair until the last right claim was withdrawn, or
@@ -128,6 +131,7 @@ func (j *Judge) Score(history []verdict.Line) Report {
 	}
 	t := j.track(history)
 	t.judgeLives(faults, report.Seconds)
+	t.judgePlaced(faults)
 	t.judgeTimes(faults, startOf(history))
 	report.Claims, report.Strays = t.judgeNetworks(report.Claims), t.strays()
 	for i, fault := range faults {

@@ -15,6 +15,8 @@ type Summary struct {
 	InTime int `json:"in_time"`
 	Single int `json:"single_link"`
 	Misses int `json:"misses"`
+	// Placed are the misses that were placed within DeadlineS. They count as misses everywhere else.
+	Placed int `json:"placed"`
 	// Renamed faults went by more than one verdict id.
 	Renamed int `json:"renamed"`
 	// Dropped faults were named, and then not named, while they lasted.
@@ -71,6 +73,7 @@ func (r *Report) Summary() Summary {
 		s.InTime += count(f.InTime())
 		s.Single += count(f.InTime() && f.Single)
 		s.Misses += count(!f.Found)
+		s.Placed += count(f.Placed && f.PlacedS <= DeadlineS)
 		s.Renamed += count(len(f.IDs) > 1)
 		s.Dropped += count(f.ClearS < 0)
 		s.SlowToClear += count(f.ClearS > 30)
@@ -152,6 +155,8 @@ func (r *Report) Problems() []string {
 			lines = append(lines, fmt.Sprintf("STUCK %s: %s", f.What, f.Stuck))
 		}
 		switch {
+		case f.Placed:
+			lines = append(lines, fmt.Sprintf("MISS %s: placed after %.1f s, and not named", f.What, f.PlacedS))
 		case !f.Found && f.Ceiling != nil:
 			lines = append(lines, fmt.Sprintf("MISS [%s] %s: %s", f.Ceiling, f.What, f.Why))
 		case !f.Found:
@@ -192,7 +197,7 @@ func (r *Report) Blemishes() (lines []string) {
 func (r *Report) Figures() []string {
 	s := r.Summary()
 	lines := []string{
-		fmt.Sprintf("faults: %d, named within %d s: %d, as a single link: %d, missed: %d", s.Faults, DeadlineS, s.InTime, s.Single, s.Misses),
+		fmt.Sprintf("faults: %d, named within %d s: %d, as a single link: %d, missed: %d, of them placed: %d", s.Faults, DeadlineS, s.InTime, s.Single, s.Misses, s.Placed),
 		fmt.Sprintf("claims: %d right, %d vague, %d false blame", s.Right, s.Vague, s.FalseBlame),
 		fmt.Sprintf("seconds to verdict: p50 %s, p90 %s, p99 %s, max %s", s.Time(s.P50), s.Time(s.P90), s.Time(s.P99), s.Time(s.Max)),
 	}
