@@ -13,8 +13,8 @@ import (
 	"hopscope/internal/lab/peers"
 )
 
-// Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, and 4 storms. Earlier results have none.
-const resultsVersion = 4
+// Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, 4 storms, and 5 placed faults. Earlier results have none.
+const resultsVersion = 5
 
 // Job names a whole bench, of which one machine may run only a share.
 type Job struct {
