@@ -53,7 +53,9 @@ type harm struct {
 	// Traced is set if flows between agents suffer. Their ways back are traced, so the fault is on a known link.
 	Traced     bool
 	Candidates []verdict.Place
-	Began      period
+	// Enclosure is set if this look has shown where it lies.
+	Enclosure *enclosure
+	Began     period
 	// First is when its trial first gave it, and Seen when its flows last suffered.
 	First, Seen clock.Time
 	// WellUntil is a time until which they are known to have been well, or 0.
@@ -121,7 +123,7 @@ func (v *view) harmOf() *harm {
 	if v.sum.evenness() <= -v.Witness {
 		w.Partial = v.Heard
 	}
-	w.Outward = w.Outward || w.Stranded
+	w.Outward, w.Enclosure = w.Outward || w.Stranded, v.enclosure
 	w.Rehashed = w.WayBack && v.mayBeRehash(sufferers)
 	if v.Harm != nil {
 		w.Unlike = v.Harm.Unlike

@@ -195,8 +195,9 @@ func (s *Solver) meet(a, b verdict.Link) bool {
 }
 
 // oneSilence reports whether two links may hide the same silent routers.
+// Routers that are short of replies bridge most pairs of links, and in a crowd some such pair is always at fault.
 func (s *Solver) oneSilence(a, b verdict.Link) bool {
-	return !plain(a) && !plain(b) && (s.meet(a, b) || s.bridged(a.Near, b.Far) || s.bridged(b.Near, a.Far))
+	return !plain(a) && !plain(b) && (s.meet(a, b) || !s.crowded && (s.bridged(a.Near, b.Far) || s.bridged(b.Near, a.Far)))
 }
 
 // bridged reports whether traces lead from one router to an address through silent ones.

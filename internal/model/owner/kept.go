@@ -52,7 +52,7 @@ type numbering struct {
 }
 
 // Name fills in the networks of the routers that each verdict names, or named last, and returns what to keep for the next answer.
-// An undetermined one has them itself only if it has lost its name for want of fresh proof.
+// An undetermined one has them itself only if it has lost its name for want of fresh proof, or is placed in one or two.
 func (k Kept) Name(verdicts []verdict.Verdict, m Map, traced Traced, list List) (next Kept) {
 	for i := range verdicts {
 		v := &verdicts[i]
@@ -124,7 +124,23 @@ func (a *attribution) guesses() int {
 func (m Map) attribute(v *verdict.Verdict, list List) attribution {
 	fresh := verdict.Verdict{ID: v.ID, Place: *placeOf(v), Evidence: v.Evidence}
 	m.name(&fresh, list)
+	if v.IsPlaced() && !m.holdsWhole(&fresh, list) {
+		fresh = verdict.Verdict{ID: v.ID, Place: fresh.Place}
+	}
 	return attributionOf(&fresh, list)
+}
+
+// mostPlacedNetworks may be paged for a fault that has no name: those on the two sides of a border.
+const mostPlacedNetworks = 2
+
+// holdsWhole reports whether a stretch surely lies in its few networks. Each link is judged alone, since the others may not show all that its holes hide.
+func (m Map) holdsWhole(v *verdict.Verdict, list List) bool {
+	hides := func(l verdict.Link) bool {
+		alone := &verdict.Verdict{Place: verdict.Place{Links: []verdict.Link{l}}}
+		return m.Of(l.Near, list).ASN == 0 || m.Of(l.Far, list).ASN == 0 || m.mayHideANetwork(alone, list)
+	}
+	third := func(d verdict.Doubt) bool { return !slices.Contains(v.ASNs, d.ASN) }
+	return len(v.ASNs) <= mostPlacedNetworks && !slices.ContainsFunc(v.Links, hides) && !slices.ContainsFunc(v.Doubts, third)
 }
 
 func attributionOf(v *verdict.Verdict, list List) attribution {
@@ -152,10 +168,13 @@ func (a *attribution) give(v *verdict.Verdict) {
 	}
 }
 
-// placeOf returns the place that a verdict names, or named last.
+// placeOf returns the place that a verdict names, named last, or is placed on.
 func placeOf(v *verdict.Verdict) *verdict.Place {
-	if v.LastNamed != nil {
+	switch {
+	case v.LastNamed != nil:
 		return &v.LastNamed.Place
+	case v.IsPlaced():
+		return &v.Candidates[0]
 	}
 	return &v.Place
 }

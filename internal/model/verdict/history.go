@@ -47,7 +47,11 @@ func (h *History) Observe(a Answer, atS float64) bool {
 	claims := make(map[string]string, len(a.Verdicts))
 	line := Line{Answer: a.Brief(), AtS: atS}
 	for _, v := range line.Verdicts {
-		if claims[v.ID] = v.Standing(); claims[v.ID] != h.claims[v.ID] {
+		claims[v.ID] = v.Standing()
+		if v.IsPlaced() {
+			claims[v.ID] += fmt.Sprint(v.Candidates, v.ASNs)
+		}
+		if claims[v.ID] != h.claims[v.ID] {
 			line.News = append(line.News, v)
 		}
 	}

@@ -13,3 +13,18 @@ func TestAnInheritedVerdictMakesALineOnlyWhenItChanges(t *testing.T) {
 		t.Errorf("got %+v", h.Lines)
 	}
 }
+
+func TestAVerdictMakesALineWhenItIsPlacedAndWhenItsNetworksChange(t *testing.T) {
+	suspects := Verdict{ID: "v-1", State: Undetermined, ReasonCode: TooWide, Candidates: []Place{{}}}
+	placed := suspects
+	placed.ReasonCode = Placed
+	owned := placed
+	owned.ASNs = []uint32{64500}
+	var h History
+	for atS, v := range []Verdict{suspects, placed, placed, owned, owned} {
+		h.Observe(Answer{Verdicts: []Verdict{v}}, float64(atS))
+	}
+	if len(h.Lines) != 3 {
+		t.Errorf("got %+v", h.Lines)
+	}
+}

@@ -14,6 +14,7 @@ const (
 	OnWayBack    ReasonCode = "on_way_back"
 	NoDirection  ReasonCode = "no_direction"
 	TooWide      ReasonCode = "too_wide"
+	Placed       ReasonCode = "placed"
 	HopsDisagree ReasonCode = "hops_disagree"
 	PathsUnsure  ReasonCode = "paths_unsure"
 	LinksAlike   ReasonCode = "links_alike"
@@ -59,6 +60,7 @@ var texts = map[ReasonCode]string{
 	OnWayBack:    "replies suffer on a way back that no trace shows",
 	NoDirection:  "probes across the suspect suffer, but the fault may be on their way back",
 	TooWide:      "the same flows cross all the suspects, whose routers answer too little to tell them apart",
+	Placed:       "the fault was shown to lie on the suspected stretch, which is too long or too poorly traced to name",
 	HopsDisagree: "the replies of the suspect's own routers do not bear it out yet",
 	PathsUnsure:  "paths near the suspect have changed or have missing hops, and are being traced again",
 	LinksAlike:   "traces cannot tell which link it is: one address there may stand for several links, or a router is silent or sends each packet its own way",

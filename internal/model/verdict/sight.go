@@ -17,6 +17,11 @@ func (v *Verdict) KeepsPlace() bool {
 	return v.LastNamed != nil && (v.OutOfSight() || v.ReasonCode == Unproven || v.ReasonCode == Retesting)
 }
 
+// IsPlaced reports whether the verdict has had no name, and its fault was shown to lie on its first candidate.
+func (v *Verdict) IsPlaced() bool {
+	return v.ReasonCode == Placed && v.LastNamed == nil && len(v.Candidates) > 0
+}
+
 // Close ends an open verdict with no proof of repair.
 func (v *Verdict) Close(code ReasonCode, how Closing) {
 	if v.State == Named {

@@ -10,6 +10,7 @@ var advice = map[verdict.ReasonCode]string{
 	verdict.TooWeak:      "Leave it a minute, as more probes are on their way. If it comes and goes, look for congestion on the suspected link.",
 	verdict.OnWayBack:    "Trace toward the affected sites from a looking glass near the affected prefixes, or announce the sites through another upstream and see if it stops.",
 	verdict.NoDirection:  "Check the suspected link's counters in both directions, or ask its operator to. Steer round it if users suffer: if the harm stays, it is on the way back.",
+	verdict.Placed:       "Ask the operators of the stretch to check the drops on each of its links.",
 	verdict.TooWide:      "Ask the operators of the suspected links, as a question, to check their drops. An agent that enters that stretch part of the way along would narrow it.",
 	verdict.HopsDisagree: "Call no one on this evidence. If it lasts, run mtr with the ports of a sampled flow and see from which hop the harm goes on to the end.",
 	verdict.PathsUnsure:  "Leave it a minute for the new traces. Meanwhile look for a route change or maintenance at the time that it began.",

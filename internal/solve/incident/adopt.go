@@ -35,6 +35,9 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 	in := &Incident{Phase: Hurt, Entered: now, ReadAt: now, LastHurt: max(v.Measured, v.Since), NameUntil: now.Add(adoptedNameFor)}
 	// The cluster adds these to each answer.
 	v.Severity, v.Shown, v.Site, v.Recurrences, v.Spells, v.Held = "", 0, "", 0, nil, nil
+	if v.IsPlaced() {
+		v.ASNs, v.Networks, v.Bystanders, v.Owners, v.Doubts = nil, nil, nil, nil, nil // They must go with the stretch.
+	}
 	if v.Migrate(); v.Closed == nil && (v.Record == nil || len(v.Record.Groups) == 0) {
 		migrate(&v)
 		in.Stale = true

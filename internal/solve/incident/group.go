@@ -274,10 +274,7 @@ func (in *Incident) Revived() (seen bool) {
 
 // Mostly reports whether something holds for most of the flows that suffered in some group.
 func (in *Incident) Mostly(holds func(*seam.Flow) bool) bool {
-	return slices.ContainsFunc(in.Groups, func(g *group) bool {
-		flows := flowsOf(g.Members, func(w *witness) bool { return w.Suffered && w.crosses() })
-		return 2*len(slices.DeleteFunc(slices.Clone(flows), holds)) < len(flows)
-	})
+	return slices.ContainsFunc(in.Groups, func(g *group) bool { return g.mostly(holds) })
 }
 
 func flowsOf(ws []*witness, wanted func(*witness) bool) (flows []*seam.Flow) {

@@ -10,11 +10,18 @@ import (
 
 // First reports whether something holds for most of the flows that suffered in the oldest group, which the id was given for.
 func (in *Incident) First(holds func(*seam.Flow) bool) bool {
-	if len(in.Groups) == 0 {
-		return false
-	}
-	flows := flowsOf(in.Groups[0].Members, func(w *witness) bool { return w.Suffered && w.crosses() })
-	return 2*len(slices.DeleteFunc(slices.Clone(flows), holds)) < len(flows)
+	return len(in.Groups) > 0 && in.Groups[0].mostly(holds)
+}
+
+// Every reports whether it holds so in each group.
+func (in *Incident) Every(holds func(*seam.Flow) bool) bool {
+	return !slices.ContainsFunc(in.Groups, func(g *group) bool { return !g.mostly(holds) })
+}
+
+func (g *group) mostly(holds func(*seam.Flow) bool) bool {
+	flows := flowsOf(g.Members, func(w *witness) bool { return w.Suffered && w.crosses() })
+	all := len(flows)
+	return 2*len(slices.DeleteFunc(flows, holds)) < all
 }
 
 // Revert gives an open incident back the place that it had at some time. What it has been named since belongs to another fault.
