@@ -93,6 +93,8 @@ These stand.
 - [Switching solvers](switching-solvers.md)
 - [When a link may be named in both directions](both-directions.md)
 - [One fault, one id](one-fault-one-id.md)
+- [One fault, one verdict, in a crowd](one-fault-one-verdict.md)
+- [False blame at full size](false-blame-at-full-size.md)
 - [Claims that name no link, and delay that is no fault](ends-and-ways-back.md)
 - [Telling a policer from a fault](policers.md)
 - [Naming a branch when routers ration their replies](rationed-routers.md)
