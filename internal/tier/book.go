@@ -129,6 +129,8 @@ type Presence struct {
 	Ready    Set    `json:"ready"`
 	Version  uint64 `json:"version"`
 	Draining bool   `json:"draining,omitempty"`
+	// Standby has the shards of which it keeps a recent snapshot.
+	Standby Set `json:"standby,omitempty"`
 	// Beat changes every second while its disk is short, to show that it can still write to the log.
 	Beat int64 `json:"beat,omitempty"`
 	Fitness
@@ -297,12 +299,4 @@ func (b *Book) reported() uint64 {
 }
 
 // Spread is how many ways the counting is divided.
-func (b *Book) Spread() int {
-	hosts := map[string]bool{}
-	for _, id := range Askable() {
-		for _, h := range b.Shards[id].Hosts {
-			hosts[h.Addr] = true
-		}
-	}
-	return len(hosts) / Copies
-}
+func (b *Book) Spread() int { return len(b.hosts(Askable())) / Copies }

@@ -19,6 +19,9 @@ const (
 	worthMoving = 0.1
 	// rescueFor is how long a stuck shard stays where it was rescued to.
 	rescueFor = 30 * time.Second
+	// On a busy cluster, a lost twin is replaced only where the copies then take under twinShare of the cores.
+	// The agents, the log and the collector need the rest, and more so while nodes are lost.
+	twinShare = 0.55
 )
 
 // Node is a member that is up, as the leader sees it.
@@ -28,6 +31,8 @@ type Node struct {
 	Leads bool
 	// Shunned nodes have failed to keep up with a copy, or cannot write to the log.
 	Shunned bool
+	// An Absent node seems down. It keeps its copies for a few seconds, and gets no more.
+	Absent bool
 }
 
 // Stalls are the shards that give no output. Those that are Overdue have also had time enough for their newest copy to load.
@@ -48,9 +53,9 @@ func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) 
 	busy := b.Inertia() > 0 || slices.ContainsFunc(up, func(n Node) bool { return b.Nodes[n.Addr].Strained })
 	rescuing := slices.ContainsFunc(ids, p.moving)
 	for _, id := range ids {
-		hosts[id] = p.sift(id)
+		hosts[id] = p.callStandby(id, p.sift(id))
 		stuck := stalls.Stuck.Has(id) && p.settled(id) && (!busy || !rescuing)
-		if stuck || stalls.Overdue.Has(id) {
+		if (stuck || stalls.Overdue.Has(id)) && len(hosts[id]) == len(b.Shards[id].Hosts) {
 			hosts[id] = p.rescue(id, hosts[id])
 			rescuing = true
 		}
@@ -166,14 +171,28 @@ func (p *placer) sift(id ID) (hosts []Host) {
 	return hosts
 }
 
+// callStandby starts a shard on its standby as soon as all its hosts seem down. That costs too little to wait for them.
+func (p *placer) callStandby(id ID, hosts []Host) []Host {
+	if slices.ContainsFunc(hosts, func(h Host) bool { return p.isUp(h.Addr) }) {
+		return hosts
+	}
+	for _, addr := range p.fit {
+		if p.Nodes[addr].Standby.Has(id) && p.isUp(addr) {
+			p.load[addr] += p.cost(id, addr)
+			return append(hosts, Host{Addr: addr, Since: p.Version + 1})
+		}
+	}
+	return hosts
+}
+
 // rescue moves a copy of a shard whose hosts all seem well, since whatever stops them may be out of the leader's sight.
 func (p *placer) rescue(id ID, hosts []Host) []Host {
 	free := slices.DeleteFunc(slices.Clone(p.up), func(n Node) bool {
-		return indexOf(hosts, n.Addr) >= 0 || !p.willing(n) || p.Nodes[n.Addr].Strained
+		return indexOf(hosts, n.Addr) >= 0 || !p.willing(n) || n.Absent || p.Nodes[n.Addr].Strained
 	})
 	// Hosts that are all strained are working, and a new copy would start further behind than they are.
 	working := !slices.ContainsFunc(hosts, func(h Host) bool { return !p.Nodes[h.Addr].Strained })
-	if len(free) == 0 || working || len(hosts) < len(p.Shards[id].Hosts) {
+	if len(free) == 0 || working {
 		return hosts
 	}
 	// A voter is the likeliest to be in touch.
@@ -203,7 +222,10 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 		hosts[i].Leaving = true
 	}
 	for len(staying()) < Copies {
-		free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return indexOf(staying(), addr) >= 0 || p.shuns(id, addr) })
+		lostTwin := p.Inertia() > 0 && len(hosts) == 1 && !hosts[0].Leaving
+		free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool {
+			return indexOf(staying(), addr) >= 0 || p.shuns(id, addr) || !p.isUp(addr) || lostTwin && !p.hasRoomForTwin(id, addr)
+		})
 		if len(free) == 0 {
 			break
 		}
@@ -213,7 +235,10 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 			p.load[hosts[i].Addr] += p.cost(id, hosts[i].Addr)
 			continue
 		}
-		addr := slices.MinFunc(free, func(a, b string) int { return cmp.Compare(p.load[a], p.load[b]) })
+		// A standby loads without stopping the copy that is left.
+		addr := slices.MinFunc(free, func(a, b string) int {
+			return cmp.Or(order(p.Nodes[b].Standby.Has(id), p.Nodes[a].Standby.Has(id)), cmp.Compare(p.load[a], p.load[b]))
+		})
 		hosts = append(hosts, Host{Addr: addr, Since: p.Version + 1})
 		p.load[addr] += p.cost(id, addr)
 	}
@@ -232,13 +257,38 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 	return hosts
 }
 
+// hasRoomForTwin lets a busy cluster replace lost twins one at a time on each node, and only once every shard runs.
+// All at once, they would take the cores and memory that the copies which are left need.
+func (p *placer) hasRoomForTwin(id ID, addr string) bool {
+	node := p.Nodes[addr]
+	if node.Strained || node.Full || p.mostCores > 0 && p.load[addr]+p.cost(id, addr) > twinShare*float64(p.mostCores) {
+		return false
+	}
+	for _, other := range All() {
+		hosts, changed := p.changed[other]
+		if !changed {
+			hosts = p.Shards[other].Hosts
+		}
+		runs := func(h Host) bool { return p.Ready(other, h) && p.isUp(h.Addr) }
+		i := indexOf(hosts, addr)
+		if !slices.ContainsFunc(hosts, runs) || i >= 0 && !runs(hosts[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *placer) isUp(addr string) bool {
+	return slices.ContainsFunc(p.up, func(n Node) bool { return n.Addr == addr && !n.Absent })
+}
+
 // balance makes the moves that most lower the sum of the squares of the loads, at most one to each node, and none to one that is strained or full.
 func (p *placer) balance() {
 	var mean float64
 	for _, addr := range p.fit {
 		mean += p.load[addr] / float64(len(p.fit))
 	}
-	free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return p.Nodes[addr].Strained || p.Nodes[addr].Full })
+	free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool { return p.Nodes[addr].Strained || p.Nodes[addr].Full || !p.isUp(addr) })
 	for {
 		id, from, to := p.bestMove(free, worthMoving*mean)
 		if to == "" {

@@ -11,6 +11,16 @@ import (
 // restoresAtOnce bounds the packed shards in memory. One more is being read meanwhile.
 const restoresAtOnce = 2
 
+// ReadSavedCopy reads one shard of a checkpoint, as of the entry at which it was packed. That may be before the checkpoint's last.
+func ReadSavedCopy(checkpoint io.Reader, id ID, shop *Shop) (*Copy, error) {
+	var snapshot []byte
+	pass := reading{wanted: 1 << id, snapshot: func(_ ID, packed []byte) { snapshot = packed }}
+	if err := pass.read(checkpoint); err != nil {
+		return nil, err
+	}
+	return RestoreCopy(id, shop, snapshot)
+}
+
 // ReplayCheckpoint is ReadCheckpoint and NewReplay, but holds neither all the wanted snapshots nor all the entries.
 // Those come first in the file, so it has open read the checkpoint twice.
 func ReplayCheckpoint(ctx context.Context, open func(read func(io.Reader) error) error, wanted Set, shop *Shop) (*Replay, error) {

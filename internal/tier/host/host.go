@@ -75,6 +75,7 @@ type Host struct {
 	// version is that of the book when runners last matched it.
 	version  uint64
 	runners  [tier.Count]*runner
+	standbys standbys
 	backlog  backlog
 	strain   strain
 	pacer    tier.Pacer
@@ -128,6 +129,7 @@ func (h *Host) Run(ctx context.Context) {
 	h.match()
 	h.mu.Unlock()
 	h.jobs.Go(func() { h.offerOutputs(ctx) })
+	h.jobs.Go(func() { h.keepStandbys(ctx) })
 	// The solver takes longest to replay, so its stash waits for no other.
 	for ids := range slices.Chunk(tier.All(), int(tier.Solver)) {
 		h.jobs.Go(func() { h.keepStashes(ctx, ids) })
@@ -183,6 +185,7 @@ func (h *Host) deliver(it tier.Item) {
 			r.push(task{item: &it})
 		}
 	}
+	h.standbys.note(&it)
 	if it.Output == nil {
 		return
 	}
@@ -200,6 +203,7 @@ func (h *Host) Restore(index uint64, saved *tier.Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.book, h.backlog = saved.Book, backlog{}
+	h.standbys.keepOnly(0)
 	h.noteApplied(index, saved.State)
 	h.Past.Add(&tier.Addition{Stamp: h.book.Stamp, Follows: h.book.Stamp})
 	for _, r := range h.runners {
@@ -224,6 +228,7 @@ func (h *Host) match() {
 			h.drop(id)
 		case r == nil:
 			r = newRunner(h.ctx, h, id)
+			h.standbys.handTo(r)
 			h.runners[id] = r
 			h.jobs.Go(r.run)
 		}

@@ -24,6 +24,9 @@ func (r *runner) load() *tier.Copy {
 	if r.stashed {
 		return r.unstash()
 	}
+	if r.standby != nil {
+		return r.loadStandby()
+	}
 	for began, tried := time.Now(), false; r.ctx.Err() == nil; wait.Sleep(r.ctx, retryAfter) {
 		var c *tier.Copy
 		source := "its twin"
@@ -58,6 +61,10 @@ func (r *runner) replay() (*tier.Copy, error) {
 				continue
 			}
 		}()
+	}
+	c := r.skipped(ctx)
+	if c != nil {
+		return c, nil
 	}
 	return r.host.replayed(ctx, r.id, newest, r.from)
 }

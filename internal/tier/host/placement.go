@@ -132,12 +132,12 @@ func (h *Host) presence(short bool) (own tier.Presence, known bool) {
 	var lost []*runner
 	h.mu.Lock()
 	h.weigh()
-	own = tier.Presence{Addr: h.self, Version: h.book.Version, Draining: h.draining.Load(), Fitness: h.fitness()}
+	own = tier.Presence{Addr: h.self, Version: h.book.Version, Draining: h.draining.Load(), Standby: h.standbys.saved(), Fitness: h.fitness()}
 	if short {
 		own.Beat = time.Now().Unix()
 	}
 	said := h.book.Nodes[h.self]
-	known = said.Draining == own.Draining && said.Beat == own.Beat && said.Fitness == own.Fitness
+	known = said.Draining == own.Draining && said.Standby == own.Standby && said.Beat == own.Beat && said.Fitness == own.Fitness
 	// Each load costs both twins a core for seconds, so a node that is short of them does one at a time.
 	loading := slices.ContainsFunc(h.runners[:], func(r *runner) bool { return r != nil && !r.loaded.Load() })
 	for _, r := range h.runners {
@@ -264,7 +264,7 @@ func (w *watch) up(b *tier.Book, status *ledger.Status, quiet tier.Set) (up []ti
 		behind := func(by int) bool { return len(w.commits) > by && m.Last < w.commits[len(w.commits)-1-by] }
 		down := !m.Reachable || behind(reviews) || quiet != 0 && behind(reviews/2)
 		if gone := lasted(w.down, m.Addr, down); !down || hosts && (gone < b.Inertia() || !missed && gone < graceFor) {
-			up = append(up, tier.Node{Addr: m.Addr, Voter: m.Voter, Leads: m.Addr == status.Leader, Shunned: w.mute(b, &m) || m.Addr == w.shunned && time.Since(w.shunnedAt) < shunFor})
+			up = append(up, tier.Node{Addr: m.Addr, Voter: m.Voter, Leads: m.Addr == status.Leader, Absent: down, Shunned: w.mute(b, &m) || m.Addr == w.shunned && time.Since(w.shunnedAt) < shunFor})
 		}
 	}
 	return up
