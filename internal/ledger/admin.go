@@ -113,6 +113,11 @@ func (l *Ledger) Drain(ctx context.Context) error {
 	})
 }
 
+// Yield tries once to hand the lead to one of these nodes, for a cause that the log does not know.
+func (l *Ledger) Yield(to []string, cause string) {
+	l.run.Load().step(func(c *replica.Core) { c.Yield(to, cause) })
+}
+
 // Leave runs prepare, which makes this node ready to stop, and fails unless the other voters have a
 // quorum both before and after that. From then on they do not count on this node until it restarts.
 // Its disk may be about to go, so it also waits for the last copy of old entries to be fetched.

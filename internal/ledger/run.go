@@ -138,13 +138,14 @@ func (r *run) keepTime(ctx context.Context) error {
 		defer r.coreMu.Unlock()
 		r.core = nil
 	}()
-	ticker := time.NewTicker(replica.TickEvery)
-	defer ticker.Stop()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	ticks := wait.Ticks(ctx, replica.TickEvery)
 	for r.tick(); r.disk.Fault() == nil && r.ending.Load() == nil; {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-ticks:
 			r.tick()
 		case <-r.read:
 			r.step(r.startRead)
@@ -158,6 +159,8 @@ func (r *run) keepTime(ctx context.Context) error {
 
 // propose is apart from keepTime, and judges entries outside the core's lock, so that no heartbeat waits for the state machine.
 func (r *run) propose(ctx context.Context) error {
+	var alarm wait.Alarm
+	defer alarm.Close()
 	for r.flush.Wait(ctx) {
 		// After a flush, proposals gather until the window ends, and wake nobody.
 		window := time.Now().Add(rounds.Until(r.phase()))
@@ -170,7 +173,7 @@ func (r *run) propose(ctx context.Context) error {
 			core.Propose(clock.Now(), queue)
 			core.Flush(clock.Now())
 		})
-		time.Sleep(time.Until(window))
+		alarm.Sleep(time.Until(window))
 	}
 	return nil
 }

@@ -129,6 +129,21 @@ func (p *placer) shuns(id ID, addr string) bool {
 	return id == Solver && len(p.fit) > Copies+1 && slices.ContainsFunc(p.up, func(n Node) bool { return n.Leads && n.Addr == addr })
 }
 
+// BetterLeaders lists the nodes that should lead in place of one that holds a busy solver.
+// To move the lead takes a round trip. To move the solver would take gigabytes, and half a minute of two nodes' cores.
+func (b *Book) BetterLeaders(up []Node) (addrs []string) {
+	for _, n := range up {
+		_, solves := b.Shards[Solver].Host(n.Addr)
+		if n.Leads && (!solves || b.Inertia() == 0) {
+			return nil
+		}
+		if !solves && !n.Absent && !n.Shunned && !b.Nodes[n.Addr].Strained {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return addrs
+}
+
 // choose prefers workers, so that voters do no inference, and takes other nodes only for want of enough.
 func (p *placer) choose() {
 	for _, rule := range []struct {
@@ -160,9 +175,7 @@ func (p *placer) sift(id ID) (hosts []Host) {
 			continue
 		}
 		pinned := h.PinnedUntil > p.now && p.willing(p.up[i])
-		// Only a busy solver is worth moving after an election.
-		unfit := !slices.Contains(p.fit, h.Addr) || p.Inertia() > 0 && p.shuns(id, h.Addr)
-		h.Leaving = h.Leaving || !pinned && unfit
+		h.Leaving = h.Leaving || !pinned && !slices.Contains(p.fit, h.Addr)
 		if !h.Leaving {
 			p.load[h.Addr] += p.cost(id, h.Addr)
 		}

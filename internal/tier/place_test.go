@@ -142,15 +142,21 @@ func TestTheSolverWeighsNoMoreCoresThanANodeHas(t *testing.T) {
 	}
 }
 
-func TestABusySolverKeepsOffTheLeader(t *testing.T) {
+func TestTheLeadLeavesABusySolverWhichStays(t *testing.T) {
 	b, up := busyCluster(t)
+	solvers := slices.Clone(b.Shards[Solver].Hosts)
 	for leader := range up {
 		for i := range up {
 			up[i].Leads = i == leader
 		}
 		settle(t, b, up)
-		if _, hosts := b.Shards[Solver].Host(up[leader].Addr); hosts {
-			t.Errorf("%s leads, and holds the solver", up[leader].Addr)
+		if now := b.Shards[Solver].Hosts; !slices.Equal(now, solvers) {
+			t.Errorf("the solver went from %v to %v", solvers, now)
+		}
+		better := b.BetterLeaders(up)
+		solves := func(addr string) bool { return indexOf(solvers, addr) >= 0 }
+		if solves(up[leader].Addr) != (len(better) == 3) || slices.ContainsFunc(better, solves) {
+			t.Errorf("%s leads, the solver is on %v, and these should lead: %v", up[leader].Addr, solvers, better)
 		}
 	}
 }

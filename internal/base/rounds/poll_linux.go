@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"hopscope/internal/base/wait"
 )
 
 // sweepEvery is how late a deadline may be noticed by a call that is already waiting.
@@ -64,6 +66,7 @@ func adopt(tcp *net.TCPConn) (socket, error) {
 // run looks once a beat while it finds something. After an empty look, the next event wakes it at once.
 func (p *poller) run() {
 	events, swept := make([]unix.EpollEvent, 4096), time.Now()
+	var alarm wait.Alarm
 	for {
 		n, _ := unix.EpollWait(p.epoll, events, int(sweepEvery.Milliseconds())) // It fails only for a signal.
 		for _, event := range events[:max(n, 0)] {
@@ -79,7 +82,7 @@ func (p *poller) run() {
 			p.sweep(swept)
 		}
 		if n > 0 && n < len(events) {
-			time.Sleep(Until(0))
+			alarm.Sleep(Until(0))
 		}
 	}
 }

@@ -247,8 +247,10 @@ func (c *Core) leaderAddr() string {
 }
 
 // successor returns the fit voter with the most of the log, or nil.
-func (c *Core) successor() (best *peer) {
-	for _, p := range c.otherVoters() {
+func (c *Core) successor() *peer { return c.fittest(c.otherVoters()) }
+
+func (c *Core) fittest(voters []*peer) (best *peer) {
+	for _, p := range voters {
 		if c.caughtUp(p.addr) && !p.hello.Unfit && (best == nil || c.match(p.id) > c.match(best.id)) {
 			best = p
 		}
@@ -256,11 +258,24 @@ func (c *Core) successor() (best *peer) {
 	return best
 }
 
-// handOver leaves time between attempts, because proposals wait during each.
 func (c *Core) handOver() {
-	if p := c.successor(); p != nil && c.ticks >= c.election.nextHandOver {
+	c.handOverTo(c.successor(), cmp.Or(c.whyUnfit(), "this node is losing its vote"))
+}
+
+// Yield hands the lead to one of these nodes, if any is a fit voter that has caught up.
+func (c *Core) Yield(to []string, cause string) {
+	if c.isLeader() {
+		wanted := slices.DeleteFunc(c.otherVoters(), func(p *peer) bool { return !slices.Contains(to, p.addr) })
+		c.handOverTo(c.fittest(wanted), cause)
+		c.drain()
+	}
+}
+
+// handOverTo leaves time between attempts, because proposals wait during each.
+func (c *Core) handOverTo(p *peer, cause string) {
+	if p != nil && c.ticks >= c.election.nextHandOver {
 		c.election.nextHandOver = c.ticks + handOverTicks
-		c.log.Info("handing over the lead", "to", p.addr, "cause", cmp.Or(c.whyUnfit(), "this node is losing its vote"))
+		c.log.Info("handing over the lead", "to", p.addr, "cause", cause)
 		c.raft.TransferLeader(p.id)
 	}
 }

@@ -98,15 +98,12 @@ func (c *clocks) sawCut(cut clock.Time) {
 }
 
 func (n *Node) tick(ctx context.Context) {
-	ticker := time.NewTicker(state.CutInterval / ticksPerCut)
-	defer ticker.Stop()
+	beat := wait.Ticks(ctx, state.CutInterval/ticksPerCut)
 	var last ledger.Status
 	var leaderSince time.Time
 	for ticks := ticksPerCut; ; ticks++ {
-		select {
-		case <-ctx.Done():
+		if !beat.Wait(ctx) {
 			return
-		case <-ticker.C:
 		}
 		at := clock.Now()
 		leaderSince = leaderSince.Add(n.clocks.tick(at))

@@ -128,6 +128,14 @@ func (n *Node) addNodeMetrics(add promauto.Factory) {
 		}
 		return count
 	})
+	gauge("shards_single", "Shards with one copy placed, for want of nodes or of room on them.", func() (count float64) {
+		for _, s := range n.host.Shards() {
+			count += oneIf(len(s.Nodes) == 1)
+		}
+		return count
+	})
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "standbys_started_total", Help: "Copies that this node has started from its own recent snapshot of a shard."},
+		func() float64 { return float64(n.host.StandbysStarted()) })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "shard_busy_seconds_total", Help: "Time that this node's copies have worked."},
 		func() float64 { return n.host.Busy().Seconds() })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "answers_differed_total", Help: "Times that a copy on this node did not reproduce the log, and was replaced."},

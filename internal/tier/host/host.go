@@ -96,7 +96,7 @@ type Host struct {
 	atlas     atomic.Pointer[keptAtlas]
 
 	draining            atomic.Bool
-	differed            atomic.Uint64
+	differed, stoodIn   atomic.Uint64
 	pressures           atomic.Pointer[pressures]
 	spread              atomic.Int32
 	busy, lastComplaint atomic.Int64

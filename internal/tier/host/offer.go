@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/tier"
@@ -45,15 +46,14 @@ func (o *offering) follow(reached reach, now time.Time) {
 }
 
 func (h *Host) offerOutputs(ctx context.Context) {
-	ticker := time.NewTicker(standInAfter / 4)
-	defer ticker.Stop()
+	ticks := wait.Ticks(ctx, standInAfter/4)
 	var offerings [tier.Count]offering
 	var leader string
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-ticks:
 			if now := h.ledger.Status().Leader; now != leader {
 				leader = now
 				for i := range offerings {

@@ -36,11 +36,13 @@ const (
 	muteAfter = 2500 * time.Millisecond
 	// balanceEvery spaces the moves that only even out the load. A busy cluster adds twice its inertia.
 	balanceEvery = time.Second
+	// A leader that holds a busy solver hands over once there has been a better one for yieldAfter, so not in the midst of a failure.
+	yieldAfter = 15 * time.Second
 )
 
 // keepPlacement tells the book what this node runs and, on the leader, says where shards should run.
 func (h *Host) keepPlacement(ctx context.Context) {
-	var told, placed time.Time
+	var told, placed, suited time.Time
 	var last tier.Presence
 	var lastVersion uint64
 	watch, reviewed := newWatch(), time.Now()
@@ -53,12 +55,20 @@ func (h *Host) keepPlacement(ctx context.Context) {
 			h.propose(tier.Command{Presence: &own}.Entry(0))
 		}
 		var p *tier.Placement
+		var betterLeaders []string
 		now, leads := h.Latest().Time, status.IsLeader && h.Current()
 		h.Inspect(func(b *tier.Book) {
 			if up, stalls := watch.up(b, &status, h.silent(quietAfter)), watch.stalls(b, h.stuck()); leads {
 				p = b.Place(up, stalls, now, time.Since(placed) > balanceEvery+2*b.Inertia())
+				betterLeaders = b.BetterLeaders(up)
 			}
 		})
+		if len(betterLeaders) == 0 {
+			suited = time.Now()
+		} else if time.Since(suited) > yieldAfter {
+			suited = time.Now()
+			h.ledger.Yield(betterLeaders, "this node runs a busy solver")
+		}
 		if p != nil && (p.Version != lastVersion || time.Since(placed) > repeatAfter) {
 			lastVersion, placed = p.Version, time.Now()
 			h.propose(tier.Command{Placement: p}.Entry(0))

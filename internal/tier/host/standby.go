@@ -165,6 +165,10 @@ func (r *runner) loadStandby() *tier.Copy {
 		r.host.reload(r)
 		return nil
 	}
+	r.host.stoodIn.Add(1)
 	r.host.Log.Info("started a copy from its standby", "shard", r.id, "took", time.Since(began).Round(time.Millisecond))
 	return c
 }
+
+// StandbysStarted counts the copies that this node has started from its standbys.
+func (h *Host) StandbysStarted() uint64 { return h.stoodIn.Load() }
