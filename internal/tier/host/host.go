@@ -83,6 +83,8 @@ type Host struct {
 	silences [tier.Count]silence
 	gate     tier.Gate
 	gateTerm uint64
+	// offerTakes is how long this node's outputs have lately taken to reach the log.
+	offerTakes time.Duration
 	// disputes has when the log last said that each shard's copies differ.
 	disputes [tier.Count]time.Time
 

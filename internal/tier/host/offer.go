@@ -15,6 +15,9 @@ const (
 	// that for standInAfter, or twice that if it was slow work, and then leads in its turn.
 	// So the log holds each once, and a death costs this long.
 	standInAfter = 200 * time.Millisecond
+	// On a busy cluster either copy is often held up, so the twin waits only as long as an offer takes to reach the log.
+	// That is a mean of about the last offerMemory.
+	offerMemory = 16
 	// An offer is made again when the leader changes, and after this long in case it was lost on the way.
 	offerAgainAfter = 1250 * time.Millisecond
 	// These bound what one shard has on its way to the log, which refuses all once too much is.
@@ -99,6 +102,9 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 		return nil, nil
 	}
 	line, author, now := &h.book.Shards[id], tier.AuthorOf(h.self), time.Now()
+	if o.offered > 0 && o.reached != h.reach(id) && line.Author == author {
+		h.offerTakes += (min(now.Sub(o.sent), standInAfter) - h.offerTakes) / offerMemory
+	}
 	o.follow(h.reach(id), now)
 	twinLeads := h.twinLeads(id)
 	room := offerBytes
@@ -117,7 +123,7 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 		}
 		// To start another lineage's output while one is coming in would spoil both.
 		rival := out.Seq == line.Seq+1 && len(line.Partial) > held && now.Sub(o.waiting) < offerAgainAfter
-		if rival || out.Seq > 1 && !line.Leads(out) || twinLeads && now.Sub(o.waiting) < standInAfter+min(out.Busy/2, standInAfter) {
+		if rival || out.Seq > 1 && !line.Leads(out) || twinLeads && now.Sub(o.waiting) < h.standInWait(out) {
 			break
 		}
 		if o.begun != out.Seq {
@@ -135,6 +141,14 @@ func (h *Host) due(id tier.ID, o *offering) (entries [][]byte, answer *state.Sol
 		}
 	}
 	return entries, answer
+}
+
+// standInWait is how long an output waits for the copy that spoke last. It needs mu.
+func (h *Host) standInWait(out *tier.Output) time.Duration {
+	if h.book.Inertia() > 0 {
+		return h.offerTakes
+	}
+	return standInAfter + min(out.Busy/2, standInAfter)
 }
 
 func (h *Host) offerAnswer(answer *state.Solved) {

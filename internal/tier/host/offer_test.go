@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"hopscope/internal/ledger"
@@ -51,5 +52,25 @@ func TestAnOutputOfAnySizeEntersTheLogOnce(t *testing.T) {
 	}
 	if !bytes.Equal(took.Data, data) || logged > size+size/100 {
 		t.Errorf("%d bytes were logged for an output of %d", logged, len(took.Data))
+	}
+}
+
+func TestOnABusyClusterTheQuickerTwinSpeaks(t *testing.T) {
+	for cores, want := range map[float64]bool{0.1: false, 3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			book := &tier.Book{Cuts: 1}
+			book.Shards[0] = tier.Line{Hosts: []tier.Host{{Addr: "a"}, {Addr: "b"}}, Author: tier.AuthorOf("b"), Cores: cores}
+			h := &Host{self: "a", book: book, offerTakes: 30 * time.Millisecond}
+			h.runners[0] = new(runner)
+			h.runners[0].outbox.Store(&[]tier.Offer{{Output: &tier.Output{Seq: 1, Cut: 1, Schema: []byte{1}, Data: []byte{1}}}})
+			var o offering
+			if entries, _ := h.due(0, &o); entries != nil {
+				t.Error("it did not wait for the twin's offer, which may be on its way")
+			}
+			time.Sleep(40 * time.Millisecond)
+			if entries, _ := h.due(0, &o); (entries != nil) != want {
+				t.Errorf("with %v cores busy, it offered %d entries", cores, len(entries))
+			}
+		})
 	}
 }
