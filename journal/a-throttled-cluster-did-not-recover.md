@@ -37,7 +37,7 @@ Cuts queued, and names outlasted their repairs. With cuts alone the age at 300 s
 | and surveys | 141 | 6 | 50 s | 6,562 | 16 GiB |
 | and room | 114 | 36 | 100 s | 0, and counts exact | 18 GiB |
 
-The stall goes by which copies died, and the false blames by the stall. The last was made longer by [a solver that differed](bug-twins-differed-at-kestrel-size.md).
+The stall goes by which copies died, and the false blames by the stall. The last was made longer by [a solver that differed](bugs/twins-differed-at-kestrel-size.md).
 Only room emptied the backlog every time. Surveys named more both times. Order showed no gain.
 
 **Costs.** Lists of what incidents hurt come late under overload. A backlog keeps probes thinned for longer. A host may hold 8M results for a cut, where it held 2M.

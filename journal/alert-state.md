@@ -25,4 +25,4 @@ webhook took 59 ms, so the leader had sent before it died; had it not, an electi
 The link and AS are not labels. In the nested-diamond run one verdict went through three places in 2 s, and two sets of networks.
 As labels they would have paged three times and resolved twice.
 
-At first a node that started sent no end for what it had not fired itself. [That left alerts standing](bug-blindness-alerts-rest-on-memory.md).
+At first a node that started sent no end for what it had not fired itself. [That left alerts standing](bugs/blindness-alerts-rest-on-memory.md).

@@ -1,14 +1,14 @@
 # What may fail by chance on Linux routers
 
-[One failure of `asker-limits`](bug-rationed-routers-held-up-a-name.md) has been mended.
+[One failure of `asker-limits`](bugs/rationed-routers-held-up-a-name.md) has been mended.
 
 ## The controller's test
 
-`TestTheExampleControllerSteersAwayAndBack` has failed two whole runs of CI. [The first](bug-ipv6-moved-on-an-ipv4-list.md) was reproduced and mended.
+`TestTheExampleControllerSteersAwayAndBack` has failed two whole runs of CI. [The first](bugs/ipv6-moved-on-an-ipv4-list.md) was reproduced and mended.
 Of the second only the server's log is known, since the programs' logs came last. The failure comes last now.
 
 It was then run 24 to 64 at once, at load averages of 100 to 700 on 32 cores, and each failing server's log was replayed with the solver's reasons.
-That found [two bugs in a segment's list](bug-moved-traffic-left-a-list.md) and [one that held up a name](bug-other-versions-move-held-up-a-name.md). These remain:
+That found [two bugs in a segment's list](bugs/moved-traffic-left-a-list.md) and [one that held up a name](bugs/other-versions-move-held-up-a-name.md). These remain:
 
 | failure | how often | cause |
 | --- | --- | --- |

@@ -12,7 +12,7 @@
 
 | option | outcome |
 | --- | --- |
-| Doubt any dead link whose router has moved flows | [Tried before](bug-drained-beside-a-dead-branch.md), and undone: dead links lost their names after any rehash. |
+| Doubt any dead link whose router has moved flows | [Tried before](bugs/drained-beside-a-dead-branch.md), and undone: dead links lost their names after any rehash. |
 | Widen the claim to every dead branch of the router | Built. A second branch that really died then got no verdict, most likely because the wider claim shared a link with the first and was filed under it. |
 | Doubt the link only if it has lost flows and an earlier finding has a dead branch at its router | Chosen. The healthy branch is named on 0 seeds of 8, and a second branch that really dies is named on 8 of 8. |
 

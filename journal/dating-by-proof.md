@@ -31,7 +31,7 @@ A lead of 5 s for the boundary then failed in a later run, at exactly twice real
 
 ## The tie
 
-`TestClusterTimeIgnoresOneBadClock` wants the later of two clocks, and `TestAFastClockInATieGivesClusterTimeNoLead` the earlier, from readings that differ only by a shift. No rule on the readings passes both, and [one attempt](bug-ties-of-clocks.md) had been undone.
+`TestClusterTimeIgnoresOneBadClock` wants the later of two clocks, and `TestAFastClockInATieGivesClusterTimeNoLead` the earlier, from readings that differ only by a shift. No rule on the readings passes both, and [one attempt](bugs/ties-of-clocks.md) had been undone.
 
 **Considered.** Taking the earlier clock, and logging that all older evidence is stale. It hides no outage, but only swaps which of the two tests fails.
 

@@ -1,7 +1,7 @@
 # A flow is its sender and its tuple
 
 **The problem.** A flow was named by an agent's start and a ref, so it died with the process. A restarted agent drew new ports and kept only flows that worked, which are the ones that avoid a fault.
-Seven rows of known issues had this root, and [revivals](bug-restart-hid-the-dead-flows.md) mended only a part: they needed a living flow to the same target, a solver that remembered the dead one, and a path lent from the old flow to the new.
+Seven rows of known issues had this root, and [revivals](bugs/restart-hid-the-dead-flows.md) mended only a part: they needed a living flow to the same target, a solver that remembered the dead one, and a path lent from the old flow to the new.
 
 ## The options
 
@@ -41,7 +41,7 @@ The fleet still traces 1.6 to 2.1 times the hops in the next 30 s, against 9 to 
 
 - A pin that the agent lacked was first given its lease for a trace before any rates. Three pins that the agent refused for good then held the target's whole spare cap, and two sound pins got no extra probes. Such leases now come last.
 - The first trace of a pinned flow went on after its target was forbidden, since only listed targets were reviewed. Found by reading; `TestThePinnedFlowThatIsBeingTracedStopsOnceItIsForbidden`.
-- Adoption kept a dying trial alive. Flows between agents have only 64 ports, so a start with no file makes a few of the old ones again. Their counts hid the silence by which [such a trial is dropped](bug-trial-outlives-its-flows.md), and `TestAFaultIsNamedSoonAfterEveryAgentRestarts` got its name after 32 s.
+- Adoption kept a dying trial alive. Flows between agents have only 64 ports, so a start with no file makes a few of the old ones again. Their counts hid the silence by which [such a trial is dropped](bugs/trial-outlives-its-flows.md), and `TestAFaultIsNamedSoonAfterEveryAgentRestarts` got its name after 32 s.
   A trial is now dropped too when under half of its flows are held. Of 120 such restarts on 30 seeds, a0bae613 was over the 20 s in 6 (median 13.25 s), this work before the rule in 1 (11.75 s), and with it in none (11 s). The middle figure includes other changes to the agent and the solver.
 - Pins first outlasted the removal of their target from the list, which is how an operator stops probes. Now the shard says whether the target is listed, and the agent adds its own file.
 - The test of a rollout first demanded a name for the dead link. That link is named in 45 s on only 5 seeds of 8 with no restart at all, so the test now asks for an unchanged verdict there, and for an unchanged name on a lossy link.

@@ -24,7 +24,7 @@ None of these was timed against another. Three things went wrong on paper before
 
 The lists of free ids are rebuilt from the tables in id order, so a restored map hands out the same ids.
 
-Two addresses that were the last hop to one destination [part again](bug-moved-host-joined-routers.md) once it has moved.
+Two addresses that were the last hop to one destination [part again](bugs/moved-host-joined-routers.md) once it has moved.
 
 ## Crashing
 

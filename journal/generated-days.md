@@ -62,7 +62,7 @@ A day also fails if 90 s of harm in sight of probes has no verdict. That was 32 
 
 | days that had, of 119 from seed 5000000 | false all-clear | hidden | stuck | second id, without a `close` | false blame |
 | --- | --- | --- | --- | --- | --- |
-| before [more signs of a drain](bug-drains-that-no-witness-showed.md) | 1 | 18 | 5 | 10 | 0 |
+| before [more signs of a drain](bugs/drains-that-no-witness-showed.md) | 1 | 18 | 5 | 10 | 0 |
 | with them, and other changes to the agent | 1 | 19 | 8 | 10 | 2 |
 
 **So fresh days show no gain.** Four of the 8 stuck verdicts are at a policer that probes keep full. Day 5000033 is the new rule's: flows whose baselines held the delay lose them at the repair, and pass for bystanders that left.
@@ -74,14 +74,14 @@ Leaving out witnesses whose baseline is an estimate did not mend day 5000033.
 ## Replays
 
 Day 5000033 still stays `drained`. Scatter 91129, chain 3340004 and chain 76208 with egresses, which are runs of `lab bench`, made no false blame in one replay each.
-But 76208 merged v-2 into v-1, which is about another fault, at 148.5 s, while four faults went on until 182 s. [That is fixed](bug-merged-into-a-claim-beside-it.md).
+But 76208 merged v-2 into v-1, which is about another fault, at 148.5 s, while four faults went on until 182 s. [That is fixed](bugs/merged-into-a-claim-beside-it.md).
 
 A host that loses 10% from the end of an equal fault on its way had no verdict a minute later on 20 seeds of 20. Without the earlier fault that was 0 of 3.
 Bursts of 500 ms had no open verdict after a minute on seeds 2, 5 and 18 of 20, so their test needs `-seeds 2` to show it. No fix was tried for either.
 
 ## 384 more fresh days
 
-These are from seed 6200000, on a build with [the rule for level loss](bug-heavy-loss-never-shown.md). They were not all run on the build before, so they show what is left, and no gain.
+These are from seed 6200000, on a build with [the rule for level loss](bugs/heavy-loss-never-shown.md). They were not all run on the build before, so they show what is left, and no gain.
 
 | false all-clear | hidden | stuck | second id | false blame |
 | --- | --- | --- | --- | --- |
@@ -99,10 +99,10 @@ Another 94, from 6100000 and without that rule, had no false all-clear and 9 hid
 | 6200307 | 3% that outlasted an outage on the same segment. |
 | 6200024, 6200371 | A lossy host's verdict, after the host's repair. The scorer had tied it to a link's fault, perhaps wrongly. |
 
-The first two, and both false blames (6200159 and 6200218), also show without these changes. Day 6200039 does not, [by chance](bug-two-suspected-regressions.md).
+The first two, and both false blames (6200159 and 6200218), also show without these changes. Day 6200039 does not, [by chance](bugs/two-suspected-regressions.md).
 Those five days are in `TestKnownAllClear` and `TestKnownClaims`, with four runs of `lab bench --size tiny` that have not been traced. Three of the days show nothing without their twists.
 
-Days [6200039](bug-timely-stand-ins-cleared-a-delay.md), [6200159](bug-trace-from-before-a-delay.md) and [6200218](bug-dead-link-vouched-for-a-policer.md) were fixed later, and [two of those runs](bug-merged-by-a-guess.md). The first two days stay open, and no fix was tried.
+Days [6200039](bugs/timely-stand-ins-cleared-a-delay.md), [6200159](bugs/trace-from-before-a-delay.md) and [6200218](bugs/dead-link-vouched-for-a-policer.md) were fixed later, and [two of those runs](bugs/merged-by-a-guess.md). The first two days stay open, and no fix was tried.
 On day 6200341 the new kind takes only packets of over 1,400 bytes, and the small ones that were watched did recover. On day 6200029 four flows all miss a quarter 1 time in 3. Only new flows before each clear would show either.
 
 Of the first 7 hidden faults that I read, 3 were bursts of 20 to 100 ms. Probes that leave together are lost together, which the tests take for separate evidence.

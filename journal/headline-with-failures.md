@@ -28,7 +28,7 @@ Seed 394419285, 730 packets a second from each agent, one run each. These three 
 | counts | not read | 699,000 batches never got in | exact |
 
 No false blame was at a policer, where 35 had been. With the leader and one more node killed, the watermark stood for 18.5 s, and nothing was named in 140 s. After a power loss it passed the restart in 37 s. A partition stopped it for 6.2 s.
-[The collapse](a-throttled-cluster-did-not-recover.md) and [the twins that differed](bug-twins-differed-at-kestrel-size.md) have their own entries.
+[The collapse](a-throttled-cluster-did-not-recover.md) and [the twins that differed](bugs/twins-differed-at-kestrel-size.md) have their own entries.
 
 Nine shorter runs of later commits had 200 false blames. All but five named a link that had been repaired, and most came while the watermark was over 30 s old.
 

@@ -4,16 +4,16 @@ A model's reading of the code left these, none of them shown.
 
 | lead | outcome |
 | --- | --- |
-| `ReadLog` stops short | [Fixed earlier](bug-log-read-stops-short.md). |
+| `ReadLog` stops short | [Fixed earlier](bugs/log-read-stops-short.md). |
 | An evicted verdict's watermark goes back | Fixed earlier: `TestAVerdictThatIsGoneSaysSoAndKeepsItsWatermark`. |
 | `/v1/history` serves an unwatched link | Fixed earlier: it has the check of `/v1/verdicts`. See `TestWhatNoProbeReachesIsNotWatched`. |
-| `cluster replace WORKER VOTER` | [Fixed earlier](bug-replace-demotes-a-voter.md). |
-| A worker on `:7400` lacks a certificate for its address | [Shown and fixed](bug-worker-and-a-node-with-no-address.md). |
-| A follower on a slow link never catches up | [Shown and fixed](bug-slow-link-spent-on-checkpoints.md). |
-| A checkpoint holds a lock that Raft needs | [So it did; fixed](bug-checkpoint-held-up-raft.md). |
-| A backlog evicts an agent's live start | [Fixed earlier](bug-old-starts.md). |
-| Agents' names are never forgotten; lagging sites push an answer past 32 MiB | [Shown and bounded](bug-names-without-a-limit.md). |
-| Each stalled reader holds a list | [Shown and fixed](bug-each-reader-held-a-list.md). |
+| `cluster replace WORKER VOTER` | [Fixed earlier](bugs/replace-demotes-a-voter.md). |
+| A worker on `:7400` lacks a certificate for its address | [Shown and fixed](bugs/worker-and-a-node-with-no-address.md). |
+| A follower on a slow link never catches up | [Shown and fixed](bugs/slow-link-spent-on-checkpoints.md). |
+| A checkpoint holds a lock that Raft needs | [So it did; fixed](bugs/checkpoint-held-up-raft.md). |
+| A backlog evicts an agent's live start | [Fixed earlier](bugs/old-starts.md). |
+| Agents' names are never forgotten; lagging sites push an answer past 32 MiB | [Shown and bounded](bugs/names-without-a-limit.md). |
+| Each stalled reader holds a list | [Shown and fixed](bugs/each-reader-held-a-list.md). |
 | 4,000,000 targets take 2.2 GB | Still so. On an idle node with 3 shared cores the peak was 2.4 and 2.6 GB in two runs. In the longer one the watermark stood for about 20 s, and 0.8 GB stayed. That is the largest list allowed. |
 
 ## Delayed commands
@@ -28,9 +28,9 @@ The search draws none. Its entries have no content and commit in one step, and t
 
 - **Two voters, two clocks and no logged offsets.** One clock reads a second after the last cut, and the other an hour after. That is a quick restart with a fast clock,
   or an hour's outage in which one clock stood still. The inputs are the same, so no rule is right for both. The earlier clock would serve hour-old evidence as fresh, so the later wins.
-  Going only a minute past the last cut hides no outage, but is wrong in both cases, so it is [kept for wide gaps](bug-recovery-took-a-fast-clock.md).
-  A machine that has stayed up [now breaks the tie](bug-ties-of-clocks.md).
-- **A backdated stray revocation.** [Only the machine's uptime shows the wrong clock](bug-slow-clock-backdates-a-stray-revocation.md), so it stays if that machine restarts.
+  Going only a minute past the last cut hides no outage, but is wrong in both cases, so it is [kept for wide gaps](bugs/recovery-took-a-fast-clock.md).
+  A machine that has stayed up [now breaks the tie](bugs/ties-of-clocks.md).
+- **A backdated stray revocation.** [Only the machine's uptime shows the wrong clock](bugs/slow-clock-backdates-a-stray-revocation.md), so it stays if that machine restarts.
 - **A site shard with no core left.** A replay from the checkpoint would help only if the log did not cause the crash, and nothing of the wreck could be read, and there is no twin.
   The test starts after the decision to start afresh, when the totals are gone. It was not tried.
 
@@ -40,7 +40,7 @@ Each was taken out again, a file at a time, and its tests were run.
 
 | fix | without it |
 | --- | --- |
-| [A second survivor](bug-second-survivor-captures-empty-nodes.md), [an earlier release's lists](bug-earlier-list-not-salvaged.md), [a wild clock](bug-recovery-took-a-fast-clock.md) | Each test fails. |
-| [An inherited name](bug-inherited-name-taken-back-early.md) | Each of its two rules has a test that fails. |
-| [Three messages](bug-messages-that-mislead.md) | Each test fails. `cluster list` had none, and now has. |
-| [A command on a removed node](bug-command-on-removed-node.md) | The test passed without the server's part. A second one fails. |
+| [A second survivor](bugs/second-survivor-captures-empty-nodes.md), [an earlier release's lists](bugs/earlier-list-not-salvaged.md), [a wild clock](bugs/recovery-took-a-fast-clock.md) | Each test fails. |
+| [An inherited name](bugs/inherited-name-taken-back-early.md) | Each of its two rules has a test that fails. |
+| [Three messages](bugs/messages-that-mislead.md) | Each test fails. `cluster list` had none, and now has. |
+| [A command on a removed node](bugs/command-on-removed-node.md) | The test passed without the server's part. A second one fails. |

@@ -6,7 +6,7 @@ The seed fixes the rounds but not the timing, so passing on it again says little
 ## A slow clock, and a first batch that is overtaken
 
 It failed again on seeds 411817378 and 411817379, with 204 of 206 probes on a link, and that time the files were kept.
-[The product was wrong](bug-slow-clock-unplaces-an-early-batch.md), and is mended. It needs a witness that restarts with a slow clock just before the cluster goes down, and no starvation.
+[The product was wrong](bugs/slow-clock-unplaces-an-early-batch.md), and is mended. It needs a witness that restarts with a slow clock just before the cluster goes down, and no starvation.
 The lost run may have had this cause, or the one below.
 
 ## A retried first batch

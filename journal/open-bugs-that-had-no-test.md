@@ -28,7 +28,7 @@ A test of a frequent bug plays days until one shows it, and fails only if none d
 | --- | --- | --- |
 | `TestFlowsThatEndInABlackHole` | After a restart, the new flows had to show a dead end. | Most such days now keep the link's name. So a verdict on the link or a dead end must have been measured in the last 10 s before the repair. With revival off, three more days fail. |
 | `TestAWaitingChangeEndsWhenItsAuthorIsRevoked` | Nothing: it still fails with the leader's check off. | The drain stays, since a stall can make that node the leader. The members are checked too. |
-| Orders to recover, and `slowPut` | They were repeated for 40 s, or without end. | Three tries. One would fail in a [stall](bug-tests-that-fail-in-a-stall.md). |
+| Orders to recover, and `slowPut` | They were repeated for 40 s, or without end. | Three tries. One would fail in a [stall](bugs/tests-that-fail-in-a-stall.md). |
 | The server's `post` | No first batch lacked `Hopscope-Not-Before`. | It still sends that, for the same reason. Two tests send a first batch without it, with a stall and with none. |
 
 Two more got tests later, and no fix. A loud agent that hides a fault kept it from a name on the sixteenth seed tried. An earlier sweep had nearly as many such runs with true counts, so the cause is the hiding.

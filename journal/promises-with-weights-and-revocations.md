@@ -34,7 +34,7 @@ That made 43 node faults, 51,290 reads and about 4,300 confirmed writes.
 
 ## What did not
 
-- A first run, at e407942f, found that [a restored solver differed](bug-restore-dealt-site-weights-again.md). That is fixed.
+- A first run, at e407942f, found that [a restored solver differed](bugs/restore-dealt-site-weights-again.md). That is fixed.
 - A site that was retired just after the long outage stayed in `sites_behind` for 1.8 s. That list seems to follow the watermark, and not the command.
 - A trial run whose nodes were starved of CPU served no newer watermark for 67 s. The times need cores to spare.
 - I first took run c's series for short at four sites. I had read them 20 s after the end, and shards that large need 45 s. Read again, they were exact.

@@ -54,4 +54,4 @@ In a later run of 400 s, all five nodes saved all seven checkpoints. Those of 0.
 ## Left
 
 - Entries are 40% to 70% of the work of writing a checkpoint, since they pile up while shards are fetched. Fetching all 17 at once would cut that, but would take most of every node's cores for some seconds.
-- Where the spare copy is on the leader, the one that speaks is packed, to [spare the leader's link](bug-checkpoints-across-regions.md). Its twin speaks after 0.2 s.
+- Where the spare copy is on the leader, the one that speaks is packed, to [spare the leader's link](bugs/checkpoints-across-regions.md). Its twin speaks after 0.2 s.

@@ -14,7 +14,7 @@ So a restart read all of it and then repeated up to a minute of inference, and t
 | A file for each copy, on its own node only, that nothing depends on | The bytes are written twice. It does not help when the node is gone. | yes |
 
 A stash is the snapshot that a move sends. It is written after 3 s of the copy's work, and never for more than a third of its time. A bad or missing one costs only the old way back,
-so it needs no repair, and a [nearly full disk](bug-short-disk-dropped-stashes.md) drops it. Stashed copies start to replay before the node has a quorum.
+so it needs no repair, and a [nearly full disk](bugs/short-disk-dropped-stashes.md) drops it. Stashed copies start to replay before the node has a quorum.
 
 ## What came with it
 

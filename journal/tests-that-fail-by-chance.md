@@ -46,7 +46,7 @@ Seed 2 fails another limit, with or without it: 2.9% of busy links are not shown
 | --- | --- |
 | `TestRealisticNetworkIsMapped` | Its holes were 12.1%, 13.5% and 12.9% on three builds, against a limit of 13%. Other seeds move by 3 points either way between those builds, so it passes by luck. |
 | `TestAnUnplacedFaultClearsThoughSomeOfItsRepliesCrossALaterOne/15` | One build left a third, undetermined verdict. Later changes moved the seed, and it passes. Not traced. |
-| `TestBorrowingNamesALoneUplinksDirection/IPv6` | In one whole run of CI, a true segment of two links had not narrowed to the uplink after 60 s. 28 more runs took 6 to 18 s. Its network in virtual time, with STAMP let through, took over 21 s on 1 seed of 150: 52 s on seed 101. The slowest ten were the same before the latest fixes. [That seed's cause](bug-router-asked-too-seldom.md) has since been mended. |
+| `TestBorrowingNamesALoneUplinksDirection/IPv6` | In one whole run of CI, a true segment of two links had not narrowed to the uplink after 60 s. 28 more runs took 6 to 18 s. Its network in virtual time, with STAMP let through, took over 21 s on 1 seed of 150: 52 s on seed 101. The slowest ten were the same before the latest fixes. [That seed's cause](bugs/router-asked-too-seldom.md) has since been mended. |
 | `TestEveryScreenBlamesALossyRouterAndNothingElse` | It waited 45 s on the wall clock for a router that loses 15% to be named, and in 1 run of 4 it was not. It had never landed, and was taken out after 3a7f0130. Bring it back on a recorded verdict. Until then a router's screens have no test in Chromium. |
 
 ## One storm said nothing of how orders are served
@@ -60,7 +60,7 @@ A second reader (a model) agreed about the share, and had the delays judged seed
 
 `TestTheExampleControllerSteersAwayAndBack` failed in one whole run of CI of three, at b90a3b4c. The uplink was named, but its list lacked `2001:db8:9::/64` after 30 s.
 That prefix was listed only under a second verdict, whose alternatives had `crosses_fault` null. The cause is not known, and nothing was changed for it.
-That verdict was the IPv6 one, and had no name, which explains the null. 200 seeds in virtual time, which read names and not lists, did not show it. [Its cause](bug-ipv6-moved-on-an-ipv4-list.md) was found later.
+That verdict was the IPv6 one, and had no name, which explains the null. 200 seeds in virtual time, which read names and not lists, did not show it. [Its cause](bugs/ipv6-moved-on-an-ipv4-list.md) was found later.
 
 ## Two failures of one whole run, at 79cdf567
 

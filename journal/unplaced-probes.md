@@ -1,7 +1,7 @@
 # A probe is on its path, or it is counted as unplaced
 
 **The problem.** Six rows of known issues said that a link's totals could be wrong or short, in silence. They had two roots.
-A flow's rings blur time, to seconds and then to stretches of 8 s, so a late trace [divided them by estimate](bug-totals-after-a-short-outage.md). And a result with no path was dropped, or put on whatever path the flow had now.
+A flow's rings blur time, to seconds and then to stretches of 8 s, so a late trace [divided them by estimate](bugs/totals-after-a-short-outage.md). And a result with no path was dropped, or put on whatever path the flow had now.
 
 **The rule.** A count is never divided. It has a span of time. If one path holds the whole span, it goes there. Otherwise it goes to the links that the possible paths share, and into `results_unplaced`. Each later trace tries the unplaced counts again.
 

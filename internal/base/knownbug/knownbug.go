@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail. The README's known issues list each such test.
+// Package knownbug marks a test as expected to fail. docs/known-issues.md or the README lists each such test.
 //
 // The test fails as usual if its set-up does, and passes what went wrong, or nil, to one of these.
 // Each line of that error is one problem, and indented lines belong to the line before them.
@@ -15,7 +15,7 @@ var problem = regexp.MustCompile(`.+(\n[ \t].*)*|^$`)
 // Gone is told of a bug that did not show. A package that pools its dice replaces it, and asks other dice first.
 var Gone = func(t testing.TB) {
 	t.Helper()
-	t.Error("this known bug is gone: make this a plain test, and take it out of the README's known issues")
+	t.Error("this known bug is gone: make this a plain test, and take it out of the known issues")
 }
 
 // Shows passes while the bug shows, and fails once it is gone.

@@ -2,7 +2,7 @@
 //
 // TCP slows down once a queue overflows, and by then everything that shares the queue is late. A scavenger slows down
 // as soon as the queue grows, which it sees in the round trip, as LEDBAT does. It keeps its own window below TCP's.
-// journal/bug-checkpoints-across-regions.md has the figures.
+// journal/bugs/checkpoints-across-regions.md has the figures.
 package scavenger
 
 import "time"

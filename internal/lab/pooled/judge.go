@@ -127,7 +127,7 @@ func (s *suite) retry(name string, first flaws) (tally floor, err error) {
 
 func worse(k kind, tally, f floor) error {
 	if k == gone {
-		return fmt.Errorf("this known bug is gone on %d further dice: make this a plain test, and take it out of the README's known issues", tally.throws)
+		return fmt.Errorf("this known bug is gone on %d further dice: make this a plain test, and take it out of the known issues", tally.throws)
 	}
 	return fmt.Errorf("%d %s on further dice, from -dice 1 to %d, where the floor is %d in %d", tally.flaws[k], kindNames[k], tally.throws, f.flaws[k], f.throws)
 }
