@@ -11,6 +11,7 @@ These stand.
 - [Telling a clone's batch from a repeat](cloned-agents.md)
 - [Whose clock says that evidence is stale](cluster-time.md)
 - [TLS from one secret](credentials.md)
+- [Enrolling a fleet with no signing key on the nodes](enrolment.md)
 - [Opening c4e8eda's data](first-upgrade.md)
 - [Voters take turns to stand](ledger-elections.md)
 - [What one agent can do to the rest](one-agent-and-the-rest.md)

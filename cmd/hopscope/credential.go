@@ -8,7 +8,10 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
@@ -18,6 +21,8 @@ import (
 type credentialCommands struct {
 	Secret  credentialSecretCommand  `cmd:"" help:"Make a new cluster's secret."`
 	Issue   credentialIssueCommand   `cmd:"" help:"Issue a narrower credential from the secret."`
+	Token   credentialTokenCommand   `cmd:"" help:"Issue a token with which many agents enrol, and get credentials of their own."`
+	List    credentialListCommand    `cmd:"" help:"Show who holds a credential."`
 	Show    credentialShowCommand    `cmd:"" help:"Say whose a credential is, or print its token."`
 	Revoke  credentialRevokeCommand  `cmd:"" help:"Make the cluster refuse a credential."`
 	Revoked credentialRevokedCommand `cmd:"" help:"List the revoked credentials' ids."`
@@ -51,14 +56,8 @@ type credentialIssueCommand struct {
 }
 
 func (c *credentialIssueCommand) Run(context.Context) error {
-	if err := evidence.ValidateName("--name", c.Name); err != nil {
+	if err := checkClaims(c.Name, c.Site, c.Days); err != nil {
 		return err
-	}
-	if err := evidence.ValidateName("--site", c.Site); err != nil && c.Site != "" {
-		return err
-	}
-	if c.Days == 0 {
-		return errors.New("--days must be 1 or more")
 	}
 	secret, err := auth.Load(c.SecretFile)
 	if err != nil {
@@ -68,11 +67,28 @@ func (c *credentialIssueCommand) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	return saveIssued(c.File, issued)
+}
+
+func checkClaims(name, site string, days uint16) error {
+	if err := evidence.ValidateName("--name", name); err != nil {
+		return err
+	}
+	if err := evidence.ValidateName("--site", site); err != nil && site != "" {
+		return err
+	}
+	if days == 0 {
+		return errors.New("--days must be 1 or more")
+	}
+	return nil
+}
+
+func saveIssued(path string, issued *auth.Credential) error {
 	content, err := issued.Marshal()
 	if err != nil {
 		return err
 	}
-	if err := createPrivate(c.File, content); err != nil {
+	if err := createPrivate(path, content); err != nil {
 		return err
 	}
 	_, err = fmt.Printf("Issued a credential to %s. Keep the id: revoking takes it.\n%s", issued, expiryOf(issued))
@@ -112,11 +128,37 @@ func (c *credentialShowCommand) Run(context.Context) error {
 
 type credentialRevokeCommand struct {
 	clusterFlags
-	ID string `arg:"" help:"The id that issue or show printed."`
+	Enrolled bool   `help:"For a token, also revoke every agent that enrolled with it."`
+	ID       string `arg:"" help:"The id that issue, token, show or list printed."`
 }
 
 func (c *credentialRevokeCommand) Run(ctx context.Context) error {
-	return c.command(ctx, http.MethodPut, api.PathRevocations+"/"+url.PathEscape(c.ID), nil, nil)
+	// The token goes first, so that nobody enrols after the list is read.
+	if err := c.revoke(ctx, c.ID); err != nil || !c.Enrolled {
+		return err
+	}
+	var holders []api.Holder
+	if err := c.get(ctx, api.PathCredentials, &holders); err != nil {
+		return fmt.Errorf("the token is revoked, but not its agents: %w", err)
+	}
+	holders = slices.DeleteFunc(holders, func(h api.Holder) bool { return h.Token != c.ID || h.State == api.HolderRevoked })
+	revoking, ctx := errgroup.WithContext(ctx)
+	revoking.SetLimit(revokeAtOnce)
+	for _, holder := range holders {
+		revoking.Go(func() error { return c.revoke(ctx, holder.ID) })
+	}
+	if err := revoking.Wait(); err != nil {
+		return fmt.Errorf("the token is revoked, but not all of its agents; repeat the command: %w", err)
+	}
+	_, err := fmt.Printf("Revoked the token. Agents revoked: %d.\n", len(holders))
+	return err
+}
+
+// revokeAtOnce revocations share a sync of the log, so a fleet takes seconds.
+const revokeAtOnce = 16
+
+func (c *credentialRevokeCommand) revoke(ctx context.Context, id string) error {
+	return c.command(ctx, http.MethodPut, api.PathRevocations+"/"+url.PathEscape(id), nil, nil)
 }
 
 type credentialRevokedCommand struct {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"hopscope/internal/model/api"
@@ -33,7 +34,7 @@ const (
 
 // Client has its own connections, and is safe for concurrent use.
 type Client struct {
-	credential *auth.Credential
+	credential atomic.Pointer[auth.Credential]
 	transport  *http.Transport
 	network    http.RoundTripper
 	nodes      *rota
@@ -65,7 +66,8 @@ func New(servers []string, credential *auth.Credential) (*Client, error) {
 	transport.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		return processSockets().dial(ctx, network, addr, transport.CloseIdleConnections)
 	}
-	c := &Client{credential: credential, nodes: newRota(addrs), transport: transport, network: transport}
+	c := &Client{nodes: newRota(addrs), transport: transport, network: transport}
+	c.credential.Store(credential)
 	if credential != nil {
 		c.vetter = newVetter(addrs, credential)
 		transport.TLSClientConfig.VerifyConnection = c.vetter.check
@@ -88,6 +90,9 @@ func NewOfOne(node string, servers []string, credential *auth.Credential) (*Clie
 func (c *Client) Intercept(wrap func(http.RoundTripper) http.RoundTripper) {
 	c.network = wrap(c.network)
 }
+
+// Use has later calls show another token of the same cluster.
+func (c *Client) Use(credential *auth.Credential) { c.credential.Store(credential) }
 
 // Prefer has calls go first to a node, if it is among the client's. The client still leaves it when it is slow or down, and moves to it at most once a minute.
 func (c *Client) Prefer(node string) { c.nodes.prefer(node) }
@@ -173,12 +178,13 @@ func (s stream) Close() error {
 
 // open returns the body of one node's 200.
 func (c *Client) open(ctx context.Context, node string, r Request) (io.ReadCloser, error) {
-	base := url.URL{Scheme: c.credential.Scheme(), Host: node}
+	credential := c.credential.Load()
+	base := url.URL{Scheme: credential.Scheme(), Host: node}
 	request, err := http.NewRequestWithContext(ctx, r.Method, base.String()+r.Path, bytes.NewReader(r.Body))
 	if err != nil {
 		return nil, err
 	}
-	c.credential.Authorize(request.Header)
+	credential.Authorize(request.Header)
 	// This lets the transport repeat the request if a kept connection has died.
 	request.Header["Idempotency-Key"] = nil
 	if r.Header != nil {

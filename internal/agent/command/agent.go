@@ -14,9 +14,12 @@ import (
 	"time"
 
 	"hopscope/internal/agent"
+	"hopscope/internal/agent/enrol"
 	"hopscope/internal/agent/rawsock"
 	"hopscope/internal/agent/uplink"
+	"hopscope/internal/client"
 	"hopscope/internal/client/cli"
+	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/listfile"
@@ -61,6 +64,7 @@ type Agent struct {
 	EgressFlags
 	BorrowFlags
 	ReflectPort uint16 `default:"8620" placeholder:"PORT" help:"The UDP port for other agents' STAMP probes, or 0 for none."`
+	Metrics     string `placeholder:"HOST:PORT" help:"Serve /healthz, /readyz and /metrics there, to anyone who can reach it."`
 	SpoolMB     uint32 `name:"spool-mb" default:"256" placeholder:"N" help:"Probing pauses while this many megabytes wait."`
 }
 
@@ -122,7 +126,7 @@ func (c *Agent) probe(ctx context.Context, vantages []agent.Config, egresses []e
 	for _, port := range c.reservePorts(&cfg) {
 		defer port.Close()
 	}
-	cluster, err := c.Client()
+	cluster, keeper, err := c.connect()
 	if err != nil {
 		return err
 	}
@@ -136,6 +140,21 @@ func (c *Agent) probe(ctx context.Context, vantages []agent.Config, egresses []e
 			return err
 		}
 		ups = append(ups, up)
+	}
+	if c.Metrics != "" {
+		server, err := serveHealth(c.Metrics, health{ups, keeper})
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	// The spool's lock now keeps a second process from replacing this one's key.
+	if keeper != nil {
+		stop, err := keeper.Start(ctx)
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		defer stop()
 	}
 	core := agent.NewCore(cfg, clock.Now())
 	slog.Info("agent started", "name", c.Name, "site", c.Site, "addrs", cfg.Addrs, "targets", core.Watched(), "rate", c.Rate,
@@ -155,6 +174,20 @@ func (c *Agent) probe(ctx context.Context, vantages []agent.Config, egresses []e
 		slog.Info("probing by an egress", "egress", egresses[i-1].name, "rate", vantages[i].Rate)
 	}
 	return driver.Run(ctx, agent.TickFor(c.Rate))
+}
+
+// connect returns a keeper only if the agent was given an enrolment token.
+func (c *Agent) connect() (*client.Client, *enrol.Keeper, error) {
+	credential, err := auth.Load(c.SecretFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	cluster, err := client.New(c.Server, credential)
+	if err != nil || credential == nil || credential.Role != auth.Enrol {
+		return cluster, nil, err
+	}
+	keeper, err := enrol.Open(cluster, enrol.Options{Token: credential, Dir: c.Data, Name: c.Name, Site: c.Site, Log: slog.Default()})
+	return cluster, keeper, err
 }
 
 // firstAddrs returns the first target of each IP version.
@@ -203,11 +236,7 @@ func drain(ups []*uplink.Uplink) error {
 		})
 	}
 	closing.Wait()
-	var all uplink.Stats
-	for _, up := range ups {
-		stats := up.Stats()
-		all.Results, all.Pending = all.Results+stats.Results, all.Pending+stats.Pending
-	}
+	all := total(ups)
 	slog.Info("agent stopped", "results_acknowledged", all.Results, "batches_spooled", all.Pending)
 	return errors.Join(errs...)
 }

@@ -20,6 +20,10 @@ type Change struct {
 	Given clock.Time `json:"given,omitempty"`
 	// Uptime is that of the machine that took it, which dates it even if that history's time was wrong.
 	Uptime Uptime `json:"uptime,omitzero"`
+	// Enrol gives an agent a credential, or renews it.
+	Enrol *Enrolment `json:"enrol,omitempty"`
+	// Restore has credentials that another history confirmed.
+	Restore []Holder `json:"restore,omitempty"`
 	// RetireSite stops a site from counting as behind, until it reports again.
 	RetireSite string `json:"retire_site,omitempty"`
 	// Heard goes with a retirement, for salvage: the last batch of each start of the agents concerned.
@@ -79,6 +83,14 @@ func (s *State) applyChange(body []byte) Outcome {
 			return Outcome{Err: err}
 		}
 	}
+	if c.Enrol != nil {
+		holder, err := s.Enrolling(c.Enrol)
+		if err != nil {
+			return Outcome{Err: err}
+		}
+		s.Holders[holder.Name] = holder
+	}
+	s.restoreHolders(c.Restore)
 	delete(s.Sites, c.RetireSite)
 	if c.Revoke != "" && !s.Revoked[c.Revoke] {
 		s.Revoked[c.Revoke] = true

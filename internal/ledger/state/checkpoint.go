@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/gob"
 	"io"
+	"maps"
 )
 
 // Snapshot returns a function that writes the present state for Load, and may run beside anything.
@@ -19,8 +20,8 @@ func (s *State) Snapshot() func(io.Writer) error {
 		shared[name], bare.Digests = agent.Digests, nil
 		lean.Agents[name] = &bare
 	}
-	affected := s.Affected
-	lean.Affected = nil
+	affected, holders := s.Affected, maps.Clone(s.Holders)
+	lean.Affected, lean.Holders = nil, nil
 	var frozen bytes.Buffer
 	err := gob.NewEncoder(&frozen).Encode(&lean)
 	return func(w io.Writer) error {
@@ -31,7 +32,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		for name, agent := range whole.Agents {
 			agent.Digests = shared[name]
 		}
-		whole.Affected = affected
+		whole.Affected, whole.Holders = affected, holders
 		return gob.NewEncoder(w).Encode(&whole)
 	}
 }

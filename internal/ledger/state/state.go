@@ -69,6 +69,8 @@ type data struct {
 	Uploads, LaterUploads []*upload
 	Revoked               map[string]bool
 	Revokers              map[string]revoker
+	// Holders are the enrolled agents, by name.
+	Holders map[string]Holder
 	// Commands counts those that have taken effect, and Overwrites holds the last on each subject.
 	Commands   uint64
 	Overwrites map[string]overwrite
@@ -92,6 +94,7 @@ func New() *State {
 		Settings:     map[api.Setting]Setting{},
 		Revoked:      map[string]bool{},
 		Revokers:     map[string]revoker{},
+		Holders:      map[string]Holder{},
 		Overwrites:   map[string]overwrite{},
 		SiteOf:       map[string]string{},
 		ClockOffsets: map[string]time.Duration{},

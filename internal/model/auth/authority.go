@@ -84,18 +84,20 @@ func (c *Credential) IssueAt(role Role, name, site string, expires time.Time) (*
 	if site != "" && role != Agent {
 		return nil, errors.New("only an agent's credential has a site")
 	}
+	return c.issue(Principal{Role: role, Name: name, Site: site, Expires: expires}, Terms{})
+}
+
+func (c *Credential) issue(p Principal, terms Terms) (*Credential, error) {
 	if c == nil || c.signer == nil {
 		return nil, errors.New("only the cluster's secret can issue credentials")
 	}
-	issued := &Credential{
-		Principal: Principal{Role: role, Name: name, Site: site, ID: strings.ToLower(rand.Text()[:idLength]), Expires: expires.UTC().Truncate(time.Second)},
-		authority: c.authority,
-	}
+	p.ID, p.Expires = strings.ToLower(rand.Text()[:idLength]), p.Expires.UTC().Truncate(time.Second)
+	issued := &Credential{Principal: p, authority: c.authority}
 	var err error
-	if role == Node {
-		issued.certificate, err = c.certify(issued.Principal, []string{name})
+	if p.Role == Node {
+		issued.certificate, err = c.certify(p, []string{p.Name})
 	} else {
-		issued.token, err = c.sign(issued.Principal)
+		issued.token, err = c.sign(tokenClaims{p, terms})
 	}
 	return issued, err
 }

@@ -3,7 +3,8 @@
 // The secret seeds one signing key, the authority. Nodes prove themselves with
 // certificates that it signed, and everyone else with tokens that it signed. A
 // narrower credential holds only the authority's public half, so it can
-// recognise the cluster but cannot pose as a node.
+// recognise the cluster but cannot pose as a node. An agent may instead enrol,
+// and is then known by a key of its own.
 package auth
 
 import (

@@ -13,7 +13,10 @@ import (
 // Guard is a node's side of authentication.
 type Guard struct {
 	credential *Credential
+	cluster    string
 	revoked    func(id string) bool
+	// Enrolled, if set, gives the agent that holds a key, or else no ID.
+	Enrolled func(name string, key Digest) (_ Principal, revoked bool)
 	// Now, if set, gives the time by which credentials expire. None does while it is unknown.
 	Now func() (_ time.Time, known bool)
 	// inUse holds a use for each id that has passed a check.
@@ -28,7 +31,7 @@ func NewGuard(c *Credential, revoked func(id string) bool) (*Guard, error) {
 	if c.Role != Node {
 		return nil, fmt.Errorf("a server needs the secret or a node's credential, not that of %s", c)
 	}
-	return &Guard{credential: c, revoked: revoked}, nil
+	return &Guard{credential: c, cluster: c.Cluster(), revoked: revoked}, nil
 }
 
 // ServerTLS returns the settings to listen with. A node that holds the secret
@@ -73,6 +76,9 @@ func (g *Guard) Identify(r *http.Request) (Principal, error) {
 			return Principal{}, errors.New("this cluster needs a credential")
 		}
 	}
+	if strings.HasPrefix(token, keyPrefix) {
+		return g.identifyKey(Key(token))
+	}
 	if known, ok := g.verified.Load(token); ok {
 		p := known.(Principal)
 		return p, g.Check(p)
@@ -86,24 +92,33 @@ func (g *Guard) Identify(r *http.Request) (Principal, error) {
 }
 
 // Check refuses a principal that is revoked or has expired.
-func (g *Guard) Check(p Principal) error {
-	if p.ID != SecretID && g.revoked(p.ID) {
+func (g *Guard) Check(p Principal) error { return g.judge(p, p.ID != SecretID && g.revoked(p.ID)) }
+
+func (g *Guard) judge(p Principal, revoked bool) error {
+	if revoked {
 		return fmt.Errorf("the credential of %s is revoked", p)
 	}
-	if p.Expires.IsZero() || g.Now == nil {
+	if p.ID == "" || p.ID == SecretID || g.Now == nil {
 		return nil
 	}
 	now, known := g.Now()
 	if !known {
 		return nil
 	}
-	if last, ok := g.inUse.Load(p.ID); !ok || now.Sub(last.(use).at).Abs() > time.Minute {
-		g.inUse.Store(p.ID, use{p, now})
-	}
+	g.noteUse(p, now)
 	if p.ExpiredBy(now) {
 		return fmt.Errorf("the credential of %s expired at %s; issue a new one", p, p.Expires.Format(time.RFC3339))
 	}
 	return nil
+}
+
+// noteUse passes over enrolment tokens, which are meant to run out.
+func (g *Guard) noteUse(p Principal, now time.Time) {
+	last, used := g.inUse.Load(p.ID)
+	noted := used && now.Sub(last.(use).at).Abs() <= time.Minute && last.(use).Expires.Equal(p.Expires)
+	if !noted && p.Role != Enrol {
+		g.inUse.Store(p.ID, use{p, now})
+	}
 }
 
 // Expired reports whether a credential that is in use at this node has expired.
@@ -124,18 +139,29 @@ type use struct {
 	at time.Time
 }
 
-// FirstToExpire returns the credential with the least time left, among the node's own and those in use. It is zero if none expires.
+// InUse returns the node's own credential, and those that it has lately been shown.
 // One that has expired stays in use for as long as its holder keeps trying.
-func (g *Guard) FirstToExpire(now time.Time) Principal {
-	first := g.credential.Principal
+func (g *Guard) InUse(now time.Time) []Principal {
+	used := []Principal{g.credential.Principal}
 	g.inUse.Range(func(id, last any) bool {
-		switch u := last.(use); {
-		case now.Sub(u.at) > inUseFor || g.revoked(u.ID):
+		u := last.(use)
+		if now.Sub(u.at) > inUseFor || g.revoked(u.ID) {
 			g.inUse.Delete(id)
-		case first.Expires.IsZero() || u.Expires.Before(first.Expires):
-			first = u.Principal
+		} else {
+			used = append(used, u.Principal)
 		}
 		return true
 	})
+	return used
+}
+
+// FirstToExpire returns the credential in use that has the least time left. It has no expiry if none has.
+func (g *Guard) FirstToExpire(now time.Time) Principal {
+	first := g.credential.Principal
+	for _, p := range g.InUse(now) {
+		if !p.Expires.IsZero() && (first.Expires.IsZero() || p.Expires.Before(first.Expires)) {
+			first = p
+		}
+	}
 	return first
 }

@@ -26,6 +26,8 @@ const (
 	Admin Role = "admin"
 	// Node also takes part in replication.
 	Node Role = "node"
+	// Enrol only gives agents credentials of their own.
+	Enrol Role = "enrol"
 )
 
 // Principal is who a credential speaks for.
@@ -41,6 +43,9 @@ type Principal struct {
 }
 
 func (p Principal) String() string {
+	if p.Role == Enrol {
+		p.Role = "enrolment token"
+	}
 	if p.Site != "" {
 		return fmt.Sprintf("%s %q at site %q (id %s)", p.Role, p.Name, p.Site, p.ID)
 	}
@@ -61,8 +66,14 @@ const tokenPrefix = "hs1."
 
 var errBadToken = errors.New("the token is damaged, or is for another cluster")
 
-func (c *Credential) sign(p Principal) (string, error) {
-	claims, err := json.Marshal(p)
+// tokenClaims are what a token's signature covers.
+type tokenClaims struct {
+	Principal
+	Terms
+}
+
+func (c *Credential) sign(claimed tokenClaims) (string, error) {
+	claims, err := json.Marshal(claimed)
 	if err != nil {
 		return "", err
 	}
@@ -73,15 +84,20 @@ func (c *Credential) sign(p Principal) (string, error) {
 }
 
 func (c *Credential) verify(token string) (Principal, error) {
+	claimed, err := c.claimsOf(token)
+	return claimed.Principal, err
+}
+
+func (c *Credential) claimsOf(token string) (tokenClaims, error) {
 	body, versioned := strings.CutPrefix(token, tokenPrefix)
 	body, tail, _ := strings.Cut(body, ".")
 	claims, claimsErr := base64.RawURLEncoding.DecodeString(body)
 	signature, signatureErr := base64.RawURLEncoding.DecodeString(tail)
-	var p Principal
+	var p tokenClaims
 	if !versioned || claimsErr != nil || signatureErr != nil ||
 		c.authority.CheckSignature(x509.ECDSAWithSHA256, []byte(tokenPrefix+body), signature) != nil ||
 		json.Unmarshal(claims, &p) != nil {
-		return Principal{}, errBadToken
+		return tokenClaims{}, errBadToken
 	}
 	return p, nil
 }

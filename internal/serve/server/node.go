@@ -219,7 +219,7 @@ func (n *Node) secure() (serverTLS *tls.Config, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.guard.Now = n.clocks.median
+	n.guard.Now, n.guard.Enrolled = n.clocks.median, n.enrolled
 	n.peers.TLSClientConfig = n.guard.PeerTLS()
 	return n.guard.ServerTLS(append([]string{"localhost", "127.0.0.1", "::1"}, n.config.hosts()...)...)
 }

@@ -56,6 +56,8 @@ func (n *Node) route() {
 	n.Handle("GET "+api.PathRevocations, auth.Admin, n.getRevocations)
 	n.Handle("GET "+api.PathRevocations+"/{id}", Anyone, n.getRevocation)
 	n.Handle("PUT "+api.PathRevocations+"/{id}", auth.Admin, n.revoke)
+	n.Handle("POST "+api.PathEnrolments, Anyone, n.enrol)
+	n.Handle("GET "+api.PathCredentials, auth.Admin, n.getCredentials)
 	n.Handle("POST "+api.PathVerdicts+"/{id}"+api.SuffixClose, auth.Admin, n.closeVerdict)
 	n.handleMaintenance()
 	n.Handle("DELETE "+api.PathSites+"/{name}", auth.Admin, n.retireSite)
@@ -151,9 +153,9 @@ func (n *Node) authorize(r *http.Request, role auth.Role) (auth.Principal, error
 	if role == Anyone {
 		return auth.Principal{}, nil
 	}
-	caller, err := n.guard.Identify(r)
+	caller, err := n.identify(r)
 	if err != nil {
-		return caller, api.Errorf(api.Unauthorized, "%v", err)
+		return caller, err
 	}
 	if !caller.May(role) {
 		return caller, api.Errorf(api.Denied, "this needs the role %s, and the credential is that of %s", role, caller)

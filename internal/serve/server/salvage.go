@@ -77,6 +77,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 	for _, c := range sound {
 		n.insistOnChange(ctx, c)
 	}
+	n.salvageHolders(ctx, stray.State)
 	for _, list := range stray.Lists() {
 		if err := n.salvageList(ctx, name, stray.State, list); err != nil {
 			return err

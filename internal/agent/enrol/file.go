@@ -1,0 +1,65 @@
+package enrol
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"hopscope/internal/model/auth"
+)
+
+const (
+	fileName    = "key.hopscope"
+	fileVersion = 1
+)
+
+// keys is what an agent keeps. The cluster knows it by Key or by Next, whichever way a renewal ended.
+type keys struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	Name    string `json:"name"`
+	// ID and Key are empty until it has enrolled.
+	ID  string   `json:"id,omitempty"`
+	Key auth.Key `json:"key,omitempty"`
+	// Next is on disk before the cluster hears of it.
+	Next auth.Key `json:"next,omitempty"`
+}
+
+// load returns no keys if there is no file.
+func load(path string) (k keys, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return k, nil
+	}
+	if err != nil {
+		return k, err
+	}
+	if json.Unmarshal(text, &k) != nil || k.Version != fileVersion {
+		return k, fmt.Errorf("%s is damaged, or from a later version; to enrol again, delete it and revoke this agent's credential", path)
+	}
+	return k, nil
+}
+
+// save outlasts a power cut, since a lost key takes an operator to replace.
+func save(path string, k keys) error {
+	text, err := json.Marshal(k)
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(append(text, '\n'))
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(f.Name(), path), dir.Sync(), dir.Close())
+}
