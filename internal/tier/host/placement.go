@@ -126,7 +126,12 @@ func (h *Host) silentFor(id tier.ID, atLeast time.Duration) bool {
 // stuck needs mu.
 func (h *Host) stuck() (set tier.Set) {
 	for _, id := range tier.All() {
-		set |= h.silent(stuckAfter+h.book.Inertia()+min(4*h.book.Shards[id].Slowest, maxPatience)) & (1 << id)
+		patience := min(4*h.book.Shards[id].Slowest, maxPatience)
+		// A busy solver's next copy would take longer to load than almost any step.
+		if h.book.MaySkip(id) {
+			patience = maxPatience
+		}
+		set |= h.silent(stuckAfter+h.book.Inertia()+patience) & (1 << id)
 	}
 	return set
 }

@@ -88,3 +88,14 @@ func TestLooksGoFirstToTheCopyThatDoesNotSpeak(t *testing.T) {
 		}
 	}
 }
+
+func TestABusySolverIsNotRescuedFromOneLongStep(t *testing.T) {
+	h := &Host{book: new(tier.Book)}
+	for _, id := range tier.All() {
+		h.book.Shards[id].Cores = 0.5
+		h.silences[id].since = time.Now().Add(-10 * time.Second)
+	}
+	if stuck := h.stuck(); stuck.Has(tier.Solver) || !stuck.Has(0) {
+		t.Errorf("after 10 s, %b are stuck", stuck)
+	}
+}
