@@ -20,20 +20,28 @@ import (
 )
 
 type maintenanceCommands struct {
-	Add    maintenanceAddCommand    `cmd:"" help:"Keep faults within an AS, a site or a link from paging for a time."`
+	Add    maintenanceAddCommand    `cmd:"" help:"Keep faults within an AS, a site, an AS at one site or a link from paging for a time."`
 	List   maintenanceListCommand   `cmd:"" help:"Show the windows that have not ended."`
 	Remove maintenanceRemoveCommand `cmd:"" help:"End a window now. A fault that is still open then pages."`
 }
 
 type maintenanceAddCommand struct {
 	clusterFlags
-	ASN   uint32        `xor:"subject" required:"" placeholder:"N" help:"The network that is worked on."`
-	Site  string        `xor:"subject" required:"" placeholder:"NAME" help:"The site that is worked on."`
-	Link  []netip.Addr  `xor:"subject" required:"" placeholder:"ADDR" help:"The two addresses of the link that is worked on."`
+	ASN   uint32        `xor:"asn" placeholder:"N" help:"The network that is worked on. With --site, only as far as that site alone suffers."`
+	Site  string        `xor:"site" placeholder:"NAME" help:"The site that is worked on."`
+	Link  []netip.Addr  `xor:"asn,site" placeholder:"ADDR" help:"The two addresses of the link that is worked on."`
 	From  clock.Time    `placeholder:"TIME" help:"The start, in RFC 3339. The default is now."`
 	Until clock.Time    `xor:"end" required:"" placeholder:"TIME" help:"The end, in RFC 3339."`
 	For   time.Duration `xor:"end" required:"" placeholder:"4h" help:"How long it lasts."`
 	Note  string        `placeholder:"TEXT" help:"Why, such as the provider's ticket."`
+}
+
+// Validate is called by the parser, whose tags cannot ask for any of three flags.
+func (c *maintenanceAddCommand) Validate() error {
+	if c.ASN == 0 && c.Site == "" && c.Link == nil {
+		return errors.New("give --asn, --site, both of them, or --link")
+	}
+	return nil
 }
 
 func (c *maintenanceAddCommand) Run(ctx context.Context) error {

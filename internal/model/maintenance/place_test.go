@@ -3,7 +3,9 @@ package maintenance
 import (
 	"net/netip"
 	"testing"
+	"time"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/verdict"
 )
 
@@ -95,6 +97,58 @@ func TestALinksWindowHoldsNoClaimOfBothDirectionsOfTheNextLink(t *testing.T) {
 		"both links":    {named(nil, 101, 5, 5, 9, 9, 5, 5, 101), false},
 	} {
 		if muted := mutes(w, along(c.v, 101, 5, 9), ""); muted != c.muted {
+			t.Errorf("%s: muted is %v", name, muted)
+		}
+	}
+}
+
+func TestAProvidersWindowAtASiteHoldsOnlyWhatThatSiteAloneSeesThere(t *testing.T) {
+	uplink := along(named([]uint32{1, 2}, 1, 5), 1, 5, 9)
+	seenFrom := func(e verdict.Evidence) verdict.Verdict {
+		return with(uplink, func(v *verdict.Verdict) { v.Evidence = &e })
+	}
+	for name, c := range map[string]struct {
+		v     verdict.Verdict
+		muted bool
+	}{
+		"its uplink":                  {uplink, true},
+		"the provider's next link":    {along(named([]uint32{1}, 5, 9), 1, 5, 9), true},
+		"others, on their way to it":  {seenFrom(verdict.Evidence{Site: "ams", Sites: []string{"ams", "fra"}}), true},
+		"a version with no evidence":  {with(named([]uint32{1, 2}, 1, 5), func(v *verdict.Verdict) { v.Site = "ams" }), true},
+		"the site's other provider":   {along(named([]uint32{3, 2}, 1, 13), 1, 13), false},
+		"the provider at other sites": {seenFrom(verdict.Evidence{Sites: []string{"fra"}}), false},
+		"another site suffers too":    {seenFrom(verdict.Evidence{Sites: []string{"ams", "fra"}}), false},
+		"another site's flows cross":  {with(uplink, func(v *verdict.Verdict) { v.Impact = &verdict.Impact{Sites: 2} }), false},
+	} {
+		if muted := mutes(Window{ASN: 1, Site: "ams"}, c.v, ""); muted != c.muted {
+			t.Errorf("%s: muted is %v", name, muted)
+		}
+	}
+}
+
+func TestALinksWindowHoldsASegmentAcrossItThatBeganDuringTheWork(t *testing.T) {
+	start := clock.Time(time.Hour)
+	w := Window{ID: "m", From: start, Until: start.Add(time.Hour), Link: []netip.Addr{at(4), at(5)}, Segments: true}
+	stored := w
+	stored.Segments = false
+	segment := func(began time.Duration, ends ...byte) verdict.Verdict {
+		v := along(named(nil, ends...), 101, 5, 9, 13)
+		v.Scope, v.Since, v.Watermark = verdict.ScopeSegment, start.Add(began), start.Add(30*time.Minute)
+		return v
+	}
+	for name, c := range map[string]struct {
+		w     Window
+		v     verdict.Verdict
+		muted bool
+	}{
+		"the link and the next":       {w, segment(time.Minute, 101, 5, 5, 9), true},
+		"dated a little early":        {w, segment(-3*time.Second, 101, 5, 5, 9), true},
+		"harm from before the work":   {w, segment(-10*time.Minute, 101, 5, 5, 9), false},
+		"narrowed to the links after": {w, segment(time.Minute, 5, 9, 9, 13), false},
+		"the next link, both ways":    {w, segment(time.Minute, 5, 9, 9, 5), false},
+		"an earlier release's window": {stored, segment(time.Minute, 101, 5, 5, 9), false},
+	} {
+		if muted := Covering([]Window{c.w}, &c.v, "m") != ""; muted != c.muted {
 			t.Errorf("%s: muted is %v", name, muted)
 		}
 	}

@@ -18,9 +18,11 @@ const (
 	maxTextBytes = 1000
 	// SlipWithin tells a window that is removed as a mistake from one that is removed because the work has ended.
 	SlipWithin = 10 * time.Minute
+	// startSlack allows for a verdict's start being an estimate, where work begins on the stroke.
+	startSlack = time.Minute
 )
 
-// A Window is planned work on one AS, site or link.
+// A Window is planned work on one AS, site or link, or on one AS at one site.
 type Window struct {
 	ID    string     `json:"id,omitempty"`
 	From  clock.Time `json:"from,omitzero"`
@@ -31,8 +33,10 @@ type Window struct {
 	Link []netip.Addr `json:"link,omitempty"`
 	// Mapped is what the cluster knows of Link.
 	Mapped Mapped `json:"mapped,omitzero"`
-	Note   string `json:"note,omitempty"`
-	By     string `json:"by,omitempty"`
+	// Segments lets a link's window hold a segment that lists other links too. Windows that earlier releases stored lack it.
+	Segments bool   `json:"segments,omitempty"`
+	Note     string `json:"note,omitempty"`
+	By       string `json:"by,omitempty"`
 	// Added is when the log first listed it.
 	Added clock.Time `json:"-"`
 }
@@ -47,10 +51,9 @@ func (w *Window) Listed(now clock.Time) bool {
 
 // Validate says what is wrong with a window, if anything.
 func (w *Window) Validate() error {
-	subjects := len(slices.DeleteFunc([]bool{w.ASN != 0, w.Site != "", len(w.Link) > 0}, func(given bool) bool { return !given }))
 	switch {
-	case subjects != 1:
-		return errors.New("a window is for one AS, one site or one link")
+	case (w.ASN != 0 || w.Site != "") == (len(w.Link) > 0):
+		return errors.New("a window is for one AS, one site, one AS at one site, or one link")
 	case len(w.Link) > 0 && (len(w.Link) != 2 || w.Link[0] == w.Link[1] || w.Link[0].BitLen() != w.Link[1].BitLen()):
 		return errors.New("a link is two different addresses of one family")
 	case w.From == 0 || w.Until <= w.From:
@@ -66,6 +69,8 @@ func (w *Window) Validate() error {
 // Subject words what the work is on.
 func (w *Window) Subject() string {
 	switch {
+	case w.ASN != 0 && w.Site != "":
+		return fmt.Sprintf("AS%d at site %q", w.ASN, w.Site)
 	case w.ASN != 0:
 		return fmt.Sprint("AS", w.ASN)
 	case w.Site != "":
@@ -131,13 +136,30 @@ func (w *Window) inForce(v *verdict.Verdict) bool {
 	return w.From <= v.Watermark && v.Watermark < w.Until
 }
 
-// holds reports whether the fault is part of the work, wherever in the claim it lies.
+// holds reports whether the fault is part of the work.
 func (w *Window) holds(windows []Window, v *verdict.Verdict) bool {
 	switch {
-	case w.Site != "":
-		return v.Site == w.Site && !v.BeyondSite()
+	case len(w.Link) > 0:
+		return len(v.Routers) == 0 && (w.isAll(windows, v) || w.explainsSegment(v))
 	case w.ASN == 0:
-		return len(v.Routers) == 0 && w.isAll(windows, v)
+		return v.Site == w.Site && !v.BeyondSite()
+	case w.Site != "" && v.SeenOnlyFrom() != w.Site:
+		return false
+	}
+	return w.holdsInNetwork(v)
+}
+
+// explainsSegment reports whether a segment lists the window's link, and began to suffer during the work.
+// A fault on one of its other links would be a coincidence, and pages once the segment narrows to it.
+func (w *Window) explainsSegment(v *verdict.Verdict) bool {
+	beganInside := w.From.Add(-startSlack) <= v.Began() && v.Began() < w.Until
+	listed := slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return w.isListed(l, v) })
+	return w.Segments && v.Scope == verdict.ScopeSegment && beganInside && listed
+}
+
+// holdsInNetwork reports whether the fault is in the window's AS, wherever in the claim it lies.
+func (w *Window) holdsInNetwork(v *verdict.Verdict) bool {
+	switch {
 	case !slices.Contains(v.ASNs, w.ASN):
 		return false
 	case len(v.Links) == 0 || len(v.Routers) > 0:

@@ -71,7 +71,7 @@ func TestABadListIsRefusedWithItsCause(t *testing.T) {
 	const times = `"from":"2027-01-08T10:00:00Z","until":"2027-01-08T12:00:00Z"`
 	for text, want := range map[string]string{
 		`{"id":"a",` + times + `}`:                                                        "one AS",
-		`{"id":"a","asn":1,"site":"x",` + times + `}`:                                     "one AS",
+		`{"id":"a","asn":1,"link":["10.0.0.1","10.0.0.2"],` + times + `}`:                 "one AS",
 		`{"id":"a","link":["10.0.0.1"],` + times + `}`:                                    "two different",
 		`{"id":"a","as":1,` + times + `}`:                                                 "unknown field",
 		`{"id":"a","asn":1}`:                                                              "needs a start",

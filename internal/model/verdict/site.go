@@ -9,15 +9,23 @@ import (
 // so a place in transit gets none: one site's probes may cross it, and any site's replies, which show only later.
 // A site that it had before goes only when that stops being true, unless a window kept it from paging.
 func (v *Verdict) SoleSite(old *Verdict) string {
-	e := v.Evidence
-	site := e.Site
-	if site == "" && !e.BetweenSites && len(e.Sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1) {
-		site = e.Sites[0]
-	}
+	site := v.SeenOnlyFrom()
 	if site != old.Site && v.inTransit(site, v.Place) || old.Maintenance != "" && v.beyond(site) && v.inTransit(site, v.Place) {
 		return ""
 	}
 	return site
+}
+
+// SeenOnlyFrom returns the one site that has seen the harm so far, wherever it lies, or "".
+func (v *Verdict) SeenOnlyFrom() string {
+	e := v.Evidence
+	switch {
+	case e == nil:
+		return v.Site
+	case e.Site == "" && !e.BetweenSites && len(e.Sites) == 1 && (v.Impact == nil || v.Impact.Sites <= 1):
+		return e.Sites[0]
+	}
+	return e.Site
 }
 
 // followSite also takes the site from harm that had it with no name, if that proves to lie in transit.

@@ -29,6 +29,12 @@ func (n *Node) windows() (windows []maintenance.Window, now clock.Time) {
 	return slices.DeleteFunc(windows, func(w maintenance.Window) bool { return !w.Listed(now) }), now
 }
 
+// Windows returns the maintenance windows that are listed.
+func (v *View) Windows() []maintenance.Window {
+	windows, _ := v.node.windows()
+	return windows
+}
+
 func (n *Node) listWindows(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 	if _, err := n.ReadAs(r.Context(), caller); err != nil {
 		return err
@@ -49,40 +55,63 @@ func (n *Node) addWindow(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		if err := in.Decode(&added); err != nil {
 			return api.Errorf(api.Invalid, `the body must be such as {"asn": 64500, "until": "2027-01-09T04:00:00Z"}: %v`, err)
 		}
-		windows, now := n.windows()
-		// Every try of a command gives the same id.
-		added.ID = cmp.Or(added.ID, fmt.Sprintf("m-%08x", uint32(xxhash.Sum64(fmt.Append(nil, command.After, string(body))))))
-		added.From, added.By = cmp.Or(added.From, now), closer(caller, added.By)
-		if err := added.Validate(); err != nil {
-			return api.Errorf(api.Invalid, "%v", err)
-		}
-		if err := n.mapLink(r.Context(), &added); err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(windows, func(w maintenance.Window) bool { return w.ID == added.ID }) {
-			windows = append(windows, added)
-		} else if !n.overtaken(command) {
-			return api.Errorf(api.Invalid, "there is a window %q already", added.ID)
-		}
-		if err := n.saveWindows(r, named(command, r, body), windows); err != nil {
+		if err := n.putWindow(r, caller, command, body, &added); err != nil {
 			return err
 		}
 		return WriteJSON(w, added)
 	})
 }
 
-func (n *Node) removeWindow(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
+// AddWindow adds a window for an admin.
+func (n *Node) AddWindow(r *http.Request, caller auth.Principal, added maintenance.Window) error {
 	command, err := n.beginCommand(r, caller, state.ListSubject(api.Maintenance))
 	if err != nil {
 		return err
 	}
-	id := r.PathValue("id")
+	body, err := json.Marshal(added)
+	if err != nil {
+		return err
+	}
+	return n.putWindow(r, caller, command, body, &added)
+}
+
+// putWindow completes the window that a body asked for, and saves it.
+func (n *Node) putWindow(r *http.Request, caller auth.Principal, command state.Command, body []byte, added *maintenance.Window) error {
+	windows, now := n.windows()
+	// Every try of a command gives the same id.
+	added.ID = cmp.Or(added.ID, fmt.Sprintf("m-%08x", uint32(xxhash.Sum64(fmt.Append(nil, command.After, string(body))))))
+	added.From, added.By = cmp.Or(added.From, now), closer(caller, added.By)
+	added.Segments = len(added.Link) > 0
+	if err := added.Validate(); err != nil {
+		return api.Errorf(api.Invalid, "%v", err)
+	}
+	if err := n.mapLink(r.Context(), added); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(windows, func(w maintenance.Window) bool { return w.ID == added.ID }) {
+		windows = append(windows, *added)
+	} else if !n.overtaken(command) {
+		return api.Errorf(api.Invalid, "there is a window %q already", added.ID)
+	}
+	return n.saveWindows(r, named(command, r, body), windows)
+}
+
+func (n *Node) removeWindow(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
+	return n.confirm(w, r, caller, n.RemoveWindow(r, caller, r.PathValue("id")))
+}
+
+// RemoveWindow ends a window for an admin.
+func (n *Node) RemoveWindow(r *http.Request, caller auth.Principal, id string) error {
+	command, err := n.beginCommand(r, caller, state.ListSubject(api.Maintenance))
+	if err != nil {
+		return err
+	}
 	windows, _ := n.windows()
 	kept := slices.DeleteFunc(windows, func(w maintenance.Window) bool { return w.ID == id })
 	if len(kept) == len(windows) && !n.overtaken(command) {
 		return api.Errorf(api.NotFound, "there is no window %q, or it has ended", id)
 	}
-	return n.confirm(w, r, caller, n.saveWindows(r, named(command, r, []byte(id)), kept))
+	return n.saveWindows(r, named(command, r, []byte(id)), kept)
 }
 
 // overtaken reports whether a command can no longer take effect. The log then says whether an earlier try of it did.

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 
 	"hopscope/internal/model/api"
@@ -25,13 +24,7 @@ func newTraceForm(r *http.Request) *traceForm {
 }
 
 func (f *traceForm) fill(p *page, v *server.View) {
-	for _, a := range v.Roster() {
-		if a.Site != "" {
-			f.Sites = append(f.Sites, a.Site)
-		}
-	}
-	slices.Sort(f.Sites)
-	f.Sites, p.Template, p.Data = slices.Compact(f.Sites), "trace", f
+	f.Sites, p.Template, p.Data = siteNames(v), "trace", f
 }
 
 func showTraceForm(p *page, r *http.Request, v *server.View) error {
@@ -51,7 +44,6 @@ func (f *traceForm) run(node *server.Node, w http.ResponseWriter, r *http.Reques
 }
 
 func runTrace(node *server.Node) server.Handler {
-	const formBytes = 4096
 	return func(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 		r.Body = http.MaxBytesReader(w, r.Body, formBytes)
 		form, status := newTraceForm(r), http.StatusOK

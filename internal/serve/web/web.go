@@ -122,6 +122,7 @@ func Mount(node *server.Node) {
 		{"/incidents/{id}/affected", "Incidents", false, showAffected},
 		{"/lookup", "Look up", false, showLookup},
 		{"/trace", "Trace", false, showTraceForm},
+		{"/maintenance", "Maintenance", false, showMaintenance},
 		{"/history", "History", false, showHistory},
 		{"/route-changes", "History", false, showRouteChanges},
 		{"/report", "History", false, showProvider},
@@ -154,7 +155,9 @@ func Mount(node *server.Node) {
 	}
 	node.Handle("GET /static/{file}", auth.Reader, server.Plain(http.FileServerFS(static)))
 	node.Handle("GET /report.csv", auth.Reader, sendProviderCSV(node))
-	node.Handle("POST /trace", auth.Reader, runTrace(node)) // It tells a reader, on the page, that it needs an admin.
+	// These tell a reader, on the page, that they need an admin.
+	node.Handle("POST /trace", auth.Reader, runTrace(node))
+	node.Handle("POST /maintenance", auth.Reader, editMaintenance(node))
 	node.Handle("GET /incidents/{id}/report", auth.Reader, func(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 		view, err := node.ReadAs(r.Context(), caller)
 		if err != nil {
