@@ -75,7 +75,7 @@ func (c *Controller) choose(now clock.Time, r *reading) (decisions []Decision) {
 			continue
 		}
 		share += p.Share
-		c.moves[p.Prefix] = &move{from: p.from, to: to, share: p.Share, at: now, fault: p.fault, loss: p.loss.rate(), oldSeen: now}
+		c.moves[p.Prefix] = &move{from: p.from, to: to, share: p.Share, at: now, fault: p.fault, loss: p.loss.rate(), newSeen: now, oldSeen: now}
 		why := fmt.Sprintf("%v, and %s loses %s", p.harm, to, percent(p.way(to).pooled.current()))
 		decisions = append(decisions, Decision{Move, p.Prefix, p.from, to, c.config.nextHop(to, p.Prefix), why})
 	}

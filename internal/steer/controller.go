@@ -73,6 +73,8 @@ type move struct {
 	// fault is the verdict that caused it, or has no id if loss alone did. Loss is what traffic then lost.
 	fault api.Fault
 	loss  float64
+	// newSeen is when the new way last had answers from it.
+	newSeen clock.Time
 	// oldSeen is when the old way last had probes. It has been well since oldWell, unless that is 0.
 	oldSeen, oldWell clock.Time
 	// lossy is set as it is withdrawn for its new way's loss.

@@ -357,3 +357,20 @@ func TestTheOldWaysLossIsNotHeldAgainstTheNew(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveOutlastsItsEgressReplacingItsFlows(t *testing.T) {
+	for _, hole := range []bool{false, true} {
+		w := newWorld(t, 1, onlyToB(), 12)
+		moved(w)
+		p := w.prefixes[0]
+		p.absent, p.past["b"] = []string{"b"}, nil
+		if hole {
+			w.lose("b", 1, p)
+			w.reaches("a", 1, 3)
+			continue
+		}
+		w.stays("b", all, 4)
+		p.absent = nil
+		w.stays("b", all, 60)
+	}
+}

@@ -36,7 +36,10 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 			return m.to + " no longer probes it"
 		}
 		m.share = d.Share
-		if why := fails(d.way(m.to), d.way(m.from)); why != "" && !m.trafficVouches(d) {
+		if d.way(m.to).own.recent().answered() {
+			m.newSeen = now
+		}
+		if why := fails(d.way(m.to), d.way(m.from)); why != "" && !m.trafficVouches(now, d) {
 			// A pause in its probes is no fault of the way's.
 			m.lossy = d.way(m.to).pooled.whole().lost > 0
 			return m.to + " " + why
@@ -55,10 +58,12 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 
 // trafficVouches reports whether the traffic's own probes stand in for the new egress's, which have paused.
 // A move has the site's agents check their paths again, and an egress's small rate can then go to traces for over 8 s.
-func (m *move) trafficVouches(d *destination) bool {
+// An egress that replaces all its flows to a prefix has no counts at all until a new one is answered.
+func (m *move) trafficVouches(now clock.Time, d *destination) bool {
 	w, traffic := d.way(m.to), d.traffic.pooled[0]
-	paused := !w.noRoute && w.pooled.recent().sent == 0 && w.own.whole().answered()
-	return paused && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss, usualLoss)
+	paused := w.pooled.recent().sent == 0 && w.own.whole().answered()
+	renewing := w.own.whole().sent == 0 && now.Sub(m.newSeen) < blindFor
+	return !w.noRoute && (paused || renewing) && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss, usualLoss)
 }
 
 // trafficSuffers reports whether traffic loses more than the old way ever did, while the new egress has too few probes to say otherwise.
