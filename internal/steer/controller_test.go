@@ -359,18 +359,24 @@ func TestTheOldWaysLossIsNotHeldAgainstTheNew(t *testing.T) {
 }
 
 func TestAMoveOutlastsItsEgressReplacingItsFlows(t *testing.T) {
-	for _, hole := range []bool{false, true} {
-		w := newWorld(t, 1, onlyToB(), 12)
-		moved(w)
-		p := w.prefixes[0]
-		p.absent, p.past["b"] = []string{"b"}, nil
-		if hole {
+	for name, then := range map[string]func(*world, *truth){
+		"they come": func(w *world, p *truth) {
+			p.absent = nil
+			w.stays("b", all, 60)
+		},
+		"none comes": func(w *world, _ *truth) { w.reaches("a", 1, 20) },
+		"a black hole meanwhile": func(w *world, p *truth) {
 			w.lose("b", 1, p)
 			w.reaches("a", 1, 3)
-			continue
-		}
-		w.stays("b", all, 4)
-		p.absent = nil
-		w.stays("b", all, 60)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, onlyToB(), 12)
+			moved(w)
+			p := w.prefixes[0]
+			p.absent, p.past["b"] = []string{"b"}, nil
+			w.stays("b", all, 10)
+			then(w, p)
+		})
 	}
 }

@@ -19,6 +19,8 @@ const (
 	forgetAfter = 10 * time.Minute
 	// takesEffectIn covers a router's installing a route, and the rounding of windows to seconds.
 	takesEffectIn = 2 * time.Second
+	// renewsIn is how long an egress may take to replace its flows to a prefix. Up to 7 s was seen, and a pause may last as long as this.
+	renewsIn = 30 * time.Second
 	// slowerByMs is beyond the jitter of a usual round trip.
 	slowerByMs = 2
 	// deadLoss is about where agents begin to give up flows.
@@ -39,7 +41,7 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 		if d.way(m.to).own.recent().answered() {
 			m.newSeen = now
 		}
-		if why := fails(d.way(m.to), d.way(m.from)); why != "" && !m.trafficVouches(now, d) {
+		if why := fails(d.way(m.to), d.way(m.from)); why != "" && !m.trafficVouches(now, r, d) {
 			// A pause in its probes is no fault of the way's.
 			m.lossy = d.way(m.to).pooled.whole().lost > 0
 			return m.to + " " + why
@@ -59,10 +61,10 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 // trafficVouches reports whether the traffic's own probes stand in for the new egress's, which have paused.
 // A move has the site's agents check their paths again, and an egress's small rate can then go to traces for over 8 s.
 // An egress that replaces all its flows to a prefix has no counts at all until a new one is answered.
-func (m *move) trafficVouches(now clock.Time, d *destination) bool {
+func (m *move) trafficVouches(now clock.Time, r *reading, d *destination) bool {
 	w, traffic := d.way(m.to), d.traffic.pooled[0]
 	paused := w.pooled.recent().sent == 0 && w.own.whole().answered()
-	renewing := w.own.whole().sent == 0 && now.Sub(m.newSeen) < blindFor
+	renewing := w.own.whole().sent == 0 && now.Sub(m.newSeen) < renewsIn && r.answers(m.to)
 	return !w.noRoute && (paused || renewing) && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss, usualLoss)
 }
 
