@@ -10,4 +10,4 @@ The near end is given as the far address's mate, "if it is a /31". No trace show
 
 ## Left as it is
 
-A window on a link still holds no segment that lists another link. Holding it would mute a fault on the next link for as long as the two are not told apart.
+A window on a link still holds no segment that lists another link. Holding it would mute a fault on the next link for as long as the two are not told apart. [That was later changed](maintenance-windows.md#a-segment-across-the-link).
