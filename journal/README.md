@@ -22,7 +22,6 @@ These stand.
 - [Tests that were loosened, and are strict again](tests-made-strict-again.md)
 - [Repairing rot in old raw evidence](repairing-rot.md)
 - [The spool syncs only when an acknowledgement is late](spool-fsync.md)
-- [A fast state and a slow solver on one log](two-speed-state.md)
 - [Saving a batch costs mostly waking up](waking-up.md)
 - [How soon a restarted node is a standby again](warm-again.md)
 - [When is a log whole?](whole-logs.md)
@@ -231,6 +230,7 @@ It is [deleted](switching-solvers.md), and these decide nothing now.
 | --- | --- |
 | [A model of flows, every fault in turn, and the ceiling](model-of-flows.md) | [Deleting the model of flows](deleting-the-model-of-flows.md) |
 | [The life of a name](life-of-a-name.md) | [One life cycle: an incident is its witnesses](one-life-cycle.md) |
+| [A fast state and a slow solver on one log](two-speed-state.md) | [Shards on many nodes, joined by the log](sharded-tier.md) |
 | [Every node runs the whole engine](replicated-engine.md) | [Shards on many nodes, joined by the log](sharded-tier.md) |
 | [Rejoining with a disk that may have forgotten](safe-rejoin.md) | [When is a log whole?](whole-logs.md) |
 | [Listing a claim's links, and cutting a segment down](from-rivals-to-links.md) | [One posterior over the rivals](one-posterior.md) |

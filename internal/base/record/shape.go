@@ -1,5 +1,4 @@
 // Package record writes plain data as bytes, several times quicker than gob and with no garbage.
-// journal/cpu-per-result.md has the figures.
 //
 // A value is its exported fields in order, with no tags. Their names and kinds are in a schema that is kept apart,
 // so a value can still be read after fields have been added, dropped or moved. Equal values without maps are equal bytes.
