@@ -30,3 +30,5 @@ A provider's notice is about one city, and a window for its AS muted the rest. `
 
 We first thought of the verdict's `site`. That is set only at the site's first router, since any site's replies may cross a link further on. It would have missed the provider's own router in that city, which is what most work is on.
 The cost is that a fault deep in the provider, which only that site's flows cross, is held too. It pages once a second site suffers.
+
+On Linux routers the first version did not hold the site's own uplink. The provider had numbered it, so the verdict allowed for an unseen network there, and an AS's window holds no doubtful border. A window at a site now passes over that one doubt.

@@ -104,6 +104,9 @@ func TestALinksWindowHoldsNoClaimOfBothDirectionsOfTheNextLink(t *testing.T) {
 
 func TestAProvidersWindowAtASiteHoldsOnlyWhatThatSiteAloneSeesThere(t *testing.T) {
 	uplink := along(named([]uint32{1, 2}, 1, 5), 1, 5, 9)
+	doubting := func(asn uint32) verdict.Verdict {
+		return with(uplink, func(v *verdict.Verdict) { v.Doubts = []verdict.Doubt{{Router: at(5), Owner: verdict.Owner{ASN: asn}}} })
+	}
 	seenFrom := func(e verdict.Evidence) verdict.Verdict {
 		return with(uplink, func(v *verdict.Verdict) { v.Evidence = &e })
 	}
@@ -111,14 +114,16 @@ func TestAProvidersWindowAtASiteHoldsOnlyWhatThatSiteAloneSeesThere(t *testing.T
 		v     verdict.Verdict
 		muted bool
 	}{
-		"its uplink":                  {uplink, true},
-		"the provider's next link":    {along(named([]uint32{1}, 5, 9), 1, 5, 9), true},
-		"others, on their way to it":  {seenFrom(verdict.Evidence{Site: "ams", Sites: []string{"ams", "fra"}}), true},
-		"a version with no evidence":  {with(named([]uint32{1, 2}, 1, 5), func(v *verdict.Verdict) { v.Site = "ams" }), true},
-		"the site's other provider":   {along(named([]uint32{3, 2}, 1, 13), 1, 13), false},
-		"the provider at other sites": {seenFrom(verdict.Evidence{Sites: []string{"fra"}}), false},
-		"another site suffers too":    {seenFrom(verdict.Evidence{Sites: []string{"ams", "fra"}}), false},
-		"another site's flows cross":  {with(uplink, func(v *verdict.Verdict) { v.Impact = &verdict.Impact{Sites: 2} }), false},
+		"its uplink":                     {uplink, true},
+		"a border that it numbered":      {doubting(0), true},
+		"a border that may be a rival's": {doubting(3), false},
+		"the provider's next link":       {along(named([]uint32{1}, 5, 9), 1, 5, 9), true},
+		"others, on their way to it":     {seenFrom(verdict.Evidence{Site: "ams", Sites: []string{"ams", "fra"}}), true},
+		"a version with no evidence":     {with(named([]uint32{1, 2}, 1, 5), func(v *verdict.Verdict) { v.Site = "ams" }), true},
+		"the site's other provider":      {along(named([]uint32{3, 2}, 1, 13), 1, 13), false},
+		"the provider at other sites":    {seenFrom(verdict.Evidence{Sites: []string{"fra"}}), false},
+		"another site suffers too":       {seenFrom(verdict.Evidence{Sites: []string{"ams", "fra"}}), false},
+		"another site's flows cross":     {with(uplink, func(v *verdict.Verdict) { v.Impact = &verdict.Impact{Sites: 2} }), false},
 	} {
 		if muted := mutes(Window{ASN: 1, Site: "ams"}, c.v, ""); muted != c.muted {
 			t.Errorf("%s: muted is %v", name, muted)

@@ -159,15 +159,17 @@ func (w *Window) explainsSegment(v *verdict.Verdict) bool {
 
 // holdsInNetwork reports whether the fault is in the window's AS, wherever in the claim it lies.
 func (w *Window) holdsInNetwork(v *verdict.Verdict) bool {
+	// An unseen network may lie past any uplink that the provider has numbered. A window at a site says that this one is its neighbour.
+	doubts := slices.DeleteFunc(slices.Clone(v.Doubts), func(d verdict.Doubt) bool { return w.Site != "" && d.ASN == 0 })
 	switch {
 	case !slices.Contains(v.ASNs, w.ASN):
 		return false
 	case len(v.Links) == 0 || len(v.Routers) > 0:
-		return len(v.ASNs) == 1 && len(v.Doubts) == 0
+		return len(v.ASNs) == 1 && len(doubts) == 0
 	}
 	// A link at a border is both networks', unless its router in this one may be another's.
-	doubted := slices.ContainsFunc(v.Doubts, func(d verdict.Doubt) bool { return d.ASN != w.ASN })
-	return !slices.Contains(v.Bystanders, w.ASN) && (!doubted || len(v.ASNs) == 1 && len(v.Doubts) == 1)
+	doubted := slices.ContainsFunc(doubts, func(d verdict.Doubt) bool { return d.ASN != w.ASN })
+	return !slices.Contains(v.Bystanders, w.ASN) && (!doubted || len(v.ASNs) == 1 && len(doubts) == 1)
 }
 
 func within(p, outer verdict.Place) bool {
