@@ -122,6 +122,7 @@ type Desk struct {
 	sums      []Load
 	ends      endSums
 	following [][]*Trial
+	probes    []planner.Probe
 }
 
 // New takes over s, which may be empty.

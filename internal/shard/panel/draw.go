@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sort"
 
@@ -24,6 +25,8 @@ const (
 	mostKin = 512
 	// mostDrawn bounds one draw from one shard.
 	mostDrawn = 4096
+	// drawAhead flows are fetched together. Most draws end soon, and would waste more.
+	drawAhead = 8
 )
 
 // drawing is the working of one draw. Nothing in it reads what a flow has lost.
@@ -172,14 +175,31 @@ func (w *drawing) shuffled(lists [][]topo.FlowID) iter.Seq[topo.FlowID] {
 			stride++
 		}
 		at := w.random.IntN(n)
-		for range n {
-			i := sort.SearchInts(ends, at+1)
-			if !yield(lists[i][at-ends[i]+len(lists[i])]) {
-				return
+		var room [drawAhead]topo.FlowID
+		for left := n; left > 0; left -= drawAhead {
+			ids := room[:min(left, drawAhead)]
+			for j := range ids {
+				i := sort.SearchInts(ends, at+1)
+				ids[j], at = lists[i][at-ends[i]+len(lists[i])], (at+stride)%n
 			}
-			at = (at + stride) % n
+			w.warm(ids)
+			for _, id := range ids {
+				if !yield(id) {
+					return
+				}
+			}
 		}
 	}
+}
+
+// warm fetches what tells whether some flows are probed, and where they go.
+func (d *Desk) warm(ids []topo.FlowID) {
+	var sum uint32
+	for _, id := range ids {
+		f := &d.Map.Flows[id]
+		sum += uint32(f.Agent) + uint32(f.Path.Link[7]) + uint32(f.Traced) + uint32(f.Tuple.Size) + uint32(d.Tally.Flows[id].Tried)
+	}
+	runtime.KeepAlive(sum)
 }
 
 func coprime(a, b int) bool {

@@ -19,7 +19,8 @@ type hurt struct {
 // harm sums the cut's bad results by flow.
 func (d *Desk) harm() []seam.Harm {
 	var all []hurt
-	for _, item := range d.Tally.News.Items {
+	for i := range d.Tally.News.Items {
+		item := &d.Tally.News.Items[i]
 		lost := item.Lost
 		if lost|item.Slow == 0 {
 			continue
@@ -53,7 +54,7 @@ func (d *Desk) harm() []seam.Harm {
 			slow = append(slow, h)
 		}
 	}
-	harm := d.sample(nil, lossy, seam.MaxHarm-min(len(slow), seam.MaxHarm/4))
+	harm := d.sample(slices.Grow([]seam.Harm(nil), min(len(flows), seam.MaxHarm)), lossy, seam.MaxHarm-min(len(slow), seam.MaxHarm/4))
 	return d.sample(harm, slow, seam.MaxHarm-len(harm))
 }
 
@@ -70,7 +71,10 @@ func (d *Desk) sample(harm []seam.Harm, flows []hurt, room int) []seam.Harm {
 	stride, room := total/float64(room), room+len(harm)
 	next := stride * float64(mix(uint64(d.Tally.Now), uint64(len(harm)))>>11) / (1 << 53)
 	all := len(harm)+len(flows) <= room
-	for _, h := range flows {
+	for i, h := range flows {
+		if all && i%warmAhead == 0 {
+			d.warmHurt(flows[i:min(i+warmAhead, len(flows))])
+		}
 		if !all {
 			for next, h.Weight = next-float64(h.Weight), 0; next < 0; next += stride {
 				h.Weight += float32(stride)
@@ -88,6 +92,14 @@ func (d *Desk) sample(harm []seam.Harm, flows []hurt, room int) []seam.Harm {
 		harm = append(harm, h.Harm)
 	}
 	return harm
+}
+
+func (d *Desk) warmHurt(flows []hurt) {
+	ids := make([]topo.FlowID, 0, warmAhead)
+	for i := range flows {
+		ids = append(ids, flows[i].id)
+	}
+	d.Map.WarmFlows(ids)
 }
 
 // chronic is a flow's seam.Harm.Chronic.

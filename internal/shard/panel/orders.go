@@ -3,6 +3,7 @@ package panel
 import (
 	"cmp"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -211,7 +212,7 @@ func (d *Desk) gatherSiblings(t *Trial) {
 	})
 }
 
-// Requests returns the probing that pins and trials want now. Pins outlast a silent solver, which will need their counts.
+// Requests returns the probing that pins and trials want now. It holds until the next call. Pins outlast a silent solver, which will need their counts.
 func (d *Desk) Requests() (requests []planner.Request) {
 	if len(d.Pins) > 0 {
 		requests = append(requests, d.pinRequest())
@@ -222,8 +223,11 @@ func (d *Desk) Requests() (requests []planner.Request) {
 	if probes := d.traces(nil, &d.Favours); len(probes) > 0 {
 		requests = append(requests, planner.Request{Probes: probes})
 	}
+	d.warmProbed()
+	probes := d.probes[:0]
 	for rank, t := range d.Trials {
-		probes := d.traces(make([]planner.Probe, 0, len(t.Traces)+len(t.Siblings)+len(t.Probes)), &t.Traces)
+		first := len(probes)
+		probes = d.traces(probes, &t.Traces)
 		for _, s := range t.Siblings {
 			probes = append(probes, planner.Probe{Flow: s.Flow, Siblings: s.Total})
 		}
@@ -235,11 +239,24 @@ func (d *Desk) Requests() (requests []planner.Request) {
 			}
 			probes = append(probes, planner.Probe{Flow: p.Flow, TTL: p.TTL, Rate: p.Rate})
 		}
-		if len(probes) > 0 {
-			requests = append(requests, planner.Request{Priority: float64(-rank), Probes: probes})
+		if len(probes) > first {
+			requests = append(requests, planner.Request{Priority: float64(-rank), Probes: slices.Clip(probes[first:])})
 		}
 	}
+	d.probes = probes
 	return requests
+}
+
+// warmProbed fetches what granting the trials' probes will touch of their flows.
+func (d *Desk) warmProbed() {
+	var sum uint32
+	for _, t := range d.Trials {
+		for _, p := range t.Probes {
+			f := &d.Map.Flows[p.Flow]
+			sum += uint32(f.Agent) + uint32(f.Path.TTL[0]) + uint32(f.Tuple.Size) + uint32(d.Tally.Flows[p.Flow].Tried) + uint32(d.Flows[p.Flow].Until)
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // traces drops the orders that have stood long enough, and appends the rest.

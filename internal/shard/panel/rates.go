@@ -2,6 +2,7 @@ package panel
 
 import (
 	"math"
+	"runtime"
 	"time"
 
 	"hopscope/internal/model/clock"
@@ -16,6 +17,8 @@ const (
 	idleRate  = 1e-3
 	// resultsLag is how long after a probe its result may still be on the way.
 	resultsLag = 2 * time.Second
+	// warmAhead is how many flows are best fetched together.
+	warmAhead = 32
 )
 
 // Rates is what the solver was last told of each step.
@@ -103,7 +106,7 @@ func (d *Desk) look() []seam.Rate {
 	seconds := float32(d.Tally.Now.Sub(r.Looked).Seconds())
 	d.sums, r.Links = topo.Grown(d.sums, len(m.Links)), topo.Grown(r.Links, len(m.Links))
 	clear(d.sums)
-	d.ends.reset(m)
+	d.ends.reset(m, r.Ends)
 	lasts := make([]Load, len(m.Addrs))
 	var flows, idle int
 	// Nearly all flows of an agent share their first step, which spares them a look-up each.
@@ -119,6 +122,9 @@ func (d *Desk) look() []seam.Rate {
 		}
 	}
 	for id := range topo.FlowID(len(d.Flows)) {
+		if id%warmAhead == 0 {
+			d.warmLook(id, min(id+warmAhead, topo.FlowID(len(d.Flows))))
+		}
 		d.measure(id, seconds)
 		d.backOff(id)
 		if d.Flows[id].Rate == 0 || !d.shown(id) || d.stopped(id) {
@@ -165,10 +171,25 @@ func (d *Desk) look() []seam.Rate {
 	return r.tellEnds(d.tellLinks(d.ends.add), &d.ends)
 }
 
+// warmLook fetches what a look at some flows will touch.
+func (d *Desk) warmLook(from, to topo.FlowID) {
+	var sum uint32
+	flows := d.Map.Flows[from:to]
+	for i := range flows {
+		f, counts := &flows[i], &d.Tally.Flows[int(from)+i]
+		sum += uint32(f.Agent) + uint32(f.Path.Link[7]) + uint32(f.Traced) + uint32(f.Tuple.Size) + counts.Unrated + uint32(counts.Tried)
+	}
+	for i := range flows {
+		path := &flows[i].Path
+		sum += uint32(d.Map.Links[path.Link[0]].Far) + uint32(d.ends.firsts[path.Link[0]]) + uint32(d.Map.Links[path.Link[max(path.Len, 1)-1]].Far)
+	}
+	runtime.KeepAlive(sum)
+}
+
 // tellLinks passes on the links from a private address, which may be one step of several sites.
 func (d *Desk) tellLinks(pass func(End, Load)) (rates []seam.Rate) {
 	for id, load := range d.sums {
-		if told := &d.Rates.Links[id]; load.differs(*told) {
+		if told := &d.Rates.Links[id]; load != *told && load.differs(*told) {
 			l := &d.Map.Links[id]
 			step := End{Near: d.Map.Addrs[l.Near].IP, Far: d.Map.Addrs[l.Far].IP, Gap: l.Hidden, NearAt: d.locale(l.Near)}
 			if step.Near.Addr().IsPrivate() {

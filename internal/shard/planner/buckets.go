@@ -49,23 +49,11 @@ type bucketID int32
 const noBucket bucketID = -1
 
 // bucket is one shard's part of whatever answers at an address: a target, or a router.
+// Its fields are grouped by use into three lines of the cache.
 type bucket struct {
 	Addr [16]byte
 	// Router is the bucket that this address draws on: its router's, or itself.
 	Router bucketID
-	// Share is a target's fraction of all traffic, if that is known.
-	Share float32
-	// Guests is that of the searches that have settled on it after all their likely hosts were silent.
-	Guests      float32
-	GuestsUntil time.Duration
-	// Pressed is the rate that investigations have lately wanted of it. Steady leases make way for that.
-	Pressed float32
-	// Wanted and Held sum the agents' leases.
-	Wanted, Held float64
-	// Holders counts the leases on it as a target, and Dealt the agents that were dealt it.
-	Holders, Dealt int32
-	// Egresses are those of Holders, and AllEgresses those of All, that stand for no traffic.
-	Egresses, ToldEgresses, AllEgresses uint16
 	// Asks are the probes to it as a hop since the last cut.
 	Asks counts
 	// Hop was seen on a path. Shaken is set while its holders are to be planned out of turn.
@@ -73,19 +61,34 @@ type bucket struct {
 	// Renewed is set if about as much as Pressed was wanted again since the last sweep.
 	Renewed bool
 	Used    time.Duration
-	Pulse   pulse
+	// Pressed is the rate that investigations have lately wanted of it. Steady leases make way for that.
+	Pressed float32
+	// Rule comes from the centre.
+	Rule Rule
 
+	// Wanted and Held sum the agents' leases.
+	Wanted, Held float64
+	// Holders counts the leases on it as a target, and Dealt the agents that were dealt it.
+	Holders, Dealt int32
 	// Part is the shard's part of a target's cap. It falls at once, but rises to Goal only a handover after GoalAt.
 	Part, Goal float32
 	GoalAt     time.Duration
-
+	// Egresses are those of Holders, and AllEgresses those of All, that stand for no traffic.
+	Egresses, ToldEgresses, AllEgresses uint16
 	// These come from the centre.
 	Own, All      uint16
 	Steady, Focus uint16
-	Rule          Rule
 	// These were last told to it.
 	ToldHolders           uint16
 	ToldHeld, ToldPressed float32
+
+	Pulse pulse
+	// Share is a target's fraction of all traffic, if that is known.
+	Share float32
+	// Guests is that of the searches that have settled on it after all their likely hosts were silent.
+	Guests      float32
+	GuestsUntil time.Duration
+	_           [8]byte
 }
 
 // counts is apart from bucket, and small, because every result touches it.
@@ -149,11 +152,11 @@ type buckets struct {
 	Asked, Limited []bucketID
 	// Hearings are the clear and the poor ones. Every shard holds the whole fleet's, so they take no buckets.
 	Hearings map[[16]byte]Hearing
-	index    map[[16]byte]bucketID
-	// hops repeats index for the routers that agents have asked lately. They are
-	// looked up all the time, and are few enough to stay in the processor's cache.
-	hops  map[[16]byte]bucketID
+	// index holds one more than each id.
+	index flat.Index[bucketID]
 	space *flat.Space
+	// guessed is scratch space.
+	guessed []bucketID
 }
 
 func (b *bucket) addr() netip.Addr { return addrOf(b.Addr) }
@@ -162,13 +165,20 @@ func (bs *buckets) reindex() {
 	if bs.Hearings == nil {
 		bs.Hearings = map[[16]byte]Hearing{}
 	}
-	bs.hops = map[[16]byte]bucketID{}
-	bs.index = make(map[[16]byte]bucketID, len(bs.All))
+	bs.index = flat.Index[bucketID]{}
+	bs.index.Reserve(len(bs.All))
 	for i := range bs.All {
 		if !bs.All[i].Free {
-			bs.index[bs.All[i].Addr] = bucketID(i)
+			bs.index.Add(flat.HashAddr(bs.All[i].Addr, 0), bucketID(i+1))
 		}
 	}
+}
+
+// find returns an address's bucket, if it has one.
+func (bs *buckets) find(addr netip.Addr) (bucketID, bool) {
+	key := addr.As16()
+	id := bs.index.Find(flat.HashAddr(key, 0), func(id bucketID) bool { return bs.All[id-1].Addr == key }) - 1
+	return id, id != noBucket
 }
 
 // of returns an address's bucket, and makes one if need be.
@@ -176,7 +186,7 @@ func (bs *buckets) of(addr netip.Addr, now time.Duration) bucketID {
 	if !addr.IsValid() || addr.IsUnspecified() {
 		return noBucket
 	}
-	id, ok := bs.index[addr.As16()]
+	id, ok := bs.find(addr)
 	if ok {
 		return id
 	}
@@ -187,29 +197,36 @@ func (bs *buckets) of(addr netip.Addr, now time.Duration) bucketID {
 		bs.All, bs.Counts = flat.Grow(bs.space, bs.All, len(bs.All)+1), append(bs.Counts, counts{})
 	}
 	bs.All[id] = bucket{Addr: addr.As16(), Router: id, Used: now, Pulse: pulse{Swept: now}}
-	bs.index[addr.As16()] = id
+	bs.index.Add(flat.HashAddr(addr.As16(), 0), id+1)
 	return id
 }
 
-// ofHop is of for a router's address.
-func (bs *buckets) ofHop(addr netip.Addr, now time.Duration) bucketID {
-	id, ok := bs.hops[addr.As16()]
-	if !ok || !addr.IsValid() {
-		if id = bs.of(addr, now); id != noBucket {
-			bs.hops[addr.As16()] = id
-		}
+// warmAddrs fetches the buckets of n addresses, and those of their routers.
+func (bs *buckets) warmAddrs(n int, addr func(i int) netip.Addr) {
+	ids := bs.guessed[:0]
+	for i := range n {
+		ids = append(ids, bucketID(flat.HashAddr(addr(i).As16(), 0)))
 	}
-	return id
+	for i, hash := range ids {
+		ids[i] = bs.index.Guess(uint32(hash)) - 1
+	}
+	bs.guessed = ids
+	bs.warm(ids)
 }
 
-// warm fetches what observeAsk will touch. In a loop that only reads, the waits for memory overlap.
+// warm fetches some buckets, and those of their routers. In a loop that only reads, the waits for memory overlap.
 func (bs *buckets) warm(ids []bucketID) {
-	var sum float32
+	if len(bs.All) == 0 {
+		return
+	}
+	var sum int32
 	for _, id := range ids {
-		if id != noBucket {
-			b := &bs.All[id]
-			sum += float32(b.Asks.Asked) + bs.All[b.Router].Rule.Allowed
-		}
+		b := &bs.All[max(id, 0)]
+		sum += int32(b.Router) + b.Holders
+	}
+	for _, id := range ids {
+		b := &bs.All[bs.All[max(id, 0)].Router]
+		sum += int32(b.Router) + b.Holders
 	}
 	runtime.KeepAlive(sum)
 }
@@ -222,6 +239,7 @@ func (bs *buckets) sweep(r *Return, c Clock) {
 		}
 	}
 	r.Tallies = slices.Grow(r.Tallies, len(bs.Asked))
+	bs.warm(bs.Asked)
 	for _, id := range bs.Asked {
 		b := &bs.All[id]
 		r.Tallies, b.Asks = append(r.Tallies, Tally{Addr: b.addr(), Asked: b.Asks.Asked, Answered: b.Asks.Answered, Hop: true}), counts{}
@@ -261,8 +279,7 @@ func (bs *buckets) visit(r *Return, id bucketID, now time.Duration) {
 		b.Used, bs.All[b.Router].Used = now, now
 	}
 	if now-b.Used > bucketTimeout {
-		delete(bs.index, b.Addr)
-		delete(bs.hops, b.Addr)
+		bs.index.Remove(flat.HashAddr(b.Addr, 0), id+1)
 		*b = bucket{Free: true}
 		bs.Unused = append(bs.Unused, id)
 	}
@@ -280,6 +297,7 @@ func (bs *buckets) take(t *Terms, shard int, now time.Duration) (shaken []bucket
 			}
 		}
 	}
+	bs.warmAddrs(len(t.Limits), func(i int) netip.Addr { return t.Limits[i].Addr })
 	for i := range t.Limits {
 		bs.limit(&t.Limits[i], shard, now)
 	}
@@ -292,7 +310,7 @@ func (bs *buckets) take(t *Terms, shard int, now time.Duration) (shaken []bucket
 }
 
 func (bs *buckets) limit(l *Limit, shard int, now time.Duration) {
-	_, known := bs.index[l.Addr.As16()]
+	_, known := bs.find(l.Addr)
 	if !known && !l.Router.IsValid() && l.Steady == (byShard{}) {
 		return // Another shard's target.
 	}
@@ -358,7 +376,7 @@ func (b *bucket) caps(target bool, fleet int) (steady, full float64) {
 
 // PartOf returns the shard's part of the agents that probe a target.
 func (p *Planner) PartOf(target netip.Addr) float64 {
-	if id, ok := p.Buckets.index[target.As16()]; ok && p.Buckets.All[id].All > 0 {
+	if id, ok := p.Buckets.find(target); ok && p.Buckets.All[id].All > 0 {
 		return float64(p.Buckets.All[id].due())
 	}
 	return 1

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gaissmai/bart"
 
+	"hopscope/internal/base/flat"
 	"hopscope/internal/base/prefixes"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
@@ -46,22 +47,12 @@ type flow struct {
 // destination returns the bucket that a flow's probes draw on.
 func (a *agent) destination(ref evidence.Ref) bucketID { return bucketID(a.to.Get(ref)) + noBucket }
 
-// placeOf returns a flow's place in Refs, or -1.
-func (a *agent) placeOf(ref evidence.Ref) int {
-	// Refs rise, mostly by one.
-	if int(ref) < len(a.Refs) && a.Refs[ref] == ref {
-		return int(ref)
-	}
-	if at, known := slices.BinarySearch(a.Refs, ref); known {
-		return at
-	}
-	return -1
-}
-
 func (a *agent) setFlows(refs []evidence.Ref, flows []flow) {
 	a.Refs, a.Flows = refs, flows
 	a.to.Clear()
+	a.places.Clear()
 	for i, f := range flows {
+		a.places.Set(refs[i], uint32(i+1))
 		if f.To != noBucket {
 			a.to.Set(refs[i], uint32(f.To-noBucket))
 		}
@@ -88,7 +79,6 @@ type cover struct {
 	budget float32
 	egress bool
 	groups []group
-	byTo   map[bucketID]int
 	// paths and member run beside agent.Flows.
 	paths  []*Flow
 	member []int
@@ -101,17 +91,19 @@ type cover struct {
 // coverScratch is reused from one agent to the next.
 type coverScratch struct {
 	groups []group
-	byTo   map[bucketID]int
-	last   map[bucketID]lease
+	// byTo gives a destination its group, counted from noBucket. Last holds the leases of the turn before that have yet to be renewed.
+	byTo   flat.Notes[bucketID, int]
+	last   flat.Notes[bucketID, lease]
 	leases []lease
+	needed []bucketID
 }
 
 // cover sets an agent's steady rates and leases.
 func (p *Planner) cover(a *agent, mapped []Flow) {
 	c := cover{Planner: p, agent: a, budget: float32(a.Hello.Rate * steadyShare), again: a.Summed > p.Round, egress: evidence.IsEgress(a.Name)}
-	clear(p.scratch.byTo)
-	clear(p.scratch.last)
-	c.byTo = p.scratch.byTo
+	p.scratch.byTo.Clear()
+	p.scratch.last.Clear()
+	p.warmLeases(a)
 	c.groups = p.scratch.groups[:0]
 	c.adopt(mapped)
 	c.lift()
@@ -120,19 +112,19 @@ func (p *Planner) cover(a *agent, mapped []Flow) {
 			c.groupOf(id)
 		}
 	}
-	last := p.scratch.last
+	last := &p.scratch.last
 	for _, l := range a.Leases {
 		if l.Want > 0 {
-			last[l.Of] = l
+			last.Set(l.Of, l)
 		}
 	}
 	c.weighTargets()
 	c.setBases()
 	p.Buckets.release(a.Leases)
-	c.claim(last)
-	leases := p.leaseRouters(a, c.spend(), last)
+	c.claim()
+	leases := p.leaseRouters(a, c.spend())
 	for _, l := range a.Leases {
-		if _, withdrawn := last[l.Of]; withdrawn && l.Want > 0 {
+		if _, withdrawn := last.Get(l.Of); withdrawn && l.Want > 0 {
 			l = lease{Of: l.Of, On: l.On, Held: l.Rate}
 			p.Buckets.settle(&l, 0)
 			leases = append(leases, l)
@@ -142,11 +134,22 @@ func (p *Planner) cover(a *agent, mapped []Flow) {
 	p.scratch.groups, p.scratch.leases = c.groups, leases
 }
 
+// warmLeases fetches the buckets that an agent's turn will touch.
+func (p *Planner) warmLeases(a *agent) {
+	ids := p.scratch.needed[:0]
+	for _, l := range a.Leases {
+		ids = append(ids, l.Of)
+	}
+	p.Buckets.warm(ids)
+	p.Buckets.warmAddrs(len(a.Notes), func(i int) netip.Addr { return a.Notes[i].Addr })
+	p.scratch.needed = ids
+}
+
 func (c *cover) groupOf(id bucketID) int {
-	i, ok := c.byTo[id]
+	i, ok := c.scratch.byTo.Get(id - noBucket)
 	if !ok {
 		i = len(c.groups)
-		c.byTo[id] = i
+		c.scratch.byTo.Set(id-noBucket, i)
 		c.groups = append(c.groups, group{lease: lease{Of: id, On: id, Egress: c.egress}})
 	}
 	return i
@@ -299,7 +302,7 @@ func (c *cover) setBases() {
 }
 
 // claim finds the most that each group may have. It asks for what it would take if no destination were capped.
-func (c *cover) claim(last map[bucketID]lease) {
+func (c *cover) claim() {
 	for i := range c.groups {
 		g := &c.groups[i]
 		g.limit = c.budget
@@ -317,8 +320,9 @@ func (c *cover) claim(last map[bucketID]lease) {
 		if g.flows == 0 {
 			g.Want = max(c.budget/float32(len(c.groups)), leastWant)
 		}
-		g.Held = last[g.Of].Rate
-		delete(last, g.Of)
+		last, _ := c.scratch.last.Get(g.Of)
+		c.scratch.last.Delete(g.Of)
+		g.Held = last.Rate
 		g.Rate = c.Buckets.claim(&g.lease, c.Fleet)
 		if b := &c.Buckets.All[g.Of]; b.Holders < b.Dealt && c.agent.Turns == 0 {
 			// The first to be planned must not take every lease.

@@ -66,8 +66,8 @@ type agent struct {
 	// Offset is about the cluster's time less its own.
 	Offset time.Duration
 
-	// to gives each of Refs its bucket, counted from noBucket.
-	to topo.RefTable[uint32]
+	// to gives each of Refs its bucket, counted from noBucket, and places one more than its place.
+	to, places topo.RefTable[uint32]
 }
 
 // sender returns the agent that sent b, or nil if b does not show its present.

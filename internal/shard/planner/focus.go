@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"hopscope/internal/base/flat"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/shard/topo"
@@ -44,10 +45,12 @@ type grants struct {
 	extra   []plan.Lease
 	// These give an agent its focus, a flow and TTL their order, a bucket its purse, and an agent's lease its spare.
 	focusOf map[*agent]int32
-	orderOf map[uint64]int32
-	purseOf map[bucketID]int32
-	spareOf map[uint64]int32
-	// located has the place of each probe of the request in hand.
+	// Orders are counted from 1 here.
+	orderOf flat.Index[int32]
+	purseOf flat.Notes[bucketID, int32]
+	spareOf flat.Index[int32]
+	// located has the place of each probe, and needed the buckets of their flows.
+	needed  []bucketID
 	located []located
 }
 
@@ -70,10 +73,9 @@ type located struct {
 	agent *agent
 	// at is the flow's place among the agent's, or -1.
 	at int
+	// request is the place of the one that it is in.
+	request int
 }
-
-// keyOf makes one word of two numbers, which a map finds much sooner than a struct.
-func keyOf(a, b uint32) uint64 { return uint64(a)<<32 | uint64(b) }
 
 type order struct {
 	plan.Order
@@ -92,7 +94,11 @@ type purse struct {
 }
 
 // spare is what is left of a flow's Spare and Lapsing.
-type spare struct{ held, lapsing float32 }
+type spare struct {
+	focus         int32
+	bucket        bucketID
+	held, lapsing float32
+}
 
 // wish is the rate that a request wants for an order.
 type wish struct {
@@ -108,15 +114,15 @@ func (p *Planner) Heeds(agent string, incarnation uint64) bool {
 
 func (g *grants) reset(p *Planner) {
 	if g.Planner == nil {
-		*g = grants{Planner: p, focusOf: map[*agent]int32{}, orderOf: map[uint64]int32{}, purseOf: map[bucketID]int32{}, spareOf: map[uint64]int32{}}
+		*g = grants{Planner: p, focusOf: map[*agent]int32{}}
 	}
 	// The first purse and the first spare are for orders that have none.
 	g.purses, g.spares = append(g.purses[:0], purse{bucket: noBucket, most: math.MaxFloat32, room: math.MaxFloat32}), append(g.spares[:0], spare{})
 	g.focuses, g.orders, g.wishes = g.focuses[:0], g.orders[:0], g.wishes[:0]
 	clear(g.focusOf)
-	clear(g.orderOf)
-	clear(g.purseOf)
-	clear(g.spareOf)
+	g.orderOf.Clear()
+	g.purseOf.Clear()
+	g.spareOf.Clear()
 }
 
 // Grant turns requests into orders, and publishes those that have changed. It tells the rate of each flow and TTL.
@@ -126,10 +132,11 @@ func (p *Planner) Grant(m Map, requests []Request, granted func(topo.FlowID, uin
 	requests = slices.Clone(requests)
 	slices.SortStableFunc(requests, func(a, b Request) int { return cmp.Compare(b.Priority, a.Priority) })
 	ends := make([]int, len(requests))
-	for i, r := range requests {
-		g.locate(m, r.Probes)
-		for i := range g.located {
-			g.wish(&g.located[i])
+	g.locate(m, requests)
+	next := 0
+	for i := range requests {
+		for ; next < len(g.located) && g.located[next].request == i; next++ {
+			g.wish(&g.located[next])
 		}
 		ends[i] = len(g.wishes)
 	}
@@ -190,42 +197,53 @@ func (g *grants) serve(wishes []wish, share float32) {
 }
 
 // locate finds the probes that can be ordered. Their flows lie all over memory, and in short loops the waits for it overlap.
-func (g *grants) locate(m Map, probes []Probe) {
+func (g *grants) locate(m Map, requests []Request) {
 	g.located = g.located[:0]
-	for i := range probes {
-		if at, live := m.Locate(probes[i].Flow, probes[i].TTL); live {
-			g.located = append(g.located, located{Probe: &probes[i], Location: at})
+	for i, r := range requests {
+		for j := range r.Probes {
+			probe := &r.Probes[j]
+			at, live := m.Locate(probe.Flow, probe.TTL)
+			if a := g.byName[at.Agent]; live && a != nil && a.Incarnation == at.Incarnation && a.Turns > 0 {
+				g.located = append(g.located, located{Probe: probe, Location: at, agent: a, request: i})
+			}
 		}
 	}
 	for i := range g.located {
-		g.located[i].agent = g.byName[g.located[i].Agent]
-	}
-	g.located = slices.DeleteFunc(g.located, func(l located) bool {
-		return l.agent == nil || l.agent.Incarnation != l.Incarnation || l.agent.Turns == 0
-	})
-	for i := range g.located {
 		l := &g.located[i]
-		l.at = l.agent.placeOf(l.Ref)
+		l.at = int(l.agent.places.Get(l.Ref)) - 1
+	}
+	g.needed = g.needed[:0]
+	for i := range g.located {
+		if l := &g.located[i]; l.at >= 0 {
+			g.needed = append(g.needed, l.agent.Flows[l.at].To)
+		}
 	}
 	var warmth float32
-	for i := range g.located {
-		if l := &g.located[i]; l.at >= 0 && l.agent.Flows[l.at].To != noBucket {
-			b := &g.Buckets.All[l.agent.Flows[l.at].To]
-			warmth += b.Pressed + b.Pulse.Peak + b.Rule.Allowed
+	for _, id := range g.needed {
+		if id != noBucket {
+			b := &g.Buckets.All[id]
+			warmth += b.Pressed + b.Part + b.Pulse.Peak
 		}
 	}
 	runtime.KeepAlive(warmth)
+	g.Buckets.warmAddrs(len(g.located), func(i int) netip.Addr {
+		if l := &g.located[i]; l.TTL != 0 {
+			return l.Addr
+		}
+		return netip.Addr{}
+	})
 }
 
 // wish finds or makes the order for a probe, with everything but its rate.
 func (g *grants) wish(probe *located) {
-	key := keyOf(uint32(probe.Flow), uint32(probe.TTL))
-	i, ok := g.orderOf[key]
-	if !ok {
-		if i = int32(len(g.orders)); !g.addOrder(probe) {
+	hash := flat.Hash(uint64(probe.Flow), uint64(probe.TTL), 0)
+	i := g.orderOf.Find(hash, func(n int32) bool { return g.orders[n-1].flow == probe.Flow && g.orders[n-1].TTL == probe.TTL }) - 1
+	if i < 0 {
+		i = int32(len(g.orders))
+		if !g.addOrder(probe) {
 			return
 		}
-		g.orderOf[key] = i
+		g.orderOf.Add(hash, i+1)
 	}
 	o := &g.orders[i]
 	if traces := probe.TTL == 0 && (probe.Retrace != 0 || probe.Siblings > 0); !traces || g.purses[o.purse].admit(o) {
@@ -245,27 +263,39 @@ func (p *purse) admit(o *order) bool {
 	return true
 }
 
-// place returns a key's place in a list, which gets an entry for it if it is new.
-func place[K comparable, T any](index map[K]int32, list *[]T, key K, entry func() T) int32 {
-	i, ok := index[key]
-	if !ok {
-		i, *list = int32(len(*list)), append(*list, entry())
-		index[key] = i
+func (g *grants) focusFor(a *agent) int32 {
+	i, known := g.focusOf[a]
+	if known {
+		return i
+	}
+	i = int32(len(g.focuses))
+	g.focuses, g.focusOf[a] = slices.Grow(g.focuses, 1)[:i+1], i
+	f := &g.focuses[i]
+	*f = focus{orders: f.orders[:0], budget: focusShare * float32(a.Hello.Rate)}
+	if evidence.IsEgress(a.Name) {
+		f.budget, f.egress = egressFocusShare*float32(a.Hello.Rate), true
 	}
 	return i
 }
 
-func (g *grants) focusFor(a *agent) int32 {
-	return place(g.focusOf, &g.focuses, a, func() focus {
-		if evidence.IsEgress(a.Name) {
-			return focus{budget: egressFocusShare * float32(a.Hello.Rate), egress: true}
-		}
-		return focus{budget: focusShare * float32(a.Hello.Rate)}
-	})
+func (g *grants) purseFor(id bucketID, target bool) int32 {
+	i, known := g.purseOf.Get(id)
+	if !known {
+		i, g.purses = int32(len(g.purses)), append(g.purses, g.purse(id, target))
+		g.purseOf.Set(id, i)
+	}
+	return i
 }
 
-func (g *grants) purseFor(id bucketID, target bool) int32 {
-	return place(g.purseOf, &g.purses, id, func() purse { return g.purse(id, target) })
+// spareFor returns that of an agent's lease on a flow's destination.
+func (g *grants) spareFor(focus int32, f *flow) int32 {
+	hash := flat.Hash(uint64(focus), uint64(f.To), 0)
+	i := g.spareOf.Find(hash, func(i int32) bool { return g.spares[i].focus == focus && g.spares[i].bucket == f.To })
+	if i == 0 {
+		i, g.spares = int32(len(g.spares)), append(g.spares, spare{focus, f.To, f.Spare, f.Lapsing})
+		g.spareOf.Add(hash, i)
+	}
+	return i
 }
 
 func (g *grants) addOrder(l *located) bool {
@@ -284,7 +314,7 @@ func (g *grants) addOrder(l *located) bool {
 		o.end = netip.Addr{} // A peer has no cap.
 	default:
 		id = a.Flows[j].To
-		o.spare = place(g.spareOf, &g.spares, keyOf(uint32(o.focus), uint32(id)), func() spare { return spare{a.Flows[j].Spare, a.Flows[j].Lapsing} })
+		o.spare = g.spareFor(o.focus, &a.Flows[j])
 	}
 	if id != noBucket {
 		o.purse = g.purseFor(id, l.TTL == 0)
@@ -297,6 +327,9 @@ func (g *grants) addOrder(l *located) bool {
 // What the agent's lease holds for traces is used first, since no other agent need make way for that.
 func (g *grants) raise(w wish, rate, share float32) {
 	o := &g.orders[w.order]
+	if rate <= o.Rate {
+		return
+	}
 	f, purse, spare := &g.focuses[o.focus], &g.purses[o.purse], &g.spares[o.spare]
 	budget := share * f.budget
 	if f.egress {
@@ -376,7 +409,7 @@ func (g *grants) result(a *agent) (orders []plan.Order, extra []plan.Lease, pins
 
 // Room returns the extra probes a second that a target can be given at once.
 func (p *Planner) Room(target netip.Addr) float32 {
-	id, ok := p.Buckets.index[target.As16()]
+	id, ok := p.Buckets.find(target)
 	if !ok {
 		return math.MaxFloat32
 	}

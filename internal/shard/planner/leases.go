@@ -114,11 +114,12 @@ func (bs *buckets) settle(l *lease, rate float32) {
 }
 
 // leaseRouters appends the agent's shares of the limited routers that it asks.
-// Last holds its leases of the turn before, which it removes as it renews them.
-func (p *Planner) leaseRouters(a *agent, leases []lease, last map[bucketID]lease) []lease {
+func (p *Planner) leaseRouters(a *agent, leases []lease) []lease {
+	last := &p.scratch.last
 	seconds := float32(max((p.Age - a.Planned).Seconds(), 1))
 	renew := func(id bucketID, used float32) {
-		old, on := last[id], p.Buckets.All[id].Router
+		old, _ := last.Get(id)
+		on := p.Buckets.All[id].Router
 		b := &p.Buckets.All[on]
 		l := lease{Of: id, On: on, Router: true, Held: old.Rate, Want: routerWant(old, used, seconds)}
 		if b.Rule.Allowed == 0 || l.Want < leastWant {
@@ -132,7 +133,7 @@ func (p *Planner) leaseRouters(a *agent, leases []lease, last map[bucketID]lease
 		// An address that strays from its group for a turn has the whole limit to itself, so leases grow by steps.
 		p.Buckets.settle(&l, min(rate, hopRate, max(firstStep, 2*used, 2*old.Rate)))
 		leases = append(leases, l)
-		delete(last, id)
+		last.Delete(id)
 	}
 	for _, id := range p.Strained[a.Hello.Site] {
 		if p.Buckets.All[id].Hop {
@@ -141,18 +142,18 @@ func (p *Planner) leaseRouters(a *agent, leases []lease, last map[bucketID]lease
 	}
 	// An agent asks a hop as soon as it is told of it, and so do the others of its site.
 	for i := range a.Notes {
-		if id, ok := p.Buckets.index[a.Notes[i].Addr.As16()]; ok && a.Notes[i].Kind == plan.Fill && p.Buckets.All[p.Buckets.All[id].Router].Rule.Called {
+		if id, ok := p.Buckets.find(a.Notes[i].Addr); ok && a.Notes[i].Kind == plan.Fill && p.Buckets.All[p.Buckets.All[id].Router].Rule.Called {
 			a.noteAsked(id, 0)
 		}
 	}
 	for _, ask := range a.Asked {
 		// A router that is also a target has a lease already.
-		if _, target := p.scratch.byTo[ask.Of]; !target {
+		if _, target := p.scratch.byTo.Get(ask.Of - noBucket); !target {
 			renew(ask.Of, float32(ask.Count)/seconds)
 		}
 	}
 	for _, old := range a.Leases {
-		if _, left := last[old.Of]; left && old.Router {
+		if _, left := last.Get(old.Of); left && old.Router {
 			renew(old.Of, 0)
 		}
 	}

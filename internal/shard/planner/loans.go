@@ -89,7 +89,7 @@ func (g *grants) loansOf(a *agent) []plan.Loan {
 // answer leases the shard's part of what a loan wants, with a margin for the shards that have no room.
 func (g *grants) answer(c LoanCall) {
 	const margin = 1.25
-	id, known := g.Buckets.index[c.Target.As16()]
+	id, known := g.Buckets.find(c.Target)
 	if !known || g.Buckets.All[id].Holders == 0 {
 		return
 	}

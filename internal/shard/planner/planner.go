@@ -143,13 +143,9 @@ func (p *Planner) Observe(b *evidence.Batch, offset time.Duration) {
 			p.Buckets.Counts[id].add(r.Sent, uint32(len(r.RTTs)))
 		}
 	}
-	p.ends = p.ends[:0]
+	p.Buckets.warmAddrs(len(b.Asks), func(i int) netip.Addr { return b.Asks[i].Addr })
 	for i := range b.Asks {
-		p.ends = append(p.ends, p.Buckets.ofHop(b.Asks[i].Addr, p.Age))
-	}
-	p.Buckets.warm(p.ends)
-	for i, id := range p.ends {
-		p.observeAsk(a, id, &b.Asks[i])
+		p.observeAsk(a, p.Buckets.of(b.Asks[i].Addr, p.Age), &b.Asks[i])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"hopscope/internal/base/flat"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
 )
@@ -15,7 +16,7 @@ func (s *State) Clone() State {
 	c.Agents = make([]*agent, len(s.Agents))
 	for i, a := range s.Agents {
 		clone := *a
-		clone.Asked, clone.to = slices.Clone(a.Asked), topo.RefTable[uint32]{}
+		clone.Asked, clone.to, clone.places = slices.Clone(a.Asked), topo.RefTable[uint32]{}, topo.RefTable[uint32]{}
 		c.Agents[i] = &clone
 	}
 	c.Buckets.All = slices.Clone(c.Buckets.All)
@@ -23,7 +24,7 @@ func (s *State) Clone() State {
 	c.Buckets.Unused = slices.Clone(c.Buckets.Unused)
 	c.Buckets.Asked, c.Buckets.Limited = slices.Clone(c.Buckets.Asked), slices.Clone(c.Buckets.Limited)
 	c.News.Members, c.News.Loans = slices.Clone(c.News.Members), slices.Clone(c.News.Loans)
-	c.Buckets.Hearings, c.Buckets.index, c.Buckets.hops = maps.Clone(c.Buckets.Hearings), nil, nil
+	c.Buckets.Hearings, c.Buckets.index, c.Buckets.guessed = maps.Clone(c.Buckets.Hearings), flat.Index[bucketID]{}, nil
 	c.Departed, c.Strained = maps.Clone(c.Departed), maps.Clone(c.Strained)
 	c.Links.Summing = slices.Clone(c.Links.Summing)
 	return c
@@ -40,7 +41,7 @@ func (p *Planner) Restore(s State, forbidden []netip.Prefix) {
 	if p.Strained == nil {
 		p.Strained = map[string][]bucketID{}
 	}
-	p.scratch = coverScratch{byTo: map[bucketID]int{}, last: map[bucketID]lease{}}
+	p.scratch = coverScratch{}
 	p.Buckets.space = p.space
 	p.Buckets.reindex()
 	p.byName = map[string]*agent{}

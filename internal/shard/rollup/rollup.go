@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/base/flat"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/series"
 	"hopscope/internal/shard/tally"
@@ -84,11 +85,12 @@ type Rollup struct {
 	t     *tally.Tally
 	lists Lists
 	// These follow from the state, the map and the lists.
-	index [kinds]map[uint64]int32
+	index flat.Index[rowID]
 	// networks and destNetworks run beside the map's addresses and destinations.
 	networks, destNetworks []network
-	// lastRows has the row that each link and each destination was last added to.
-	lastRows [ofDest + 1][]int32
+	// These are scratch space.
+	guessed []rowID
+	due     []topo.FlowID
 	// block is that of the cut under way.
 	block series.Block
 }
@@ -127,9 +129,8 @@ func (r *Rollup) Warm(results []tally.Result) {
 // Count takes one result.
 func (r *Rollup) Count(c *tally.Counted) {
 	slot := series.SlotOf(c.At, r.Wide)
-	more := Sum{slot, c.Sent, c.Lost, c.Back, c.Timed, c.RTTMs, c.AddedMs, c.Echo}
 	if c.Earlier {
-		r.pay(c.Flow, &more, c.Links)
+		r.pay(c.Flow, &Sum{slot, c.Sent, c.Lost, c.Back, c.Timed, c.RTTMs, c.AddedMs, c.Echo}, c.Links)
 		return
 	}
 	table := r.liveTable(slot)
@@ -143,7 +144,10 @@ func (r *Rollup) Count(c *tally.Counted) {
 	if s.Slot != slot || s.Echo != c.Echo || s.Sent >= fullAt {
 		r.pay(c.Flow, s, r.m.Flows[c.Flow].Path.Links())
 	}
-	*s = Sum{slot, s.Sent + c.Sent, s.Lost + c.Lost, s.Back + c.Back, s.Timed + c.Timed, s.RTTMs + c.RTTMs, s.AddedMs + c.AddedMs, c.Echo}
+	// Field by field, since copying a struct just after writing its fields stalls the processor.
+	s.Slot, s.Echo = slot, c.Echo
+	s.Sent, s.Lost, s.Back, s.Timed = s.Sent+c.Sent, s.Lost+c.Lost, s.Back+c.Back, s.Timed+c.Timed
+	s.RTTMs, s.AddedMs = s.RTTMs+c.RTTMs, s.AddedMs+c.AddedMs
 }
 
 // Leave pays all of a flow's sums to the path that it is leaving.
@@ -205,7 +209,7 @@ func (r *Rollup) sweep(flows int) {
 	open := series.SlotOf(r.t.Now, r.Wide)
 	for ; flows > 0 && r.Unswept > 0; flows-- {
 		if r.Unswept%warmAhead == 0 {
-			r.warmFlows(r.m.Flows[r.Unswept-warmAhead : r.Unswept])
+			r.warmNext()
 		}
 		r.Unswept--
 		for _, sums := range r.Sums {
@@ -221,6 +225,18 @@ func (r *Rollup) sweep(flows int) {
 	if !slices.ContainsFunc(r.Sums[late], func(s Sum) bool { return s.Sent > 0 }) {
 		r.Sums[late] = nil
 	}
+}
+
+// warmNext fetches the flows that the round comes to next.
+func (r *Rollup) warmNext() {
+	var sum uint32
+	r.due = r.due[:0]
+	for id := r.Unswept - warmAhead; id < r.Unswept; id++ {
+		r.due = append(r.due, topo.FlowID(id))
+		sum += uint32(r.m.Flows[id].Dest) + uint32(r.m.Flows[id].Path.Link[12])
+	}
+	runtime.KeepAlive(sum)
+	r.WarmPaths(r.due)
 }
 
 // Logged says that the log holds the blocks up to a cut.

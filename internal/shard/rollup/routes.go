@@ -23,7 +23,7 @@ func (r *Rollup) asPath(flow *topo.Flow, path *topo.Path) asPath {
 
 // asPathAlong ends with the destination's network. A trace that stopped short may hide any number before that.
 func (r *Rollup) asPathAlong(flow *topo.Flow, links []topo.LinkID, ending tally.Ending) (p asPath) {
-	const stoppedShort, usualNetworks = 8, 8
+	const stoppedShort, usualNetworks = 8, 16
 	unseen, last := 0, r.destNetwork(flow.Dest)
 	p = slices.Grow(p, usualNetworks)
 	var previous uint32
@@ -62,6 +62,13 @@ func (r *Rollup) asPathAlong(flow *topo.Flow, links []topo.LinkID, ending tally.
 func (p asPath) mayBe(q asPath) bool {
 	if slices.Equal(p, q) {
 		return true
+	}
+	// A network that both start or end with can only stand for itself.
+	for len(p) > 0 && len(q) > 0 && p[0] == q[0] && p[0] != 0 {
+		p, q = p[1:], q[1:]
+	}
+	for len(p) > 0 && len(q) > 0 && p[len(p)-1] == q[len(q)-1] && p[len(p)-1] != 0 {
+		p, q = p[:len(p)-1], q[:len(q)-1]
 	}
 	// fits[j] says whether the part of p so far can be the first j of q.
 	fits, next := make([]bool, len(q)+1), make([]bool, len(q)+1)

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 
+	"hopscope/internal/base/flat"
 	"hopscope/internal/model/series"
 	"hopscope/internal/shard/topo"
 )
@@ -17,7 +18,6 @@ const (
 	ofDest
 	ofSite
 	ofNetwork
-	kinds
 )
 
 // Row sums the flows that share something, in one slot. It is given out long before the map frees its ID.
@@ -28,60 +28,56 @@ type Row struct {
 	Cell series.Cell
 }
 
-func (r *Row) place() uint64 { return uint64(r.Slot)<<32 | uint64(r.ID) }
+// rowID is one more than a row's place.
+type rowID uint32
 
-func (r *Rollup) indexOf(k kind) map[uint64]int32 {
-	if r.index[k] == nil {
-		r.index[k] = map[uint64]int32{}
-	}
-	return r.index[k]
+func rowHash(slot series.Slot, k kind, id uint32) uint32 {
+	return flat.Hash(uint64(slot)<<32|uint64(id), uint64(k), 0)
 }
 
-// add returns where the row's sum is.
-func (r *Rollup) add(row Row) int32 {
-	index := r.indexOf(row.Kind)
-	if i, found := index[row.place()]; found {
-		r.Rows[i].Cell.Add(row.Cell)
-		return i
+func (r *Row) hash() uint32 { return rowHash(r.Slot, r.Kind, r.ID) }
+
+func (r *Rollup) add(slot series.Slot, k kind, id uint32, cell *series.Cell) {
+	hash := rowHash(slot, k, id)
+	found := r.index.Find(hash, func(at rowID) bool {
+		row := &r.Rows[at-1]
+		return row.Slot == slot && row.ID == id && row.Kind == k
+	})
+	if found != 0 {
+		r.Rows[found-1].Cell.Add(*cell)
+		return
 	}
-	index[row.place()], r.Rows = int32(len(r.Rows)), append(r.Rows, row)
-	return int32(len(r.Rows) - 1)
+	r.Rows = topo.Grown(r.Rows, len(r.Rows)+1)
+	r.Rows[len(r.Rows)-1] = Row{slot, id, k, *cell}
+	r.index.Add(hash, rowID(len(r.Rows)))
 }
 
-// addToLast first tries the last row of a link or a destination, which spares most look-ups in a large map.
-func (r *Rollup) addToLast(row *Row) {
-	last := &r.lastRows[row.Kind]
-	if int(row.ID) >= len(*last) {
-		*last = topo.Grown(*last, int(row.ID)+1)
-	}
-	if i := int((*last)[row.ID]); i < len(r.Rows) && r.Rows[i].Kind == row.Kind && r.Rows[i].place() == row.place() {
-		r.Rows[i].Cell.Add(row.Cell)
-	} else {
-		(*last)[row.ID] = r.add(*row)
-	}
-}
-
-// warmFlows fetches what pay will touch. In loops that only read, the waits for memory overlap.
-func (r *Rollup) warmFlows(flows []topo.Flow) {
+// WarmPaths fetches what paying some flows will touch. In loops that only read, the waits for memory overlap.
+func (r *Rollup) WarmPaths(ids []topo.FlowID) {
 	var sum uint32
-	for i := range flows {
-		sum += uint32(flows[i].Dest) + uint32(flows[i].Path.Link[10])
-	}
-	for i := range flows {
-		sum += r.warmLinks(flows[i].Path.Links())
-	}
-	runtime.KeepAlive(sum)
-}
-
-func (r *Rollup) warmLinks(links []topo.LinkID) (sum uint32) {
-	last := r.lastRows[ofLink]
-	for _, l := range links {
-		sum += uint32(r.m.Links[l].Far)
-		if int(l) < len(last) && int(last[l]) < len(r.Rows) {
-			sum += r.Rows[last[l]].ID
+	rows := r.guessed[:0]
+	for _, id := range ids {
+		flow := &r.m.Flows[id]
+		for _, sums := range r.Sums {
+			if int(id) >= len(sums) || sums[id].Sent == 0 {
+				continue
+			}
+			rows = append(rows, rowID(rowHash(sums[id].Slot, ofDest, uint32(flow.Dest))))
+			for _, l := range flow.Path.Links() {
+				rows = append(rows, rowID(rowHash(sums[id].Slot, ofLink, uint32(l))))
+				sum += uint32(r.m.Links[l].Far)
+			}
 		}
 	}
-	return sum
+	for i, hash := range rows {
+		rows[i] = r.index.Guess(uint32(hash))
+	}
+	for i := 0; i < len(rows) && len(r.Rows) > 0; i++ {
+		row := &r.Rows[max(rows[i], 1)-1]
+		sum += row.ID + uint32(row.Cell.Added)
+	}
+	r.guessed = rows
+	runtime.KeepAlive(sum)
 }
 
 func microseconds(ms float32) int64 { return int64(math.Round(float64(ms) * 1000)) }
@@ -99,18 +95,16 @@ func (r *Rollup) pay(id topo.FlowID, sum *Sum, links []topo.LinkID) {
 			RTT: microseconds(s.RTTMs), Added: microseconds(s.AddedMs),
 		}
 	}
-	runtime.KeepAlive(r.warmLinks(links))
-	outward, whole := Row{Slot: s.Slot, Kind: ofLink, Cell: cell(s.Lost - s.Back)}, cell(s.Lost)
+	outward, whole := cell(s.Lost-s.Back), cell(s.Lost)
 	for _, l := range links {
-		outward.ID = uint32(l)
-		r.addToLast(&outward)
+		r.add(s.Slot, ofLink, uint32(l), &outward)
 	}
 	if s.Echo {
 		return
 	}
 	flow := &r.m.Flows[id]
-	r.addToLast(&Row{s.Slot, uint32(flow.Dest), ofDest, whole})
-	r.add(Row{s.Slot, uint32(flow.Site), ofSite, whole})
+	r.add(s.Slot, ofDest, uint32(flow.Dest), &whole)
+	r.add(s.Slot, ofSite, uint32(flow.Site), &whole)
 	var room [topo.MaxLinks + 1]uint32
 	crossed := append(room[:0], r.destNetwork(flow.Dest))
 	for _, l := range links {
@@ -120,7 +114,7 @@ func (r *Rollup) pay(id topo.FlowID, sum *Sum, links []topo.LinkID) {
 	}
 	for _, asn := range crossed {
 		if asn != 0 {
-			r.add(Row{s.Slot, asn, ofNetwork, whole})
+			r.add(s.Slot, ofNetwork, asn, &whole)
 		}
 	}
 }
@@ -170,16 +164,20 @@ func (r *Rollup) send(rows int) {
 func (r *Rollup) giveOut(i int) {
 	row, last := r.Rows[i], r.Rows[len(r.Rows)-1]
 	r.block.Add(row.Slot, r.key(&row), &row.Cell)
-	r.Rows[i], r.index[last.Kind][last.place()] = last, int32(i)
+	r.index.Remove(row.hash(), rowID(i+1))
+	if i+1 < len(r.Rows) {
+		r.index.Renumber(last.hash(), rowID(len(r.Rows)), rowID(i+1))
+	}
+	r.Rows[i] = last
 	r.Rows = r.Rows[:len(r.Rows)-1]
-	delete(r.index[row.Kind], row.place())
 }
 
 // reindex also lets go of the room that the rows no longer need.
 func (r *Rollup) reindex() {
-	r.Rows, r.index = slices.Clone(r.Rows), [kinds]map[uint64]int32{}
+	r.Rows, r.index = slices.Clone(r.Rows), flat.Index[rowID]{}
+	r.index.Reserve(len(r.Rows))
 	for i := range r.Rows {
-		r.indexOf(r.Rows[i].Kind)[r.Rows[i].place()] = int32(i)
+		r.index.Add(r.Rows[i].hash(), rowID(i+1))
 	}
 }
 

@@ -10,6 +10,8 @@ type Recorder interface {
 	// Warm announces results that are about to be counted.
 	Warm([]Result)
 	Count(*Counted)
+	// WarmPaths announces flows that may be about to Leave their paths.
+	WarmPaths([]topo.FlowID)
 	// Leave says that a flow's results no longer count on a path.
 	Leave(topo.FlowID, *topo.Path)
 	// Moved says that a trace has contradicted the path that a flow had had since some time.

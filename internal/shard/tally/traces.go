@@ -1,14 +1,22 @@
 package tally
 
 import (
+	"runtime"
+
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
 )
 
+// warmTraces are best fetched together. Each touches about a hundred lines of the cache.
+const warmTraces = 16
+
 func (t *Tally) applyTraces() {
 	q := &t.Queue
 	hops := q.Hops
-	for _, queued := range q.Traces {
+	for i, queued := range q.Traces {
+		if i%warmTraces == 0 {
+			t.warmTraces(q.Traces[i:min(i+warmTraces, len(q.Traces))], hops)
+		}
 		t.begun.traces++
 		trace := evidence.Trace{Hops: hops[:queued.Hops], Reached: queued.Reached}
 		hops = hops[queued.Hops:]
@@ -28,6 +36,29 @@ func (t *Tally) applyTraces() {
 		}
 	}
 	q.Traces, q.Hops, t.begun.traces = emptied(q.Traces), emptied(q.Hops), 0
+}
+
+// warmTraces fetches what some traces will touch. Their hops come first in the list.
+func (t *Tally) warmTraces(traces []QueuedTrace, hops []evidence.Hop) {
+	var room [warmTraces]topo.FlowID
+	ids, hopCount, sum := room[:0], 0, uint64(0)
+	for i := range traces {
+		f := &t.Flows[traces[i].Flow]
+		ids = append(ids, traces[i].Flow)
+		hopCount += traces[i].Hops
+		sum += uint64(f.Newest) + uint64(f.Tried)
+	}
+	t.m.WarmFlows(ids)
+	t.m.WarmHops(hops[:hopCount])
+	for _, id := range ids {
+		for _, l := range t.m.Flows[id].Path.Links() {
+			sum += t.Links[min(int(l), len(t.Links)-1)].Sent
+		}
+	}
+	runtime.KeepAlive(sum)
+	if t.Recorder != nil {
+		t.Recorder.WarmPaths(ids)
+	}
 }
 
 func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Stamp) {

@@ -79,7 +79,7 @@ func (m *Map) DefineRecorded(def *evidence.FlowDef) FlowID {
 }
 
 func (m *Map) findRecorded(agent AgentID, t Tuple, loose bool) FlowID {
-	return m.recorded.find(ownedHash(agent, t), func(id FlowID) bool {
+	return m.recorded.Find(ownedHash(agent, t), func(id FlowID) bool {
 		f := &m.Flows[id]
 		return f.Agent == agent && f.Tuple == t && f.Loose == loose
 	})
@@ -102,7 +102,7 @@ func (m *Map) addFlow(f Flow) FlowID {
 
 // FindTuple returns the newest flow with this tuple that is not loose, or 0.
 func (m *Map) FindTuple(t Tuple) FlowID {
-	return m.tuples.find(t.hash(), func(id FlowID) bool { return m.Flows[id].Tuple == t })
+	return m.tuples.Find(t.Hash(), func(id FlowID) bool { return m.Flows[id].Tuple == t })
 }
 
 // pairMirror finds the flow that runs the other way between two agents.
@@ -133,19 +133,19 @@ func (m *Map) indexFlow(id FlowID) {
 	if !f.Loose && !f.Shadowed {
 		if older := m.FindTuple(f.Tuple); older != 0 {
 			m.edit(older).Shadowed = true
-			m.tuples.remove(f.Tuple.hash(), older)
+			m.tuples.Remove(f.Tuple.Hash(), older)
 		}
-		m.tuples.add(f.Tuple.hash(), id)
+		m.tuples.Add(f.Tuple.Hash(), id)
 	}
 	if f.Recorded {
-		m.recorded.add(ownedHash(f.Agent, f.Tuple), id)
+		m.recorded.Add(ownedHash(f.Agent, f.Tuple), id)
 	} else {
 		for _, name := range m.Names(id) {
 			m.bind(f.Agent, name, id)
 		}
 	}
 	if !f.Recorded && !f.Loose {
-		m.owned.add(ownedHash(f.Agent, f.Tuple), id)
+		m.owned.Add(ownedHash(f.Agent, f.Tuple), id)
 	}
 	m.agentFlows[f.Agent].Add(uint32(id))
 	if m.sources[f.Tuple.Src] == nil {
@@ -170,10 +170,10 @@ func (m *Map) Remove(id FlowID) {
 	m.reindex(id, f.Path.Links(), nil)
 	m.unpair(id)
 	if !f.Loose && !f.Shadowed {
-		m.tuples.remove(f.Tuple.hash(), id)
+		m.tuples.Remove(f.Tuple.Hash(), id)
 	}
 	if f.Recorded {
-		m.recorded.remove(ownedHash(f.Agent, f.Tuple), id)
+		m.recorded.Remove(ownedHash(f.Agent, f.Tuple), id)
 	} else {
 		for _, name := range m.Names(id) {
 			m.unbind(f.Agent, name)
@@ -181,7 +181,7 @@ func (m *Map) Remove(id FlowID) {
 		delete(m.Former, id)
 	}
 	if !f.Recorded && !f.Loose {
-		m.owned.remove(ownedHash(f.Agent, f.Tuple), id)
+		m.owned.Remove(ownedHash(f.Agent, f.Tuple), id)
 	}
 	m.agentFlows[f.Agent].Remove(uint32(id))
 	from := m.sources[f.Tuple.Src]

@@ -11,13 +11,13 @@ func (m *Map) Skips(id LinkID) bool {
 // reviewHoles follows a change to the links that end at an address.
 func (m *Map) reviewHoles(far AddrID) {
 	least := uint8(maxTTL)
-	for _, id := range m.in[far] {
+	for _, id := range m.In(far) {
 		least = min(least, m.Links[id].Hidden)
 		if least == 0 {
 			break
 		}
 	}
-	if least != m.leastHidden[far] && len(m.in[far]) > 0 {
+	if least != m.leastHidden[far] && len(m.In(far)) > 0 {
 		m.reviewed = append(m.reviewed, far)
 	}
 	m.leastHidden[far] = least
@@ -28,11 +28,11 @@ func (m *Map) Reskipped(yield func(FlowID) bool) {
 	reviewed := m.reviewed
 	m.reviewed = nil
 	for _, far := range reviewed {
-		for _, link := range m.in[far] {
+		for _, link := range m.In(far) {
 			if m.Links[link].Hidden == 0 {
 				continue
 			}
-			for _, id := range m.linkFlows[link] {
+			for _, id := range m.LinkFlows(link) {
 				if !yield(id) {
 					return
 				}

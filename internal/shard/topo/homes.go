@@ -36,7 +36,7 @@ func (m *Map) Housemates(id AddrID) []AddrID {
 // hasLeft reports whether the destination's flows now reach it only by other addresses than its Last. It may have moved.
 func (m *Map) hasLeft(dest DestID) bool {
 	last := m.Dests[dest].Last
-	return !slices.ContainsFunc(m.destFlows[dest], func(id FlowID) bool { return m.LastRouter(&m.Flows[id].Path) == last }) && m.lastBefore(dest) != 0
+	return !slices.ContainsFunc(m.DestFlows(dest), func(id FlowID) bool { return m.LastRouter(&m.Flows[id].Path) == last }) && m.lastBefore(dest) != 0
 }
 
 // reviewHomes breaks up the homes that a destination has left, and joins again what today's paths join.
@@ -56,7 +56,7 @@ func (m *Map) reviewHomes() {
 		if m.hasLeft(id) {
 			m.Dests[id].Last = 0
 		}
-		for _, flow := range m.destFlows[id] {
+		for _, flow := range m.DestFlows(id) {
 			if last := m.LastRouter(&m.Flows[flow].Path); last != 0 {
 				m.joinHome(id, last)
 			}

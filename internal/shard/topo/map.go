@@ -46,22 +46,22 @@ type Map struct {
 
 	sites  map[string]SiteID
 	agents map[string]AgentID
-	dests  index[DestID]
-	addrs  index[AddrID]
-	links  index[LinkID]
-	tuples index[FlowID]
+	dests  flat.Index[DestID]
+	addrs  flat.Index[AddrID]
+	links  flat.Index[LinkID]
+	tuples flat.Index[FlowID]
 	// owned finds a live flow by its agent and tuple.
-	owned    index[FlowID]
+	owned    flat.Index[FlowID]
 	sessions map[sessionKey]*Refs
-	recorded index[FlowID]
+	recorded flat.Index[FlowID]
 	// sources counts each agent's flows from an address.
 	sources map[IP]map[AgentID]int
 
 	agentFlows                                []*roaring.Bitmap
-	linkFlows, endFlows, destFlows, siteLists [][]FlowID
+	linkFlows, endFlows, destFlows, siteLists flat.Lists[FlowID]
 
-	in, out [][]LinkID
-	prev    [][]AddrID
+	in, out flat.Lists[LinkID]
+	prev    flat.Lists[AddrID]
 	// leastHidden is the fewest hidden hops of any link into each address. It has changed at those in reviewed.
 	leastHidden []uint8
 	reviewed    []AddrID
@@ -108,6 +108,7 @@ func RestoreIn(space *flat.Space, s State) *Map {
 		State: s, Space: space, MostFlows: DefaultMostFlows, sites: map[string]SiteID{}, agents: map[string]AgentID{},
 		sessions: map[sessionKey]*Refs{}, sources: map[IP]map[AgentID]int{},
 	}
+	m.reserve()
 	for id := range s.Sites {
 		m.indexSite(SiteID(id))
 	}
@@ -135,19 +136,34 @@ func RestoreIn(space *flat.Space, s State) *Map {
 	return m
 }
 
+// reserve sizes the large indexes before they are filled.
+func (m *Map) reserve() {
+	m.dests.Reserve(len(m.Dests))
+	m.links.Reserve(len(m.Links))
+	m.tuples.Reserve(len(m.Flows))
+	byLink := make([]uint32, len(m.Links))
+	for id := range m.Flows {
+		for _, l := range m.Flows[id].Path.Links() {
+			byLink[l]++
+		}
+	}
+	m.linkFlows.Reserve(byLink)
+}
+
 func (m *Map) indexPaths() {
-	const atOnce = 1 << 14
-	for from := 0; from < len(m.Flows); from += atOnce {
-		m.Retrace(func() {
-			for id := from; id < min(from+atOnce, len(m.Flows)); id++ {
-				m.reindex(FlowID(id), nil, m.Flows[id].Path.Links())
-			}
-		})
+	for id := range FlowID(len(m.Flows)) {
+		links := m.Flows[id].Path.Links()
+		for _, l := range links {
+			m.linkFlows.Add(uint32(l), id)
+		}
+		if end := m.end(links); end != 0 {
+			m.endFlows.Add(uint32(end), id)
+		}
 	}
 }
 
 func (m *Map) indexSite(id SiteID) {
-	m.siteLists = Grown(m.siteLists, len(m.Sites))
+	m.siteLists.Grow(len(m.Sites))
 	if name := m.Sites[id].Name; name != "" {
 		m.sites[name] = id
 	} else if id != 0 {
@@ -166,28 +182,30 @@ func (m *Map) indexAgent(id AgentID) {
 }
 
 func (m *Map) indexDest(id DestID) {
-	m.destFlows = Grown(m.destFlows, len(m.Dests))
+	m.destFlows.Grow(len(m.Dests))
 	if d := &m.Dests[id]; d.Idle.Free() {
 		m.free.Dests = append(m.free.Dests, id)
 	} else if id != 0 {
-		m.dests.add(addrKey{ip: d.IP}.hash(), id)
+		m.dests.Add(addrKey{ip: d.IP}.hash(), id)
 	}
 }
 
 func (m *Map) indexAddr(id AddrID) {
 	n := len(m.Addrs)
-	m.endFlows = Grown(m.endFlows, n)
-	m.prev, m.leastHidden = Grown(m.prev, n), Grown(m.leastHidden, n)
-	m.in, m.out = Grown(m.in, n), Grown(m.out, n)
+	m.endFlows.Grow(n)
+	m.prev.Grow(n)
+	m.in.Grow(n)
+	m.out.Grow(n)
+	m.leastHidden = Grown(m.leastHidden, n)
 	if a := &m.Addrs[id]; a.Idle.Free() {
 		m.free.Addrs = append(m.free.Addrs, id)
 	} else if id != 0 {
-		m.addrs.add(addrKey{a.IP, a.Site}.hash(), id)
+		m.addrs.Add(addrKey{a.IP, a.Site}.hash(), id)
 	}
 }
 
 func (m *Map) indexLink(id LinkID) {
-	m.linkFlows = Grown(m.linkFlows, len(m.Links))
+	m.linkFlows.Grow(len(m.Links))
 	l := m.Links[id]
 	if l.Idle.Free() {
 		m.free.Links = append(m.free.Links, id)
@@ -195,16 +213,16 @@ func (m *Map) indexLink(id LinkID) {
 	if l.Far == 0 {
 		return
 	}
-	m.links.add(l.key().hash(), id)
-	m.in[l.Far] = with(m.in[l.Far], id)
-	if len(m.in[l.Far]) == 1 || l.Hidden < m.leastHidden[l.Far] {
+	m.links.Add(l.key().hash(), id)
+	m.in.Add(uint32(l.Far), id)
+	if len(m.In(l.Far)) == 1 || l.Hidden < m.leastHidden[l.Far] {
 		m.reviewHoles(l.Far)
 	}
 	if l.Near != 0 {
-		m.out[l.Near] = with(m.out[l.Near], id)
+		m.out.Add(uint32(l.Near), id)
 	}
 	if l.Near != 0 && l.Hidden == 0 {
-		m.prev[l.Far] = with(m.prev[l.Far], l.Near)
+		m.prev.Add(uint32(l.Far), l.Near)
 	}
 }
 
@@ -296,14 +314,14 @@ func (m *Map) AddrReuses() uint64 { return m.addrReuses }
 // Addr returns the address with this id, or the zero Addr for 0.
 func (m *Map) Addr(id AddrID) netip.Addr { return m.Addrs[id].IP.Addr() }
 
-// In returns the links that end at the address. Like every index, it must not be changed.
-func (m *Map) In(id AddrID) []LinkID { return m.in[id] }
+// In returns the links that end at the address. Like every index, it must not be changed, and holds until the map changes.
+func (m *Map) In(id AddrID) []LinkID { return m.in.At(uint32(id)) }
 
 // Out returns the links that start at the address.
-func (m *Map) Out(id AddrID) []LinkID { return m.out[id] }
+func (m *Map) Out(id AddrID) []LinkID { return m.out.At(uint32(id)) }
 
 // Prev returns the addresses that come right before this one, in id order.
-func (m *Map) Prev(id AddrID) []AddrID { return m.prev[id] }
+func (m *Map) Prev(id AddrID) []AddrID { return m.prev.At(uint32(id)) }
 
 // FindLink returns the id of a link, or 0.
 func (m *Map) FindLink(near, far AddrID, hidden uint8) LinkID {

@@ -3,6 +3,7 @@ package topo
 import (
 	"slices"
 
+	"hopscope/internal/base/flat"
 	"hopscope/internal/model/evidence"
 )
 
@@ -35,7 +36,7 @@ func (m *Map) Names(id FlowID) []Name {
 	return names
 }
 
-func ownedHash(agent AgentID, t Tuple) uint32 { return hashOf(uint64(t.hash()), uint64(agent), 0) }
+func ownedHash(agent AgentID, t Tuple) uint32 { return flat.Hash(uint64(t.Hash()), uint64(agent), 0) }
 
 // Find returns the agent's flow with this tuple, or 0. A live one goes before one from a file.
 func (m *Map) Find(agent AgentID, t Tuple) FlowID {
@@ -47,7 +48,7 @@ func (m *Map) Find(agent AgentID, t Tuple) FlowID {
 
 // findLive picks by state alone among the twins that a stored map from before adoption may hold.
 func (m *Map) findLive(agent AgentID, t Tuple) (best FlowID) {
-	m.owned.find(ownedHash(agent, t), func(id FlowID) bool {
+	m.owned.Find(ownedHash(agent, t), func(id FlowID) bool {
 		f, b := &m.Flows[id], &m.Flows[best]
 		if f.Agent == agent && f.Tuple == t && (best == 0 || b.Shadowed && !f.Shadowed || b.Shadowed == f.Shadowed && id > best) {
 			best = id

@@ -50,15 +50,15 @@ func (m *Map) Prune() (gone IDs) {
 	gone.Links = m.spentLinks()
 	m.removeLinks(gone.Links)
 	for id := AddrID(1); int(id) < len(m.Addrs); id++ {
-		if m.Addrs[id].Idle.age(m.CountFlows(id) > 0) && len(m.in[id]) == 0 {
+		if m.Addrs[id].Idle.age(m.CountFlows(id) > 0) && len(m.In(id)) == 0 {
 			m.removeAddr(id)
 			gone.Addrs = append(gone.Addrs, id)
 		}
 	}
 	for id := DestID(1); int(id) < len(m.Dests); id++ {
-		if d := &m.Dests[id]; d.Idle.age(len(m.destFlows[id]) > 0) {
-			m.dests.remove(addrKey{ip: d.IP}.hash(), id)
-			*d, m.destFlows[id], gone.Dests = Dest{Idle: freed}, nil, append(gone.Dests, id)
+		if d := &m.Dests[id]; d.Idle.age(len(m.DestFlows(id)) > 0) {
+			m.dests.Remove(addrKey{ip: d.IP}.hash(), id)
+			*d, gone.Dests = Dest{Idle: freed}, append(gone.Dests, id)
 		} else if len(gone.Addrs) > 0 && m.Addrs[d.Last].Idle.Free() {
 			d.Last = m.lastBefore(id)
 		}
@@ -85,7 +85,7 @@ func (m *Map) PruneSites(since clock.Time) {
 	}
 	var gone []SiteID
 	for id := SiteID(1); int(id) < len(m.Sites); id++ {
-		if site := &m.Sites[id]; site.Name != "" && !used[id] && len(m.siteLists[id]) == 0 && site.Newest < since {
+		if site := &m.Sites[id]; site.Name != "" && !used[id] && len(m.SiteList(id)) == 0 && site.Newest < since {
 			delete(m.sites, site.Name)
 			*site, gone = Site{}, append(gone, id)
 		}
@@ -97,7 +97,7 @@ func (m *Map) PruneSites(since clock.Time) {
 func (m *Map) spentLinks() []LinkID {
 	spent, found := make([]bool, len(m.Links)), false
 	for id := 1; id < len(m.Links); id++ {
-		spent[id] = m.Links[id].Idle.age(len(m.linkFlows[id]) > 0)
+		spent[id] = m.Links[id].Idle.age(len(m.LinkFlows(LinkID(id))) > 0)
 		found = found || spent[id]
 	}
 	if !found {
@@ -106,8 +106,8 @@ func (m *Map) spentLinks() []LinkID {
 	seen := make([]bool, len(m.Addrs))
 	keepWayInto := func(addr AddrID) {
 		for !seen[addr] {
-			if seen[addr] = true; len(m.in[addr]) > 0 && !slices.ContainsFunc(m.in[addr], func(l LinkID) bool { return !spent[l] }) {
-				spent[m.in[addr][0]], addr = false, m.Links[m.in[addr][0]].Near
+			if seen[addr] = true; len(m.In(addr)) > 0 && !slices.ContainsFunc(m.In(addr), func(l LinkID) bool { return !spent[l] }) {
+				spent[m.In(addr)[0]], addr = false, m.Links[m.In(addr)[0]].Near
 			}
 		}
 	}
@@ -130,18 +130,21 @@ func (m *Map) removeLinks(ids []LinkID) {
 	ends := map[AddrID]bool{}
 	for _, id := range ids {
 		l := m.Links[id]
-		m.links.remove(l.key().hash(), id)
-		m.Links[id], m.linkFlows[id], ends[l.Near], ends[l.Far] = Link{Idle: freed}, nil, true, true
+		m.links.Remove(l.key().hash(), id)
+		m.Links[id], ends[l.Near], ends[l.Far] = Link{Idle: freed}, true, true
 	}
 	free := func(l LinkID) bool { return m.Links[l].Idle.Free() }
 	for addr := range ends {
-		m.in[addr], m.out[addr], m.prev[addr] = slices.DeleteFunc(m.in[addr], free), slices.DeleteFunc(m.out[addr], free), m.prev[addr][:0]
-		for _, l := range m.in[addr] {
+		m.in.Set(uint32(addr), slices.DeleteFunc(slices.Clone(m.In(addr)), free))
+		m.out.Set(uint32(addr), slices.DeleteFunc(slices.Clone(m.Out(addr)), free))
+		var prev []AddrID
+		for _, l := range m.In(addr) {
 			if m.Links[l].Near != 0 && m.Links[l].Hidden == 0 {
-				m.prev[addr] = append(m.prev[addr], m.Links[l].Near)
+				prev = append(prev, m.Links[l].Near)
 			}
 		}
-		slices.Sort(m.prev[addr])
+		slices.Sort(prev)
+		m.prev.Set(uint32(addr), prev)
 		m.reviewHoles(addr)
 	}
 }
@@ -156,14 +159,14 @@ func (m *Map) removeAddr(id AddrID) {
 			}
 		}
 	}
-	m.addrs.remove(addrKey{a.IP, a.Site}.hash(), id)
+	m.addrs.Remove(addrKey{a.IP, a.Site}.hash(), id)
 	m.Addrs[id] = Addr{Home: id, NextHome: id, Idle: freed}
 	m.addrReuses++
 }
 
 // lastBefore returns the last router of some flow to the destination, or 0.
 func (m *Map) lastBefore(dest DestID) AddrID {
-	for _, id := range m.destFlows[dest] {
+	for _, id := range m.DestFlows(dest) {
 		if last := m.LastRouter(&m.Flows[id].Path); last != 0 {
 			return last
 		}

@@ -3,6 +3,8 @@ package topo
 import (
 	"cmp"
 	"slices"
+
+	"hopscope/internal/base/flat"
 )
 
 // An edit may shift so many entries of its list. Past that, the list's edits are merged in together,
@@ -63,12 +65,12 @@ func (m *Map) end(links []LinkID) AddrID {
 }
 
 func (m *Map) applyEdits() {
-	m.siteEdits, m.destEdits = applyAll(m.siteLists, m.siteEdits), applyAll(m.destFlows, m.destEdits)
-	m.endEdits, m.linkEdits = applyAll(m.endFlows, m.endEdits), applyAll(m.linkFlows, m.linkEdits)
+	m.siteEdits, m.destEdits = applyAll(&m.siteLists, m.siteEdits), applyAll(&m.destFlows, m.destEdits)
+	m.endEdits, m.linkEdits = applyAll(&m.endFlows, m.endEdits), applyAll(&m.linkFlows, m.linkEdits)
 }
 
 // applyAll returns the edits, emptied.
-func applyAll(lists [][]FlowID, edits []listEdit) []listEdit {
+func applyAll(lists *flat.Lists[FlowID], edits []listEdit) []listEdit {
 	e := editor{lists: lists}
 	for _, edit := range edits {
 		e.apply(edit)
@@ -79,30 +81,30 @@ func applyAll(lists [][]FlowID, edits []listEdit) []listEdit {
 
 // editor changes sorted lists.
 type editor struct {
-	lists [][]FlowID
+	lists *flat.Lists[FlowID]
 	// held has, for each list with an edit that would shift too much, that one and all that came after.
 	held map[uint32][]listEdit
 }
 
 func (e *editor) apply(edit listEdit) {
-	list := &e.lists[edit.list]
-	switch n := len(*list); {
-	case n > mostShifted && (e.held[edit.list] != nil || edit.flow < (*list)[n-mostShifted]):
+	list := e.lists.At(edit.list)
+	switch n := len(list); {
+	case n > mostShifted && (e.held[edit.list] != nil || edit.flow < list[n-mostShifted]):
 		if e.held == nil {
 			e.held = map[uint32][]listEdit{}
 		}
 		e.held[edit.list] = append(e.held[edit.list], edit)
 	case edit.joins:
-		*list = with(*list, edit.flow)
+		e.lists.Add(edit.list, edit.flow)
 	default:
-		*list = without(*list, edit.flow)
+		e.lists.Remove(edit.list, edit.flow)
 	}
 }
 
 func (e *editor) finish() {
 	for id, edits := range e.held {
 		slices.SortStableFunc(edits, func(a, b listEdit) int { return cmp.Compare(a.flow, b.flow) })
-		old := e.lists[id]
+		old := e.lists.At(id)
 		list := make([]FlowID, 0, len(old)+len(edits))
 		for i, edit := range edits {
 			if i+1 < len(edits) && edits[i+1].flow == edit.flow {
@@ -116,6 +118,6 @@ func (e *editor) finish() {
 				old = old[1:]
 			}
 		}
-		e.lists[id] = append(list, old...)
+		e.lists.Set(id, append(list, old...))
 	}
 }

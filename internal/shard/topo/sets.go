@@ -13,36 +13,36 @@ import (
 var denseSets = sync.Pool{New: func() any { return new([]uint64) }}
 
 // LinkFlows returns the flows whose current path has the link, in id order.
-func (m *Map) LinkFlows(id LinkID) []FlowID { return m.linkFlows[id] }
+func (m *Map) LinkFlows(id LinkID) []FlowID { return m.linkFlows.At(uint32(id)) }
 
 // AddrFlows returns a new set of the flows whose current path has the address.
 func (m *Map) AddrFlows(id AddrID) *roaring.Bitmap {
-	lists := make([][]FlowID, len(m.in[id]))
-	for i, l := range m.in[id] {
-		lists[i] = m.linkFlows[l]
+	lists := make([][]FlowID, len(m.In(id)))
+	for i, l := range m.In(id) {
+		lists[i] = m.LinkFlows(l)
 	}
 	return m.Union(lists...)
 }
 
 // CountFlows returns the size of AddrFlows without building it.
 func (m *Map) CountFlows(id AddrID) (n int) {
-	for _, l := range m.in[id] {
-		n += len(m.linkFlows[l])
+	for _, l := range m.In(id) {
+		n += len(m.LinkFlows(l))
 	}
 	return n
 }
 
 // EndingAt returns the flows whose last answering router has the address, in id order.
-func (m *Map) EndingAt(id AddrID) []FlowID { return m.endFlows[id] }
+func (m *Map) EndingAt(id AddrID) []FlowID { return m.endFlows.At(uint32(id)) }
 
 // SiteFlows returns a new set of the site's flows.
-func (m *Map) SiteFlows(id SiteID) *roaring.Bitmap { return m.Union(m.siteLists[id]) }
+func (m *Map) SiteFlows(id SiteID) *roaring.Bitmap { return m.Union(m.SiteList(id)) }
 
 // AgentFlows returns the ids of the agent's flows, of every incarnation.
 func (m *Map) AgentFlows(id AgentID) *roaring.Bitmap { return m.agentFlows[id] }
 
 // DestFlows returns the flows to the destination, in id order.
-func (m *Map) DestFlows(id DestID) []FlowID { return m.destFlows[id] }
+func (m *Map) DestFlows(id DestID) []FlowID { return m.destFlows.At(uint32(id)) }
 
 // Union returns a new set of the flows in any of the lists.
 func (m *Map) Union(lists ...[]FlowID) *roaring.Bitmap {
@@ -83,22 +83,6 @@ func denseUnion(lists [][]FlowID, words int) *roaring.Bitmap {
 	return roaring.FromDense(dense, true)
 }
 
-// with adds to a sorted list. New ids are mostly the highest.
-func with[ID ~uint32](list []ID, id ID) []ID {
-	if n := len(list); n == 0 || list[n-1] < id {
-		return append(list, id)
-	}
-	at, _ := slices.BinarySearch(list, id)
-	return slices.Insert(list, at, id)
-}
-
-func without[ID ~uint32](list []ID, id ID) []ID {
-	if at, found := slices.BinarySearch(list, id); found {
-		return slices.Delete(list, at, at+1)
-	}
-	return list
-}
-
 // Grown returns the table with n entries. It doubles the room, since append
 // would copy a large table five times over as it filled. Past a shard's usual size, the spare room costs more.
 func Grown[T any](table []T, n int) []T {
@@ -120,4 +104,4 @@ func Grown[T any](table []T, n int) []T {
 }
 
 // SiteList returns the site's flows, in id order.
-func (m *Map) SiteList(id SiteID) []FlowID { return m.siteLists[id] }
+func (m *Map) SiteList(id SiteID) []FlowID { return m.siteLists.At(uint32(id)) }
