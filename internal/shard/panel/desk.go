@@ -123,6 +123,9 @@ type Desk struct {
 	ends      endSums
 	following [][]*Trial
 	probes    []planner.Probe
+	pinsWant  planner.Request
+	sparePins []Pin
+	pinPlaces flat.Index[int32]
 }
 
 // New takes over s, which may be empty.

@@ -13,19 +13,14 @@ const widestHole = 2
 // reach is the census of the flows through the place. Its share takes in those whose traces have a hole there.
 func (p place) reach() *seam.Reach {
 	reach := p.census(p.flows())
-	before, bounded := p.before()
 	for _, id := range p.holes() {
-		// Most holes that end near the place start nowhere near it.
-		hole := &p.Map.Links[id]
-		if hops, leads := before[hole.Near]; !bounded || hole.Near == 0 || leads && hops <= hole.Hidden {
-			p.addHole(reach, id)
-		}
+		p.addHole(reach, id)
 	}
 	return reach
 }
 
 // before returns the fewest hops to the start of one of the place's links, from each address within widestHole.
-// It reports false if any link may be the place's.
+// Address 0 stands for the agents. It reports false if any link may be the place's.
 func (p place) before() (hops map[topo.AddrID]uint8, bounded bool) {
 	hops = map[topo.AddrID]uint8{}
 	var ring []topo.AddrID
@@ -40,6 +35,9 @@ func (p place) before() (hops map[topo.AddrID]uint8, bounded bool) {
 		}
 		for _, near := range m.near {
 			reach(near, 0)
+		}
+		if slices.ContainsFunc(m.sources, p.Map.IsSource) {
+			reach(0, 0)
 		}
 		for i := 0; m.near == nil && i < len(m.far); i++ {
 			for _, id := range p.Map.In(m.far[i]) {
@@ -96,22 +94,33 @@ func (p place) partThrough(f *topo.Flow, hole topo.LinkID) (part float64, bySite
 	return through / all, w.bySite
 }
 
-// holes returns the links with hidden hops that end at the place or soon after it, in id order.
+// holes returns the links with hidden hops that start just before the place, and end at it or soon after, in id order.
 func (p place) holes() (holes []topo.LinkID) {
+	before, bounded := p.before()
+	spans := func(l *topo.Link) bool {
+		if l.Hidden == 0 || l.Hidden > widestHole {
+			return false
+		}
+		hops, leads := before[l.Near]
+		return !bounded || leads && hops <= l.Hidden
+	}
 	var ends []topo.AddrID
 	for _, m := range p.matches {
 		if ends = append(ends, m.far...); m.far == nil {
 			ends = append(ends, m.near...)
 		}
 	}
-	for range widestHole + 1 {
+	for ahead := range widestHole + 1 {
 		var next []topo.AddrID
 		slices.Sort(ends)
 		for _, end := range slices.Compact(ends) {
 			for _, id := range p.Map.In(end) {
-				if hidden := p.Map.Links[id].Hidden; hidden > 0 && hidden <= widestHole {
+				if spans(&p.Map.Links[id]) {
 					holes = append(holes, id)
 				}
+			}
+			if ahead == widestHole {
+				continue
 			}
 			for _, id := range p.Map.Out(end) {
 				next = append(next, p.Map.Links[id].Far)

@@ -1,6 +1,7 @@
 package panel
 
 import (
+	"runtime"
 	"slices"
 
 	"hopscope/internal/model/clock"
@@ -37,19 +38,28 @@ func (d *Desk) setPins(orders []seam.Pin) {
 	if len(orders)+len(d.Pins) == 0 {
 		return
 	}
-	pins := slices.Grow([]Pin(nil), len(d.Pins)+len(d.Pins)/8)
-	places := make(map[seam.Key]int, len(d.Pins))
-	for _, o := range orders {
-		if at, repeated := places[o.Key]; repeated {
-			pins[at].merge(o)
-		} else if d.Map.FindAgent(o.Agent) != 0 || o.Echo && len(d.Map.AgentsAt(topo.IPOf(o.Tuple.Dst))) > 0 {
-			places[o.Key], pins = len(pins), append(pins, Pin{Pin: o})
-			pins[len(pins)-1].merge(o)
-		}
+	pins := d.sparePins[:0]
+	d.pinPlaces.Clear()
+	placeOf := func(key *seam.Key, hash uint32) int32 {
+		return d.pinPlaces.Find(hash, func(n int32) bool { return pins[n-1].Key == *key }) - 1
 	}
-	for _, old := range d.Pins {
-		at, stays := places[old.Key]
-		if !stays {
+	for i := range orders {
+		o := &orders[i]
+		if d.Map.FindAgent(o.Agent) == 0 && (!o.Echo || !d.Map.IsSource(topo.IPOf(o.Tuple.Dst))) {
+			continue
+		}
+		hash := topo.TupleOf(o.Tuple).Hash()
+		at := placeOf(&o.Key, hash)
+		if at < 0 {
+			at, pins = int32(len(pins)), append(pins, Pin{Pin: *o})
+			d.pinPlaces.Add(hash, at+1)
+		}
+		pins[at].merge(o)
+	}
+	for i := range d.Pins {
+		old := &d.Pins[i]
+		at := placeOf(&old.Key, topo.TupleOf(old.Tuple).Hash())
+		if at < 0 {
 			d.unpin(old.Flow)
 			continue
 		}
@@ -59,12 +69,12 @@ func (d *Desk) setPins(orders []seam.Pin) {
 			p.Sent = old.Sent
 		}
 	}
-	d.Pins = pins
+	d.Pins, d.sparePins = pins, d.Pins
 	d.FindPinned()
 	d.sendPinErrands()
 }
 
-func (p *Pin) merge(o seam.Pin) {
+func (p *Pin) merge(o *seam.Pin) {
 	p.Rate, p.Retrace = max(p.Rate, o.Rate), max(p.Retrace, o.Retrace)
 	if p.Past == 0 || o.Past != 0 && o.Past < p.Past {
 		p.Past = o.Past
@@ -83,6 +93,12 @@ func (p *Pin) aim(ttl uint8) int {
 
 // FindPinned gives each pin the flow that has its key. It must come before the tally counts the results of new flows.
 func (d *Desk) FindPinned() {
+	var sum topo.AgentID
+	for i := range d.Pins {
+		f := &d.Map.Flows[d.Pins[i].Flow]
+		sum += f.Agent + topo.AgentID(f.Tuple.Size)
+	}
+	runtime.KeepAlive(sum) // Those reads fetch the flows ahead.
 	for i := range d.Pins {
 		p := &d.Pins[i]
 		id := p.Flow
@@ -125,7 +141,7 @@ func (d *Desk) sendPinErrands() {
 
 // pinRequest asks agents to hold the pinned flows, and to probe and trace those that they have.
 func (d *Desk) pinRequest() planner.Request {
-	r := planner.Request{Pinned: true, Probes: make([]planner.Probe, 0, 2*len(d.Pins)), Pins: make([]planner.Pin, 0, len(d.Pins))}
+	r := planner.Request{Pinned: true, Probes: d.pinsWant.Probes[:0], Pins: d.pinsWant.Pins[:0]}
 	for i := range d.Pins {
 		p := &d.Pins[i]
 		f, probed := &d.Map.Flows[p.Flow], p.Flow
@@ -150,6 +166,7 @@ func (d *Desk) pinRequest() planner.Request {
 			r.Pins = append(r.Pins, planner.Pin{Agent: d.Map.Agents[agent].Name, Pin: plan.Pin{Flow: tuple, Listed: d.Listed(tuple.Dst)}, Missing: !held})
 		}
 	}
+	d.pinsWant = r
 	return r
 }
 

@@ -90,7 +90,9 @@ type Tally struct {
 	// These are scratch space for journals.
 	ring  [4 * mostShares]Share
 	added [2 * Slices]Share
-	m     *topo.Map
+	// before is the path that a trace is changing.
+	before topo.Path
+	m      *topo.Map
 }
 
 // New returns a tally that takes over s, which may be empty.

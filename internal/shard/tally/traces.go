@@ -63,7 +63,8 @@ func (t *Tally) warmTraces(traces []QueuedTrace, hops []evidence.Hop) {
 
 func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Stamp) {
 	f, flow, at := &t.Flows[id], &t.m.Flows[id], stamp.ByCut()
-	first, before, since, from := flow.Traced == 0, flow.Path, flow.Since, flow.PathFrom()
+	t.before = flow.Path
+	first, before, since, from := flow.Traced == 0, &t.before, flow.Since, flow.PathFrom()
 	old := stamp.At < flow.LastStated()
 	change := t.m.Apply(id, trace, stamp)
 	if t.noteRestless(id); flow.Loose {
@@ -87,7 +88,7 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Sta
 	}
 	old = old && change != topo.Moved
 	// A flow that is slow as well has left its way, and the old round trip would make it slow for good.
-	if change == topo.Kept && flow.Path.Link != before.Link && t.m.MayHaveMoved(&flow.Path, &before, at) {
+	if change == topo.Kept && flow.Path.Link != before.Link && t.m.MayHaveMoved(&flow.Path, before, at) {
 		timing := t.Timing(id)
 		if timing.Unsure = true; timing.Run > 0 {
 			change = topo.Moved
@@ -100,16 +101,16 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Sta
 		t.m.Renew(id, at)
 	}
 	if flow.Path.Link != before.Link {
-		t.recordPath(id, &before, change, since, at)
+		t.recordPath(id, before, change, since, at)
 		if t.Grow(); !old && (change == topo.Moved || flow.Recorded && flow.Path.Restless) {
-			t.leave(id, &before, from, stamp.At)
+			t.leave(id, before, from, stamp.At)
 		} else {
-			t.fillHole(id, &before, from, stamp.At)
+			t.fillHole(id, before, from, stamp.At)
 		}
 	}
 	switch change {
 	case topo.Moved:
-		if t.contradicts(&flow.Path, &before) || flow.Path.Reached && before.Reached && flow.Path.Hops() != before.Hops() {
+		if t.contradicts(&flow.Path, before) || flow.Path.Reached && before.Reached && flow.Path.Hops() != before.Hops() {
 			t.News.Moves++
 		}
 		*t.Timing(id) = Delay{}
@@ -118,7 +119,7 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Sta
 		*t.Timing(id) = Delay{}
 	case topo.Kept:
 		if t.Timing(id).Run > 0 {
-			keepHopRTTs(&flow.Path, &before)
+			keepHopRTTs(&flow.Path, before)
 		}
 	}
 }

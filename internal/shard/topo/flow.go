@@ -198,3 +198,6 @@ func (m *Map) Remove(id FlowID) {
 
 // AgentsAt returns the agents that have flows from the address, in id order.
 func (m *Map) AgentsAt(src IP) []AgentID { return slices.Sorted(maps.Keys(m.sources[src])) }
+
+// IsSource reports whether there are any.
+func (m *Map) IsSource(src IP) bool { return len(m.sources[src]) > 0 }
