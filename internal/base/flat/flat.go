@@ -3,6 +3,8 @@
 // That is some thirty times quicker than gob, and needs no copy of the table.
 // A saved table names its fields, so it can still be read, more slowly, after
 // fields have been added, dropped or moved.
+//
+// Index, Lists and Notes stand in for maps and slices beside such tables.
 package flat
 
 import (
