@@ -190,7 +190,8 @@ func (s *Shard) noteMissing() {
 	}
 }
 
-// tidyStarts keeps a start while it has flows on the map, or may have some on the shelf or in a missing batch.
+// tidyStarts keeps a start while it has flows on the map, or may have some on the shelf, in a missing batch or in its next.
+// One that is forgotten too soon seems to lack its first batches, and all its flows then keep notes for lostAfter.
 func (s *Shard) tidyStarts() {
 	now := s.tally.Now
 	s.noteMissing()
@@ -200,7 +201,7 @@ func (s *Shard) tidyStarts() {
 	})
 	maps.DeleteFunc(s.Shelf.Starts, func(who start, run Run) bool {
 		shelved := s.Shelf.Behind[who.Agent] != 0 && now.Sub(run.Heard) <= keepShelved
-		awaited := run.lacks() && now.Sub(run.Heard) <= backlogWait
+		awaited := now.Sub(run.Heard) <= lateAfter || run.lacks() && now.Sub(run.Heard) <= backlogWait
 		return !shelved && !awaited && s.topo.Refs(s.topo.FindAgent(who.Agent), who.Incarnation) == nil
 	})
 }
