@@ -7,6 +7,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/shard/topo"
 )
 
 // losses is a Recorder with one series, for a flow that never moves.
@@ -16,7 +17,8 @@ type losses struct {
 	lost map[clock.Time]uint32
 }
 
-func (losses) Warm([]Result) {}
+func (losses) Warm([]Result)           {}
+func (losses) WarmPaths([]topo.FlowID) {}
 
 func (l losses) Count(c *Counted) {
 	if c.Lost > 0 {
