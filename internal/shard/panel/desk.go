@@ -122,6 +122,10 @@ type Desk struct {
 	sums      []Load
 	ends      endSums
 	following [][]*Trial
+	probes    []planner.Probe
+	pinsWant  planner.Request
+	sparePins []Pin
+	pinPlaces flat.Index[int32]
 }
 
 // New takes over s, which may be empty.

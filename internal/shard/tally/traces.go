@@ -1,14 +1,22 @@
 package tally
 
 import (
+	"runtime"
+
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
 )
 
+// warmTraces are best fetched together. Each touches about a hundred lines of the cache.
+const warmTraces = 16
+
 func (t *Tally) applyTraces() {
 	q := &t.Queue
 	hops := q.Hops
-	for _, queued := range q.Traces {
+	for i, queued := range q.Traces {
+		if i%warmTraces == 0 {
+			t.warmTraces(q.Traces[i:min(i+warmTraces, len(q.Traces))], hops)
+		}
 		t.begun.traces++
 		trace := evidence.Trace{Hops: hops[:queued.Hops], Reached: queued.Reached}
 		hops = hops[queued.Hops:]
@@ -30,9 +38,33 @@ func (t *Tally) applyTraces() {
 	q.Traces, q.Hops, t.begun.traces = emptied(q.Traces), emptied(q.Hops), 0
 }
 
+// warmTraces fetches what some traces will touch. Their hops come first in the list.
+func (t *Tally) warmTraces(traces []QueuedTrace, hops []evidence.Hop) {
+	var room [warmTraces]topo.FlowID
+	ids, hopCount, sum := room[:0], 0, uint64(0)
+	for i := range traces {
+		f := &t.Flows[traces[i].Flow]
+		ids = append(ids, traces[i].Flow)
+		hopCount += traces[i].Hops
+		sum += uint64(f.Newest) + uint64(f.Tried)
+	}
+	t.m.WarmFlows(ids)
+	t.m.WarmHops(hops[:hopCount])
+	for _, id := range ids {
+		for _, l := range t.m.Flows[id].Path.Links() {
+			sum += t.Links[min(int(l), len(t.Links)-1)].Sent
+		}
+	}
+	runtime.KeepAlive(sum)
+	if t.Recorder != nil {
+		t.Recorder.WarmPaths(ids)
+	}
+}
+
 func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Stamp) {
 	f, flow, at := &t.Flows[id], &t.m.Flows[id], stamp.ByCut()
-	first, before, since, from := flow.Traced == 0, flow.Path, flow.Since, flow.PathFrom()
+	t.before = flow.Path
+	first, before, since, from := flow.Traced == 0, &t.before, flow.Since, flow.PathFrom()
 	old := stamp.At < flow.LastStated()
 	change := t.m.Apply(id, trace, stamp)
 	if t.noteRestless(id); flow.Loose {
@@ -56,7 +88,7 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Sta
 	}
 	old = old && change != topo.Moved
 	// A flow that is slow as well has left its way, and the old round trip would make it slow for good.
-	if change == topo.Kept && flow.Path.Link != before.Link && t.m.MayHaveMoved(&flow.Path, &before, at) {
+	if change == topo.Kept && flow.Path.Link != before.Link && t.m.MayHaveMoved(&flow.Path, before, at) {
 		timing := t.Timing(id)
 		if timing.Unsure = true; timing.Run > 0 {
 			change = topo.Moved
@@ -69,16 +101,16 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Sta
 		t.m.Renew(id, at)
 	}
 	if flow.Path.Link != before.Link {
-		t.recordPath(id, &before, change, since, at)
+		t.recordPath(id, before, change, since, at)
 		if t.Grow(); !old && (change == topo.Moved || flow.Recorded && flow.Path.Restless) {
-			t.leave(id, &before, from, stamp.At)
+			t.leave(id, before, from, stamp.At)
 		} else {
-			t.fillHole(id, &before, from, stamp.At)
+			t.fillHole(id, before, from, stamp.At)
 		}
 	}
 	switch change {
 	case topo.Moved:
-		if t.contradicts(&flow.Path, &before) || flow.Path.Reached && before.Reached && flow.Path.Hops() != before.Hops() {
+		if t.contradicts(&flow.Path, before) || flow.Path.Reached && before.Reached && flow.Path.Hops() != before.Hops() {
 			t.News.Moves++
 		}
 		*t.Timing(id) = Delay{}
@@ -87,7 +119,7 @@ func (t *Tally) applyTrace(id topo.FlowID, trace *evidence.Trace, stamp topo.Sta
 		*t.Timing(id) = Delay{}
 	case topo.Kept:
 		if t.Timing(id).Run > 0 {
-			keepHopRTTs(&flow.Path, &before)
+			keepHopRTTs(&flow.Path, before)
 		}
 	}
 }
