@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/model/seam"
 )
 
@@ -16,16 +19,38 @@ func shortHash(addr netip.Addr) uint16 {
 	return uint16((binary.LittleEndian.Uint64(b[:8]) ^ binary.BigEndian.Uint64(b[8:])) * 0x9e3779b97f4a7c15 >> 48)
 }
 
-func (b *addrBits) add(addr netip.Addr) {
-	h := shortHash(addr)
-	b[h/64] |= 1 << (h % 64)
-}
+func nameHash(name string) uint16 { return uint16(xxhash.Sum64String(name)) }
+
+func (b *addrBits) add(addr netip.Addr) { b.addHash(shortHash(addr)) }
+
+func (b *addrBits) addHash(h uint16) { b[h/64] |= 1 << (h % 64) }
 
 func (b *addrBits) has(addr netip.Addr) bool { return b.hasHash(shortHash(addr)) }
 
 func (b *addrBits) hasHash(h uint16) bool { return b[h/64]>>(h%64)&1 != 0 }
 
-// A digest holds the short hashes of a flow's addresses, the destination's first. Most look-ups need no more, and so read no hops.
+// addFlow adds the addresses of a flow.
+func (b *addrBits) addFlow(f *seam.Flow) {
+	b.add(f.Tuple.Src)
+	b.add(f.Tuple.Dst)
+	for i := range f.Hops {
+		b.add(f.Hops[i].Addr)
+	}
+}
+
+// mayMeet is false if none of the flows that were added meets a selector.
+func (b *addrBits) mayMeet(d *seam.Draw) bool {
+	switch {
+	case d.Dest.IsValid():
+		return b.has(d.Dest)
+	case len(d.Through) == 0:
+		return true
+	}
+	m := &d.Through[0]
+	return (len(m.Near) == 0 || slices.ContainsFunc(m.Near, b.has)) && (len(m.Far) == 0 || !m.Far[0].IsValid() || slices.ContainsFunc(m.Far, b.has))
+}
+
+// A digest holds the short hashes of a flow's site and addresses, the destination's first. Most look-ups need no more, and so read no hops.
 type digest struct {
 	// n is 0 until it is made, and more than len(keys) if the path is too long for it.
 	n    uint8
@@ -36,7 +61,7 @@ type digest struct {
 func (m *member) digested() []uint16 {
 	d := &m.digest
 	if d.n == 0 {
-		keys := append(d.keys[:0], shortHash(m.Flow.Tuple.Dst), shortHash(m.Flow.Tuple.Src), shortHash(netip.Addr{}))
+		keys := append(d.keys[:0], shortHash(m.Flow.Tuple.Dst), shortHash(m.Flow.Tuple.Src), shortHash(netip.Addr{}), nameHash(m.Flow.Site))
 		for i := range m.Flow.Hops {
 			keys = append(keys, shortHash(m.Flow.Hops[i].Addr))
 		}
@@ -56,32 +81,33 @@ func (x *index[T]) mayMeet(m *member) bool {
 			return true
 		}
 	}
-	return keys == nil || len(x.bySite) > 0
+	return keys == nil
 }
 
-// noteWitnesses readies mayBeWatched for the looks.
+// mayShow is false only if none of the member's addresses has the hash.
+func (m *member) mayShow(hash uint16) bool {
+	keys := m.digested()
+	return keys == nil || slices.Contains(keys, hash)
+}
+
+// withWitnessesNoted has mayBeWatched spare do some work. Do must not change the witnesses.
+func (s *Solver) withWitnessesNoted(do func()) {
+	parallel.Each(parallel.Cores(), len(s.Problems), func(_, i int) { s.Problems[i].noteWitnesses() })
+	defer func() {
+		for _, p := range s.Problems {
+			p.watched = nil
+		}
+	}()
+	do()
+}
+
 func (p *problem) noteWitnesses() {
 	p.watched = new(addrBits)
 	p.life.Mostly(func(f *seam.Flow) bool {
-		p.watched.add(f.Tuple.Src)
-		p.watched.add(f.Tuple.Dst)
-		for i := range f.Hops {
-			p.watched.add(f.Hops[i].Addr)
-		}
+		p.watched.addFlow(f)
 		return false
 	})
 }
 
 // mayBeWatched is false if none of the problem's suffering witnesses meets a selector.
-func (p *problem) mayBeWatched(d *seam.Draw) bool {
-	switch {
-	case p.watched == nil:
-		return true
-	case d.Dest.IsValid():
-		return p.watched.has(d.Dest)
-	case len(d.Through) == 0:
-		return true
-	}
-	m := &d.Through[0]
-	return (len(m.Near) == 0 || slices.ContainsFunc(m.Near, p.watched.has)) && (len(m.Far) == 0 || !m.Far[0].IsValid() || slices.ContainsFunc(m.Far, p.watched.has))
-}
+func (p *problem) mayBeWatched(d *seam.Draw) bool { return p.watched == nil || p.watched.mayMeet(d) }

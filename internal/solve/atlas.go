@@ -1,7 +1,6 @@
 package solve
 
 import (
-	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
@@ -70,40 +69,4 @@ func orAlone(group []netip.Addr, addr netip.Addr) []netip.Addr {
 		return []netip.Addr{addr}
 	}
 	return group
-}
-
-// node is one position on a path. A hole has no address.
-type node struct {
-	addr netip.Addr
-	seam.Router
-}
-
-func (n *node) hole() bool { return !n.addr.IsValid() }
-
-// oneLink reports whether the address may stand for just the link that a probe came in on.
-func (n *node) oneLink() bool { return n.Answers == seam.ByLinkIn || n.Answers == seam.Unknown }
-
-// agrees reports whether a path that an earlier atlas gave still holds.
-func (at *atlas) agrees(path []node) bool {
-	return !slices.ContainsFunc(path[1:len(path)-1], func(n node) bool { return !n.hole() && n.Router != at.router(n.addr) })
-}
-
-// path returns a flow's nodes by TTL, from its source to its destination.
-func (at *atlas) path(f *seam.Flow) []node {
-	end := func(addr netip.Addr) node {
-		addr = cmp.Or(addr, netip.IPv6Unspecified()) // An end is never a hole, though a file may not know it.
-		return node{addr, seam.Router{ID: addr, Kin: addr}}
-	}
-	path := append(make([]node, 0, len(f.Hops)+3), end(f.Tuple.Src))
-	for i := range f.Hops {
-		n := node{addr: f.Hops[i].Addr}
-		if !n.hole() {
-			n.Router = at.router(n.addr)
-		}
-		path = append(path, n)
-	}
-	if !f.Reached {
-		path = append(path, node{}) // The rest of the way is not known.
-	}
-	return append(path, end(f.Tuple.Dst))
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 )
@@ -221,11 +222,19 @@ func (s *Solver) lowerGuesses(r *restingLoss) (lowered bool) {
 
 // tryAtRest opens a trial for the worst loss that has lasted at rest and has no verdict. Other trials of it may see only the limit.
 func (s *Solver) tryAtRest() {
+	shown := make([]bool, len(s.Resting))
+	lasted := func(r *restingLoss) bool { return r.Rate != 0 && len(r.Witnesses) > 0 }
+	if !slices.ContainsFunc(s.Resting, lasted) {
+		return
+	}
+	s.withWitnessesNoted(func() {
+		parallel.Each(parallel.Cores(), len(shown), func(_, i int) { shown[i] = lasted(s.Resting[i]) && s.isShown(s.Resting[i]) })
+	})
 	var worst *restingLoss
-	for _, r := range s.Resting {
+	for i, r := range s.Resting {
 		switch {
-		case r.Rate == 0 || len(r.Witnesses) == 0:
-		case s.isShown(r):
+		case !lasted(r):
+		case shown[i]:
 			r.Tried = s.Now // A verdict sees the repair sooner than these counts do.
 		case s.Now.Sub(r.Tried) > s.params.Window && (worst == nil || r.Rate > worst.Rate):
 			worst = r
@@ -248,8 +257,9 @@ func (s *Solver) isShown(r *restingLoss) bool {
 		flows[i] = h.Flow
 	}
 	shares := func(at place) bool { return s.mostlyAcross(flows, at) }
+	selector, across := s.atlas.selector(r.Place), s.crossing(r.Place)
 	return slices.ContainsFunc(s.Trials, func(t *trial) bool { return t.Owed && shares(t.Suspect) }) || slices.ContainsFunc(s.Problems, func(p *problem) bool {
-		return p.open() && p.Symptom == loss && (p.life.Mostly(s.crossing(r.Place)) || slices.ContainsFunc(p.Harms, func(h *harm) bool { return shares(h.Place) }))
+		return p.open() && p.Symptom == loss && (p.mayBeWatched(&selector) && p.life.Mostly(across) || slices.ContainsFunc(p.Harms, func(h *harm) bool { return shares(h.Place) }))
 	})
 }
 
@@ -292,12 +302,19 @@ func (s *Solver) restedRate(a *alarm) float64 {
 
 // lostAtRest returns the most loss that has lasted at rest on a flow's path, or 0.
 func (s *Solver) lostAtRest(f *seam.Flow) (rate float64) {
-	for _, r := range s.Resting {
-		if r.Rate > rate && s.crossing(r.Place)(f) {
-			rate = r.Rate
-		}
-	}
+	s.resting.any(f, func(r *restingLoss) bool {
+		rate = max(rate, r.Rate)
+		return false
+	})
 	return rate
+}
+
+// indexResting leaves out the losses that begin to be followed later in the step. Those have no rate yet.
+func (s *Solver) indexResting() {
+	s.resting = newIndex[*restingLoss]()
+	for _, r := range s.Resting {
+		s.resting.add(s.atlas.selector(r.Place), r)
+	}
 }
 
 // losesAsAtRest reports whether the suspect's flows lost about as much while no trial loaded them.

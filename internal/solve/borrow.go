@@ -201,7 +201,7 @@ func (v *view) goesRound(l loan, at stretch) bool {
 	}
 	// A router that it meets by another address may not be known as the same, so meeting either end of a link is too close.
 	path := v.path(l.Path)
-	return !anyPair(l.owner.path[max(1, at.from):at.to], path[1:], func(a, b node) bool { return a.hole() == b.hole() && a.Kin == b.Kin })
+	return !anyPair(l.owner.path[max(1, at.from):at.to], path[1:], func(a, b *node) bool { return a.hole() == b.hole() && a.Kin == b.Kin })
 }
 
 // byBorrows weighs the loans on a claim's flows. One that suffers tells against the way out only if it surely goes round the claim.

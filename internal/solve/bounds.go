@@ -58,7 +58,7 @@ func (v *view) hurtsBeside(r, best *rival) bool {
 	fars := r.farAddrs()
 	byNear := map[netip.Addr][]*witness{}
 	for _, w := range v.others {
-		ttl := slices.IndexFunc(w.path, func(n node) bool { return slices.Contains(fars, n.addr) })
+		ttl := slices.IndexFunc(w.path, func(n *node) bool { return slices.Contains(fars, n.addr) })
 		if ttl <= 0 || w.N == 0 || r.aliased && !slices.ContainsFunc(r.off, func(c crossing) bool { return c.witness == w }) {
 			continue
 		}
@@ -76,7 +76,7 @@ func (v *view) hurtsBeside(r, best *rival) bool {
 
 func (r *rival) farAddrs() (fars []netip.Addr) {
 	for _, c := range r.on {
-		if far := &c.path[c.ttl]; c.sure && !far.hole() {
+		if far := c.path[c.ttl]; c.sure && !far.hole() {
 			fars = including(fars, far.addr)
 		}
 	}

@@ -62,7 +62,7 @@ func (v *view) inBursts(h *hearing) (evidence float64) {
 	var seconds []count
 	for _, a := range h.arms {
 		for _, s := range a.Slots {
-			if i := int((s.At - v.since()) / int64(time.Second/slotLength)); v.active[s.At] && i < 1000 {
+			if i := int((s.At - v.since()) / int64(time.Second/slotLength)); v.wasActive(s.At) && i < 1000 {
 				seconds = append(seconds, make([]count, max(0, i+1-len(seconds)))...)
 				seconds[i].add(s.Both, 1)
 			}

@@ -20,7 +20,7 @@ func hopAddr(letter rune) netip.Addr {
 // viewOf maps some flows, each given by its hops and by the evidence that it suffers.
 func viewOf(flows map[string]float64) (*view, map[string]*witness) {
 	params, byHops := Defaults(), map[string]*witness{}
-	v := &view{court: &court{Params: &params, atlas: newAtlas(&seam.Globals{}), gauges: &gauges{}}, trial: &trial{}}
+	v := &view{court: &court{Params: &params, atlas: newAtlas(&seam.Globals{}), gauges: &gauges{}}, trial: &trial{}, scratch: newScratch(0)}
 	for hops, gain := range flows {
 		f := &seam.Flow{Reached: true}
 		for _, letter := range hops {

@@ -261,7 +261,7 @@ func (v *view) strand(w *harm) {
 	most, byAddr := 0, map[netip.Addr]int{}
 	for _, x := range keep(v.panel, (*witness).dead) {
 		// What joins a router's addresses may change while the flows are watched.
-		if n := &x.path[v.stop(x)]; n.Kin == v.endsAt {
+		if n := x.path[v.stop(x)]; n.Kin == v.endsAt {
 			if byAddr[n.addr]++; byAddr[n.addr] > most {
 				most, w.Place = byAddr[n.addr], place{Kind: arrival, Far: n.addr}
 			}

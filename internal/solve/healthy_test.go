@@ -77,7 +77,7 @@ func TestAnAddressBeforeSilenceMayBeOfALinkOutToo(t *testing.T) {
 		v, flows := viewOf(map[string]float64{"sp*z": 10, other: 10})
 		v.renewChart()
 		v.draw()
-		if got := pieces([]step{{flows["sp*z"], 3}, {flows[other], 3}}); got != want {
+		if got := v.pieces([]step{{flows["sp*z"], 3}, {flows[other], 3}}); got != want {
 			t.Errorf("beside %s there are %d pieces, want %d", other, got, want)
 		}
 	}

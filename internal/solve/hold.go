@@ -164,7 +164,7 @@ func (v *view) along() (found bounds) {
 	}
 	for i := 0; len(f.Links) > 0 && i < len(v.panel); i++ {
 		w := v.panel[i]
-		from := slices.IndexFunc(w.path, func(n node) bool { return n.addr == f.Links[0].Near })
+		from := slices.IndexFunc(w.path, func(n *node) bool { return n.addr == f.Links[0].Near })
 		to := from + f.To - f.From
 		if from >= 0 && to < len(w.path) && slices.ContainsFunc(f.Links, func(l verdict.Link) bool { return l.Far == w.path[to].addr }) {
 			return bounds{w, stretch{from, to}}

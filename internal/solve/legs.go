@@ -26,7 +26,7 @@ func (w *witness) listened() bool {
 
 func (v *view) legsOf(w *witness) (sum legs) {
 	for _, s := range w.arm(0).Slots {
-		if s.At >= v.since() && v.active[s.At] {
+		if s.At >= v.since() && v.wasActive(s.At) {
 			sum.add(s.Legs.Out, s.Legs.Back)
 		}
 	}

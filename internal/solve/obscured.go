@@ -21,7 +21,7 @@ func (v *view) obscured() bool {
 		if len(v.Open) > 0 && !v.Suspect.isEnd() {
 			near = near[max(0, w.at.from+v.First-1):min(len(near), w.at.to+v.Last+2)]
 		}
-		return slices.ContainsFunc(near, func(n node) bool { return n.hole() })
+		return slices.ContainsFunc(near, func(n *node) bool { return n.hole() })
 	})
 	return v.Suspect.Kind != target && v.Suspect.Kind != agent && 4*len(holed) >= 3*len(v.tested)
 }

@@ -49,8 +49,12 @@ func (c count) chance(p float64) float64 {
 type gains [cells]float64
 
 func (g *gains) add(o *gains) {
-	for i := range g {
+	// The compiler unrolls no loop, and looks run this one more than any other.
+	for i := 0; i < len(g); i += 4 {
 		g[i] += o[i]
+		g[i+1] += o[i+1]
+		g[i+2] += o[i+2]
+		g[i+3] += o[i+3]
 	}
 }
 
@@ -95,10 +99,8 @@ type odds struct {
 	known     map[flowCount]*flowOdds
 }
 
-type flowCount struct {
-	count
-	seed bool
-}
+// A flowCount is a count's bits, and whether its flow is a seed. Maps are slow with keys that hold floats.
+type flowCount [3]uint64
 
 // flowOdds holds, for each cell, a flow's evidence and the chance that it is among those hurt.
 type flowOdds struct{ gain, suffers gains }
@@ -128,7 +130,8 @@ func (o *odds) ratios(c count) (at [len(rates)]float64, none, scale float64) {
 
 // flow weighs one flow's probes. A seed was picked for a bad probe, so it is likelier to be among those hurt.
 func (o *odds) flow(c count, seed bool) *flowOdds {
-	if known := o.known[flowCount{c, seed}]; known != nil {
+	key := flowCount{math.Float64bits(c.N), math.Float64bits(c.K), uint64(oneIf(seed))}
+	if known := o.known[key]; known != nil {
 		return known
 	}
 	at, none, _ := o.ratios(c)
@@ -147,7 +150,7 @@ func (o *odds) flow(c count, seed bool) *flowOdds {
 			out.gain[j*len(rates)+i], out.suffers[j*len(rates)+i] = math.Log(either/spared), share*hurt/either
 		}
 	}
-	o.known[flowCount{c, seed}] = out
+	o.known[key] = out
 	return out
 }
 

@@ -2,7 +2,6 @@ package solve
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -47,18 +46,26 @@ func (c *cure) covers(f *seam.Flow, at clock.Time) bool {
 
 func (c *cure) lasted(at clock.Time) bool { return c.From <= at && at <= c.Until.Add(time.Second) }
 
-func (a *alarm) crosses(d seam.Draw) bool {
-	return slices.ContainsFunc(a.witnesses, func(h seam.Harm) bool { _, ok := locate(&d, h.Flow); return ok })
+// crossing returns a test of whether any of the alarm's flows meets a selector.
+func (a *alarm) crossing() func(*seam.Draw) bool {
+	var addrs addrBits
+	for _, h := range a.witnesses {
+		addrs.addFlow(h.Flow)
+	}
+	return func(d *seam.Draw) bool {
+		return addrs.mayMeet(d) && slices.ContainsFunc(a.witnesses, func(h seam.Harm) bool { _, ok := locate(d, h.Flow); return ok })
+	}
 }
 
 // cured lists the named faults that an alarm's flows cross, and that have ended.
 func (s *Solver) cured(a *alarm) (cures []cure) {
+	crosses := a.crossing()
 	for _, in := range s.Problems {
 		if in.Symptom != loss || in.open() || len(in.Links) == 0 {
 			continue
 		}
 		for _, p := range in.Holds {
-			if d := s.atlas.selector(p); a.crosses(d) {
+			if d := s.atlas.selector(p); crosses(&d) {
 				cures = append(cures, cure{Across: d, Until: in.life.LastHurt})
 			}
 		}
@@ -68,19 +75,23 @@ func (s *Solver) cured(a *alarm) (cures []cure) {
 
 // masks lists the places inside the network that an alarm's flows cross, and that a verdict is or was about.
 func (s *Solver) masks(a *alarm) (masks []cure) {
+	crosses := a.crossing()
 	for _, in := range s.Problems {
+		if in.Symptom != loss || !in.Wide {
+			continue
+		}
 		places := slices.Clone(in.Holds)
 		for _, h := range in.Harms {
 			places = including(places, h.Place)
 		}
 		for _, h := range a.witnesses {
 			// A host whose flows are its witnesses was not always lossy.
-			if host := h.Flow.Tuple.Dst; in.Symptom == loss && in.Wide && in.News && h.Lost == h.Sent && in.life.Watches(host) {
+			if host := h.Flow.Tuple.Dst; in.News && h.Lost == h.Sent && in.life.Watches(host) {
 				masks = append(masks, cure{seam.Draw{Dest: host}, in.Began.At.Add(-pastStep), s.Now})
 			}
 		}
 		for _, p := range places {
-			if d := s.atlas.selector(p); in.Symptom == loss && in.Wide && p.Kind <= stub && a.crosses(d) {
+			if d := s.atlas.selector(p); p.Kind <= stub && crosses(&d) {
 				masks = append(masks, cure{d, in.Began.At.Add(-pastStep), cmp.Or(in.verdict().Ended, s.Now)})
 			}
 		}
@@ -115,24 +126,32 @@ func (t *trial) wasFault(m *member, at clock.Time) bool {
 
 // pastOf sums the flows' end-to-end probes by time, oldest first: those from before they were drawn, and the trial's own.
 func pastOf(ws []*witness) (past []bygone) {
-	sums := map[clock.Time]count{}
-	add := func(at clock.Time, c count) { sums[at] = count{sums[at].N + c.N, sums[at].K + c.K} }
+	// Most counts belong to the time of the last one, or to the next.
+	i := 0
+	add := func(at clock.Time, c count) {
+		if i < len(past) && past[i].At < at {
+			i++
+		}
+		if i == len(past) || past[i].At != at {
+			var known bool
+			i, known = slices.BinarySearchFunc(past, at, func(b bygone, at clock.Time) int { return cmp.Compare(b.At, at) })
+			if !known {
+				past = slices.Insert(past, i, bygone{At: at})
+			}
+		}
+		past[i].Count.add(c, 1)
+	}
 	for _, w := range ws {
 		recalled := clock.Time(0)
 		for _, b := range w.Past {
 			add(b.At, b.Count)
 			recalled = max(recalled, b.At)
 		}
-		for _, a := range w.Arms {
-			for i := 0; a.TTL == 0 && i < len(a.Slots); i++ {
-				if s := &a.Slots[i]; slotTime(s.At) > recalled {
-					add(slotTime(s.At&^1), count{s.Both.N + s.OneWay.N, s.Both.K + s.OneWay.K})
-				}
+		for _, s := range w.endToEnd() {
+			if slotTime(s.At) > recalled {
+				add(slotTime(s.At&^1), s.all())
 			}
 		}
-	}
-	for _, at := range slices.Sorted(maps.Keys(sums)) {
-		past = append(past, bygone{at, sums[at]})
 	}
 	return past
 }

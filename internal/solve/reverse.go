@@ -124,7 +124,7 @@ func (v *view) mayBeRehash(sufferers []*witness) bool {
 	timed := keep(slices.Concat(v.panel, v.others), func(w *witness) bool { return len(w.Usual) > 0 && w.Usual[0] > 0 })
 	signs := keep(timed, func(o *witness) bool {
 		return alike(-o.arm(0).Late) || o.Flow.Since <= v.Onset.Add(-4*v.Patience) && slices.ContainsFunc(sufferers, func(w *witness) bool {
-			return len(w.Usual) > 0 && alike(o.Usual[0]-w.Usual[0]) && w.Flow.Tuple.Dst == o.Flow.Tuple.Dst && slices.Equal(w.path[1:len(w.path)-1], o.path[1:len(o.path)-1])
+			return len(w.Usual) > 0 && alike(o.Usual[0]-w.Usual[0]) && w.Flow.Tuple.Dst == o.Flow.Tuple.Dst && slices.EqualFunc(w.path[1:len(w.path)-1], o.path[1:len(o.path)-1], sameNode)
 		})
 	})
 	return len(signs) > 1
@@ -153,13 +153,19 @@ func (v *view) losesOut() bool {
 // awaitWayOut holds a way back's name down while probes are lost on their way out at a router that its flows pass.
 // Their replies may leave that router by the same link, whose few flows take long to convict it.
 func (s *Solver) awaitWayOut(p *problem, h *harm) {
+	var passed addrBits
+	for _, f := range h.Sufferers {
+		passed.addFlow(f)
+	}
 	for _, t := range s.Trials {
-		passes := func(f *seam.Flow) bool {
-			return slices.ContainsFunc(f.Hops, func(hop seam.Hop) bool {
-				return hop.Addr.IsValid() && s.kin(hop.Addr, cmp.Or(t.Suspect.Far, t.Suspect.Near))
-			})
+		if !t.LosesOut || !t.testing() || t.Symptom != p.Symptom {
+			continue
 		}
-		if t.LosesOut && t.testing() && t.Symptom == p.Symptom && slices.ContainsFunc(h.Sufferers, passes) {
+		router := s.atlas.testKin(cmp.Or(t.Suspect.Far, t.Suspect.Near))
+		passes := func(f *seam.Flow) bool {
+			return slices.ContainsFunc(f.Hops, func(hop seam.Hop) bool { return hop.Addr.IsValid() && router.has(hop.Addr) })
+		}
+		if (passed.has(router.kin) || slices.ContainsFunc(router.addrs, passed.has)) && slices.ContainsFunc(h.Sufferers, passes) {
 			p.Forward = s.Now.Add(s.params.Window)
 		}
 	}

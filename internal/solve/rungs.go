@@ -24,24 +24,28 @@ type step struct {
 	ttl int
 }
 
-func (s step) near() *node { return &s.path[s.legs[s.ttl].within.from] }
+func (s step) near() *node { return s.path[s.legs[s.ttl].within.from] }
 
-func (s step) far() *node { return &s.path[s.legs[s.ttl].within.to] }
+func (s step) far() *node { return s.path[s.legs[s.ttl].within.to] }
 
 func (s step) section() int32 { return s.legs[s.ttl].section }
 
 // before returns the router from which the flow comes to the step.
-func (s step) before() netip.Addr {
-	return s.path[s.legs[s.legs[s.ttl].within.from].within.from].Kin
+func (s step) before() *node {
+	return s.path[s.legs[s.legs[s.ttl].within.from].within.from]
 }
 
 // byLinkOut reports whether the step's two addresses are those of one link.
-func (s step) byLinkOut() bool { return slices.Contains(verdict.Mates(s.far().addr), s.near().addr) }
+func (s step) byLinkOut() bool {
+	near, far := s.near().addr, s.far().addr
+	return (far.Next() == near || far.Prev() == near) && slices.Contains(verdict.Mates(far), near)
+}
 
 // rungs returns one for each distance from the suspect at which no other rival stands for all the flows that suffer.
 func (v *view) rungs(rivals []*rival, harm func(*witness) float64) (rungs []*rival) {
+	all, hurt := make([]step, 0, len(v.panel)), make([]step, 0, len(v.panel))
 	for offset := -rungReach; offset <= rungReach; offset++ {
-		var all, hurt []step
+		all, hurt = all[:0], hurt[:0]
 		bad, intoSilence := 0.0, 0.0
 		for _, w := range v.panel {
 			ttl := w.anchor + offset
@@ -56,24 +60,28 @@ func (v *view) rungs(rivals []*rival, harm func(*witness) float64) (rungs []*riv
 		if len(hurt) == 0 {
 			continue
 		}
-		others, aliased := v.onSameSteps(all, mostly(hurt, harm))
-		width := pieces(hurt)
-		if intoSilence > 0.8*bad {
-			width = 1 // Nothing joins a router's addresses when only silence follows it.
+		width := 1 // Nothing joins a router's addresses when only silence follows it.
+		if intoSilence <= 0.8*bad {
+			width = v.pieces(hurt)
 		}
+		if width > rungWidth {
+			continue
+		}
+		others, aliased := v.onSameSteps(all, mostly(hurt, harm))
 		oneStep := !slices.ContainsFunc(hurt, func(s step) bool { return s.section() != hurt[0].section() })
 		covered := slices.ContainsFunc(rivals, func(r *rival) bool {
 			return (r.Kind == fan || r.Kind == exit || r.Kind == funnel && width > 1) && r.bad > 0.999*bad && slices.Contains(r.offsets, offset)
 		})
-		if width > rungWidth || (oneStep || covered) && !aliased {
+		if (oneStep || covered) && !aliased {
 			continue
 		}
 		r := v.scratch.rival(place{Kind: rung, Offset: offset})
-		for _, s := range slices.Concat(all, others) {
+		for _, s := range append(all, others...) {
 			r.join(s.witness, s.ttl, true)
 		}
 		r.width, r.aliased = width+int(oneIf(oneStep || covered)), aliased
 		r.locate(harm)
+		v.sumPanel(r)
 		rungs = append(rungs, r)
 	}
 	return rungs
@@ -129,35 +137,32 @@ func (c *court) isDirect(s step) bool { return c.router(c.mate(s.far().addr)).ID
 
 // pieces counts the groups that some steps fall into. One link's steps hang together,
 // since any address of its near router leads to any of its far one's.
-func pieces(steps []step) (n int) {
-	type end struct {
-		addr netip.Addr
-		kind int
-	}
-	joined := map[end]end{}
-	root := func(e end) end {
-		for next, ok := joined[e]; ok; next, ok = joined[e] {
-			e = next
+func (v *view) pieces(steps []step) (n int) {
+	// Each address has a place in these as the router of a near end, as a far end, and as the router before a step.
+	const asNear, asFar, asBefore, roles = 0, 1, 2, 3
+	addrs := len(v.chart.addrs.values)
+	joined, linksOut := zeroed(&v.scratch.joined, roles*addrs), zeroed(&v.scratch.linksOut, addrs)
+	root := func(end int32) int32 {
+		if joined[end] == 0 {
+			joined[end], n = end, n+1
 		}
-		return e
+		for joined[end] != end {
+			joined[end] = joined[joined[end]]
+			end = joined[end]
+		}
+		return end
 	}
 	// Where one address after a router is of a link out, so may any be that leads into silence.
-	linksOut := map[netip.Addr]bool{}
 	for _, s := range steps {
-		linksOut[s.before()] = linksOut[s.before()] || s.byLinkOut()
+		linksOut[s.before().kin] = linksOut[s.before().kin] || s.byLinkOut()
 	}
-	seen := map[end]bool{}
 	for _, s := range steps {
-		near, far := end{s.near().Kin, 0}, end{s.far().addr, 1}
-		if s.byLinkOut() || s.path[s.ttl].hole() && linksOut[s.before()] {
-			near = end{s.before(), 2} // Its address is that of the link out, and so says nothing of which router it is.
+		near, far := roles*s.near().kin+asNear, roles*s.far().number+asFar
+		if linksOut[s.before().kin] && (s.path[s.ttl].hole() || s.byLinkOut()) {
+			near = roles*s.before().kin + asBefore // Its address is that of the link out, and so says nothing of which router it is.
 		}
-		for _, e := range [...]end{near, far} {
-			if !seen[e] {
-				seen[e], n = true, n+1
-			}
-		}
-		if near, far = root(near), root(far); near != far {
+		near, far = root(near), root(far)
+		if near != far {
 			joined[far], n = near, n-1
 		}
 	}

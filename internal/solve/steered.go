@@ -22,7 +22,7 @@ func (v *view) affordable(routers []netip.Addr, askers []*witness) []netip.Addr 
 	}
 	b := v.along()
 	inside := slices.DeleteFunc(slices.Clone(routers), func(id netip.Addr) bool {
-		return b.witness == nil || !slices.ContainsFunc(b.path[b.from+1:b.to], func(n node) bool { return n.ID == id })
+		return b.witness == nil || !slices.ContainsFunc(b.path[b.from+1:b.to], func(n *node) bool { return n.ID == id })
 	})
 	if len(inside) == 0 {
 		return routers

@@ -91,19 +91,22 @@ func (v *view) overtaken(router, own netip.Addr, stopped []*witness) bool {
 
 // movedAndDead returns bare copies of the members that were traced on a new path, and now lose every probe.
 func (t *trial) movedAndDead() (dead []*member) {
-	for _, m := range t.Members {
-		if f := m.Flow; t.Symptom != loss || !f.Moved || f.Since > f.Traced {
-			continue
-		}
-		var sum count
-		for _, a := range m.Arms {
-			for i := 0; a.TTL == 0 && i < len(a.Slots); i++ {
-				sum.add(a.Slots[i].Both, 1)
-			}
-		}
-		if sum.N >= 2 && sum.K == sum.N {
+	for i := 0; t.Symptom == loss && i < len(t.Members); i++ {
+		if m := t.Members[i]; m.Flow.Moved && m.Flow.Since <= m.Flow.Traced && m.losesAll() {
 			dead = append(dead, &member{Flow: m.Flow})
 		}
 	}
 	return dead
+}
+
+// losesAll reports whether a member has had several round trips tried, and lost them all.
+func (m *member) losesAll() bool {
+	sent := 0.0
+	for _, s := range m.endToEnd() {
+		if s.Both.K != s.Both.N {
+			return false
+		}
+		sent += s.Both.N
+	}
+	return sent >= 2
 }

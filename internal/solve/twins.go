@@ -65,7 +65,7 @@ func (v *view) askTwins(q *questions, want prescription) {
 		for _, o := range l.others {
 			asked := 0
 			for ttl := len(l.Flow.Hops); ttl >= l.at.to && asked < twinRouters; ttl-- {
-				if at := slices.IndexFunc(o.path, func(n node) bool { return n.addr == l.path[ttl].addr }); at > 0 && !l.path[ttl].hole() {
+				if at := slices.IndexFunc(o.path, func(n *node) bool { return n.addr == l.path[ttl].addr }); at > 0 && !l.path[ttl].hole() {
 					q.ask(l.witness, ttl)
 					q.ask(o, at)
 					q.favour[armKey{l.member, ttl}], q.favour[armKey{o.member, at}] = twinFavour, twinFavour

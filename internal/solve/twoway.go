@@ -114,7 +114,7 @@ func (v *view) comeOneWay(on []crossing) bool {
 	firsts, forked := map[position]netip.Addr{}, map[position]bool{}
 	for _, w := range slices.Concat(v.panel, v.others) {
 		for ttl := 1; ttl < len(w.path); ttl++ {
-			if at, n := (position{w.Flow.Site, ttl}), &w.path[ttl]; !n.hole() {
+			if at, n := (position{w.Flow.Site, ttl}), w.path[ttl]; !n.hole() {
 				firsts[at] = cmp.Or(firsts[at], n.addr)
 				forked[at] = forked[at] || firsts[at] != n.addr
 			}
@@ -123,7 +123,7 @@ func (v *view) comeOneWay(on []crossing) bool {
 	ways := map[int]netip.Addr{}
 	for _, c := range on {
 		for ttl := 1; c.sure && ttl < c.ttl; ttl++ {
-			if n := &c.path[ttl]; !n.hole() && forked[position{c.Flow.Site, ttl}] {
+			if n := c.path[ttl]; !n.hole() && forked[position{c.Flow.Site, ttl}] {
 				if ways[c.ttl-ttl] = cmp.Or(ways[c.ttl-ttl], n.addr); ways[c.ttl-ttl] != n.addr {
 					return false
 				}
