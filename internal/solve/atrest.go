@@ -89,7 +89,7 @@ func (s *Solver) loaded(at place) bool {
 	if l := first(s.Limits, func(l *limit) bool { return l.Place == at }); l != nil {
 		most = max(most, gentleShare*l.Passed)
 	}
-	return now+extra(lanes, slotOf(s.Now)-2) > most
+	return now+s.Gauges.loads.extra(lanes, slotOf(s.Now)-2, 1)[0] > most
 }
 
 // hidesLoss reports whether loss has lasted at rest across a limit. Trials must then keep well under it, or they would see only their own doing.

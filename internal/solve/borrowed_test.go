@@ -79,7 +79,7 @@ func TestAnOnsetShowsNoFaultBesideHeavyLossThatWasSetAside(t *testing.T) {
 			v.Suspect, v.gauges, v.tested = place{Kind: arrival, Far: hopAddr('m')}, new(gauges), v.panel
 			v.gauges.link()
 			step := seam.Step{Near: hopAddr('a'), Far: hopAddr('m')}
-			v.gauges.set(v.gauges.lane(v.atlas, step), 0, &seam.Rate{Step: step, PerSecond: 500})
+			v.gauges.set(v.gauges.laneOf(v.atlas, step), 0, &seam.Rate{Step: step, PerSecond: 500})
 			v.gauges.byPlace[v.Suspect].Carried = 500
 			v.Onset = v.Onset.Add(time.Minute)
 			for _, w := range v.tested {

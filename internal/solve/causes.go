@@ -107,5 +107,5 @@ func (v *view) otherFaults(id netip.Addr) float64 {
 	}
 	// Few ways back are traced, so as many faults again go unnamed, and most links that a map lists are too idle to matter.
 	others := max(len(v.faults)-int(oneIf(slices.ContainsFunc(v.faults, v.is))), v.listed-int(oneIf(v.Finding.placed())))
-	return unknownFault + 4*float64(others)/float64(200+len(v.gauges.lanes))
+	return unknownFault + 4*float64(others)/float64(200+v.gauges.size())
 }

@@ -26,14 +26,21 @@ func viewOf(flows map[string]float64) (*view, map[string]*witness) {
 		for _, letter := range hops {
 			f.Hops = append(f.Hops, seam.Hop{Addr: hopAddr(letter)})
 		}
-		for _, step := range f.Steps() {
-			v.gauges.Lanes = append(v.gauges.Lanes, &lane{Step: step, Rates: []laneRate{{Rate: 1e6}}})
-		}
+		v.mapFlow(f)
 		w := &witness{member: &member{Flow: f, path: v.path(f)}, flowOdds: &flowOdds{gain: gains{gain}}}
 		v.others, byHops[hops] = append(v.others, w), w
 	}
-	v.gauges.link()
 	return v, byHops
+}
+
+// mapFlow gives each step of a flow a lane with a probe a second, and no gauge.
+func (v *view) mapFlow(f *seam.Flow) {
+	for _, step := range f.Steps() {
+		if v.gauges.find(step) == 0 {
+			id := v.gauges.add(step)
+			v.gauges.replaceRate(&v.gauges.lanes[id], laneRate{Rate: 1e6})
+		}
+	}
 }
 
 func TestAHoleIsListedWithEachLinkThatItsOwnFlowsDoNotClear(t *testing.T) {

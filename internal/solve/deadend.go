@@ -32,10 +32,10 @@ type darkLink struct {
 
 // darken remembers the links that are about to be dropped for want of probes.
 func (gs *gauges) darken(now clock.Time) {
-	dark := slices.DeleteFunc(slices.Clone(gs.Dark), func(d darkLink) bool { return now.Sub(d.Since) > darkFor || gs.lanes[d.Step] != nil })
-	for _, l := range gs.Lanes {
-		if l.spent(now) && l.Step.Far.IsValid() && l.Step.Gap == 0 {
-			dark = append(dark, darkLink{l.Step, now})
+	dark := slices.DeleteFunc(slices.Clone(gs.Dark), func(d darkLink) bool { return now.Sub(d.Since) > darkFor || gs.find(d.Step) != 0 })
+	for l := range gs.all {
+		if l.far != 0 && l.gap == 0 && gs.spent(l, now) {
+			dark = append(dark, darkLink{gs.stepOf(l), now})
 		}
 	}
 	gs.Dark = dark[max(0, len(dark)-mostDark):]
@@ -46,8 +46,8 @@ func (c *court) branches(router netip.Addr) (links []verdict.Link, dark int) {
 	var lit, unlit []seam.Step
 	near := c.kinOf(router)
 	for _, addr := range near {
-		for _, l := range c.gauges.from[addr] {
-			if l.Step.Far.IsValid() && len(l.Rates) > 0 {
+		for l := range c.gauges.from(addr).all {
+			if l.Step.Far.IsValid() && l.lit() {
 				lit = append(lit, l.Step)
 			} else if l.Step.Far.IsValid() && l.Step.Gap == 0 {
 				unlit = append(unlit, l.Step)

@@ -1,12 +1,15 @@
 package solve
 
 import (
+	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
 	"testing"
 	"time"
 
+	"hopscope/internal/base/table"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 )
@@ -23,10 +26,11 @@ func TestTidyingAndRepoolingLeaveWhatARestoreWouldBuild(t *testing.T) {
 		for range 10 {
 			rate := seam.Rate{Step: seam.Step{Near: addr(), Far: addr(), Gap: uint8(random.IntN(2))}, PerSecond: float32(50 * random.IntN(2))}
 			for _, gs := range []*gauges{&kept, &rebuilt} {
-				l := gs.lane(at, rate.Step)
-				gs.set(l, 0, &rate)
-				if rate.Near == rate.Far {
-					l.Load.add(slotOf(clock.Time(time.Hour)), 1) // It outlasts its rates.
+				id := gs.laneOf(at, rate.Step)
+				gs.set(id, 0, &rate)
+				if l := &gs.lanes[id]; rate.Near == rate.Far && l.load == 0 {
+					l.load = gs.loads.newRow()
+					gs.loads.add(l.load, slotOf(clock.Time(time.Hour)), 1) // It outlasts its rates.
 				}
 			}
 		}
@@ -38,10 +42,22 @@ func TestTidyingAndRepoolingLeaveWhatARestoreWouldBuild(t *testing.T) {
 		rebuilt.reindex(clock.Time(time.Hour))
 		rebuilt.link()
 		rebuilt.links = kept.links
-		if !reflect.DeepEqual(kept, rebuilt) {
-			t.Fatalf("%d lanes and %d gauges differ from the %d and %d of a restore", len(kept.Lanes), len(kept.All), len(rebuilt.Lanes), len(rebuilt.All))
+		if !reflect.DeepEqual(spelt(&kept), spelt(&rebuilt)) {
+			t.Fatalf("%d lanes and %d gauges differ from the %d and %d of a restore", kept.size(), len(kept.All), rebuilt.size(), len(rebuilt.All))
 		}
 	}
+}
+
+// spelt replaces the hash tables, whose layout depends on their past, by all that they answer.
+func spelt(gs *gauges) []any {
+	bare := *gs
+	bare.ids, bare.byStep, bare.ends = table.ByAddr[addrID]{}, table.Table[laneID]{}, nil
+	all := []any{bare, maps.Collect(gs.byStep.All)}
+	for last := range byte(16) {
+		addr := netip.AddrFrom4([4]byte{192, 0, 2, last})
+		all = append(all, gs.idOf(addr), fmt.Sprint(gs.endOf(addr)))
+	}
+	return all
 }
 
 func TestAMemberThatMovesOffARepairedLinkIsNotExcusedByIt(t *testing.T) {

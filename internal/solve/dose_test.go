@@ -14,20 +14,24 @@ func TestHiddenLanesAreListedOnceAndAsTheyAreMet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	addr := func() netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(random.IntN(6))}) }
 	for range 500 {
-		gs := &gauges{from: map[netip.Addr][]*lane{}, into: map[netip.Addr][]*lane{}}
-		var suspects []*lane
+		var gs laneMap
 		for range 20 {
-			l := &lane{Step: seam.Step{Near: addr(), Far: addr(), Gap: uint8(random.IntN(4) / 3)}}
-			gs.from[l.Step.Near], gs.into[l.Step.Far] = append(gs.from[l.Step.Near], l), append(gs.into[l.Step.Far], l)
+			if step := (seam.Step{Near: addr(), Far: addr(), Gap: uint8(random.IntN(4) / 3)}); gs.find(step) == 0 {
+				gs.add(step)
+			}
+		}
+		var suspects []*lane
+		for l := range gs.all {
 			if random.IntN(4) == 0 {
 				suspects = append(suspects, l)
 			}
 		}
 		want := slices.Clone(suspects)
 		for _, l := range suspects {
-			for _, o := range slices.Concat(gs.from[l.Step.Near], gs.into[l.Step.Far]) {
-				if l.Step.Gap > 0 || o.Step.Gap > 0 {
-					want = including(want, o)
+			step := gs.stepOf(l)
+			for _, o := range slices.Concat(slices.Collect(gs.from(step.Near).all), slices.Collect(gs.into(step.Far).all)) {
+				if step.Gap > 0 || o.Step.Gap > 0 {
+					want = including(want, o.lane)
 				}
 			}
 		}

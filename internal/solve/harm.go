@@ -175,7 +175,7 @@ func (v *view) carried() (share float64) {
 	}
 	if v.Suspect.Kind == router {
 		for _, l := range v.gauges.across(v.selector(v.Suspect)) {
-			for _, r := range l.Rates {
+			for r := range v.gauges.ratesOf(l) {
 				share += float64(r.Share) / 1e6
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -17,7 +18,8 @@ func (c *court) interlocks(l verdict.Link) bool {
 	}
 	for _, b := range c.after(l.Near, 0) {
 		// A step fades from the map when the few flows that showed it go, though its routers are still on the way.
-		faded := slices.ContainsFunc(c.gauges.into[l.Far], func(in *lane) bool { return in.Step.Near == b && in.Step.Gap == 0 && len(in.Rates) == 0 })
+		id := c.gauges.find(seam.Step{Near: b, Far: l.Far})
+		faded := l.Far.IsValid() && id != 0 && !c.gauges.lanes[id].lit()
 		if faded || c.interlock(b, l.Far) {
 			return true
 		}
@@ -45,20 +47,18 @@ func (c *court) interlock(first, second netip.Addr) bool {
 }
 
 // after returns the addresses that traces show past so many holes after one, and before those ahead of it.
-func (c *court) after(addr netip.Addr, holes uint8) (next []netip.Addr) {
-	for _, l := range c.gauges.from[addr] {
-		if l.Step.Gap == holes && l.Step.Far.IsValid() {
+func (c *court) after(addr netip.Addr, holes int) (next []netip.Addr) {
+	for l := range c.gauges.from(addr).over(holes) {
+		if l.Step.Far.IsValid() {
 			next = append(next, l.Step.Far)
 		}
 	}
 	return next
 }
 
-func (c *court) before(addr netip.Addr, holes uint8) (previous []netip.Addr) {
-	for _, l := range c.gauges.into[addr] {
-		if l.Step.Gap == holes {
-			previous = append(previous, l.Step.Near)
-		}
+func (c *court) before(addr netip.Addr, holes int) (previous []netip.Addr) {
+	for l := range c.gauges.into(addr).over(holes) {
+		previous = append(previous, l.Step.Near)
 	}
 	return previous
 }

@@ -201,5 +201,6 @@ func (s *Solver) oneSilence(a, b verdict.Link) bool {
 
 // bridged reports whether traces lead from one router to an address through silent ones.
 func (s *Solver) bridged(near, far netip.Addr) bool {
-	return slices.ContainsFunc(s.Gauges.into[far], func(l *lane) bool { return l.Step.Gap > 0 && s.kin(l.Step.Near, near) })
+	kin := s.Gauges.idsOf(make([]addrID, 0, usualKin), s.atlas.everyKin(near))
+	return slices.ContainsFunc(s.Gauges.into(far).arcs, func(a arc) bool { return a.gap > 0 && slices.Contains(kin, a.other) })
 }

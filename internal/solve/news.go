@@ -19,7 +19,7 @@ func (v *view) isNews(end *rival) bool {
 		return true
 	case v.Symptom == delay:
 		return end.Kind != target
-	case end.Kind == target && (v.shortOfReplies(end.Far) || v.amongRouters(end.Far) || len(v.gauges.from[end.Far]) > 0):
+	case end.Kind == target && (v.shortOfReplies(end.Far) || v.amongRouters(end.Far) || !v.gauges.from(end.Far).empty()):
 		return false
 	}
 	var before count
@@ -145,7 +145,7 @@ func (c *court) amongRouters(addr netip.Addr) bool {
 	const several = 3
 	link, block, seen := netip.PrefixFrom(addr, addr.BitLen()-2), netip.PrefixFrom(addr, addr.BitLen()-8).Masked(), 0
 	for a := block.Addr(); block.Contains(a); a = a.Next() {
-		if len(c.gauges.into[a]) > 0 || c.Routers[a] != (seam.Router{}) {
+		if !c.gauges.into(a).empty() || c.Routers[a] != (seam.Router{}) {
 			if seen++; seen > several || link.Contains(a) {
 				return true
 			}

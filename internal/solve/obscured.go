@@ -38,14 +38,12 @@ func (v *view) beganLikeAFault(r *response) bool {
 // They may then have tipped a policer over in one step.
 func (v *view) beganUnderTrials() bool {
 	const part, slots = 0.3, 4
-	lanes, onset := v.gauges.withHidden(v.gauges.across(v.selector(v.Suspect))), slotOf(v.Onset)
-	load := steadyRate(lanes)
-	for at := onset - slots; at <= onset; at++ {
-		if at <= slotOf(v.now)-loadSlots || extra(lanes, at) > part*load {
-			return true
-		}
+	first := slotOf(v.Onset) - slots
+	if first <= slotOf(v.now)-loadSlots {
+		return true
 	}
-	return false
+	lanes := v.gauges.withHidden(v.gauges.across(v.selector(v.Suspect)))
+	return slices.Max(v.gauges.loads.extra(lanes, first, slots+1)) > part*steadyRate(lanes)
 }
 
 // creep is the evidence that the tested flows' loss moved in more than one step, as a limit's does under the probes that it draws.

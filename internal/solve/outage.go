@@ -16,7 +16,11 @@ import (
 type run struct {
 	First, Last clock.Time
 	Lost        float64
-	// These are the flow's, once the run shows it dead.
+}
+
+// A deadFlow is one whose run has reached deadRun.
+type deadFlow struct {
+	Since  clock.Time
 	Site   string
 	Prefix netip.Prefix
 	Share  float32
@@ -25,22 +29,26 @@ type run struct {
 const deadRun = 3
 
 func (s *Solver) extendRun(b *blow) {
-	st, f := s.streaks[b.Flow.ID], b.Flow
-	r := &st.Run
+	f := b.Flow
+	r := &s.streaks.At(uint64(f.ID)).Run
 	// Agents probe a dead flow less and less.
 	if pause := b.At.Sub(r.Last); pause > s.params.Window || r.Lost < deadRun && (pause-slotLength/2).Seconds()*float64(f.Rate) > 1.5 {
-		*r = run{First: b.At}
+		s.endRun(f.ID)
+		r.First = b.At
 	}
-	if r.Last, r.Lost = max(r.Last, b.At), r.Lost+b.weight; r.Lost >= deadRun && r.Site == "" {
-		r.Site, r.Prefix, r.Share = f.Site, f.Prefix, f.Share
+	r.Last, r.Lost = max(r.Last, b.At), r.Lost+b.weight
+	if r.Lost >= deadRun && s.dead[f.ID].Site == "" {
+		s.dead[f.ID] = deadFlow{r.First, f.Site, f.Prefix, f.Share}
 	}
-	s.streaks[f.ID] = st
 }
 
 func (s *Solver) endRun(id seam.FlowID) {
-	if st, known := s.streaks[id]; known {
-		st.Run = run{}
-		s.streaks[id] = st
+	r := s.streakOf(id).Run
+	if r.Lost >= deadRun {
+		delete(s.dead, id)
+	}
+	if r != (run{}) {
+		s.streaks.At(uint64(id)).Run = run{}
 	}
 }
 
@@ -48,8 +56,8 @@ func (s *Solver) endRun(id seam.FlowID) {
 func (s *Solver) withOutage(p *problem, reach seam.Reach) seam.Reach {
 	const parts = 1e9 // Whole numbers add up alike in any order.
 	sites, prefixes, share := map[string]bool{}, map[netip.Prefix]bool{}, int64(0)
-	for _, st := range s.streaks {
-		if r := &st.Run; r.Share > 0 && r.First.Sub(p.Began.At).Abs() <= 2*s.params.Patience {
+	for _, r := range s.dead {
+		if r.Share > 0 && r.Since.Sub(p.Began.At).Abs() <= 2*s.params.Patience {
 			sites[r.Site], prefixes[r.Prefix], share = true, true, share+int64(float64(r.Share)*parts)
 		}
 	}

@@ -17,13 +17,8 @@ func twinView() *view {
 // claimInto maps the view's flows, and claims the link from a to m.
 func (v *view) claimInto() claim {
 	for _, w := range slices.Concat(v.panel, v.others) {
-		for _, step := range w.Flow.Steps() {
-			if !slices.ContainsFunc(v.gauges.Lanes, func(l *lane) bool { return l.Step == step }) {
-				v.gauges.Lanes = append(v.gauges.Lanes, &lane{Step: step, Rates: []laneRate{{Rate: 1e6}}})
-			}
-		}
+		v.mapFlow(w.Flow)
 	}
-	v.gauges.link()
 	v.fit()
 	c := claim{along: bounds{v.panel[0], stretch{2, 3}}, Place: verdict.Place{Links: []verdict.Link{{Near: hopAddr('a'), Far: hopAddr('m')}}}}
 	v.addParallels(&c)

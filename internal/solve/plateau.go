@@ -29,7 +29,7 @@ func (v *view) putOffGuess(r *response) {
 // plateau returns for how long the tested flows have had one level of loss since a long calm, or 0 if they have not.
 func (v *view) plateau(r *response) time.Duration {
 	const parts = 4
-	load, carried := steady(v.gauges.across(v.selector(v.Suspect)))
+	load, carried := v.gauges.steady(v.gauges.across(v.selector(v.Suspect)))
 	if v.Suspect.isEnd() || carried < settledShare*load || r.rise() >= v.Bracket || v.mayBeRationedHosts() {
 		return 0
 	}

@@ -37,7 +37,7 @@ func (v *view) grewAtOnset() bool {
 func (v *view) outgrewCalm() bool {
 	// A gauge that has borne next to nothing began after the onset, as in a restarted solver. The flows' own past must then do.
 	const borne, nothing = 0.8, 0.125
-	load, carried := steady(v.gauges.across(v.selector(v.Suspect)))
+	load, carried := v.gauges.steady(v.gauges.across(v.selector(v.Suspect)))
 	return !v.Suspect.isEnd() && carried > nothing*load && carried < borne*load
 }
 

@@ -26,28 +26,29 @@ const (
 	latelySeconds = 10
 )
 
+func (s *Solver) streakOf(id seam.FlowID) streak { return s.streaks.Get(uint64(id)) }
+
 func (st streak) lostBy(at clock.Time) float64 {
 	return st.Lost * math.Exp(-max(0, at.Sub(st.Hit).Seconds())/latelySeconds)
 }
 
 // losesHeavily reports whether a flow was losing much before this harm.
 func (s *Solver) losesHeavily(h *seam.Harm) bool {
-	return s.stormy(ruleLightFlows) && s.streaks[h.Flow.ID].lostBy(h.At) >= max(1.5, streakRise*latelySeconds*float64(h.Flow.Rate))
+	return s.stormy(ruleLightFlows) && s.streakOf(h.Flow.ID).lostBy(h.At) >= max(1.5, streakRise*latelySeconds*float64(h.Flow.Rate))
 }
 
 // losesLess reports whether a flow has lately lost under a third of what a rate would take, and has had the probes to show that.
 func (s *Solver) losesLess(f *seam.Flow, rate float64) bool {
-	return 3*max(1, s.streaks[f.ID].lostBy(s.Now)) < rate*latelySeconds*float64(f.Rate) && s.stormy(ruleLightFlows)
+	return 3*max(1, s.streakOf(f.ID).lostBy(s.Now)) < rate*latelySeconds*float64(f.Rate) && s.stormy(ruleLightFlows)
 }
 
 func (s *Solver) noteLoss(b *blow) {
-	st := s.streaks[b.Flow.ID]
+	st := s.streaks.At(uint64(b.Flow.ID))
 	st.Lost, st.Hit = st.lostBy(b.At)+b.weight, max(st.Hit, b.At)
-	s.streaks[b.Flow.ID] = st
 }
 
 func (s *Solver) lengthen(alarms []alarm, h *seam.Harm, weight, anyway float64) []alarm {
-	st, base := s.streaks[h.Flow.ID], s.Gauges.background()
+	st, base := s.streaks.At(uint64(h.Flow.ID)), s.Gauges.background()
 	if st.Sum -= streakRise * float64(h.Flow.Rate) * max(0, h.At.Sub(st.End).Seconds()); st.Sum <= 0 || st.End == 0 {
 		st.Sum, st.Began = 0, h.At
 	}
@@ -57,6 +58,5 @@ func (s *Solver) lengthen(alarms []alarm, h *seam.Harm, weight, anyway float64) 
 		alarms = append(alarms, alarm{place: p, witnesses: []seam.Harm{*h}, urgency: -1, base: base, onset: st.Began})
 		st.Sum = s.params.Hurt / 2
 	}
-	s.streaks[h.Flow.ID] = st
 	return alarms
 }

@@ -43,13 +43,13 @@ func (r *region) free() {
 }
 
 // Grow returns the table with n entries, of which the new ones are zero. It
-// panics if T holds pointers. A table that has been cut short must not grow again.
+// panics if T holds pointers. A table that has been cut short must not grow again. With no space it stays in the heap.
 func Grow[T any](s *Space, table []T, n int) []T {
 	if n <= len(table) {
 		return table
 	}
 	size := int(unsafe.Sizeof(table[0]))
-	if n*size < moveAt {
+	if s == nil || n*size < moveAt {
 		return slices.Grow(table, n-len(table))[:n]
 	}
 	s.mu.Lock()
