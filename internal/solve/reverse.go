@@ -161,11 +161,11 @@ func (s *Solver) awaitWayOut(p *problem, h *harm) {
 		if !t.LosesOut || !t.testing() || t.Symptom != p.Symptom {
 			continue
 		}
-		router := s.atlas.testKin(cmp.Or(t.Suspect.Far, t.Suspect.Near))
+		router := s.atlas.everyKin(cmp.Or(t.Suspect.Far, t.Suspect.Near))
 		passes := func(f *seam.Flow) bool {
-			return slices.ContainsFunc(f.Hops, func(hop seam.Hop) bool { return hop.Addr.IsValid() && router.has(hop.Addr) })
+			return slices.ContainsFunc(f.Hops, func(hop seam.Hop) bool { return hop.Addr.IsValid() && slices.Contains(router, hop.Addr) })
 		}
-		if (passed.has(router.kin) || slices.ContainsFunc(router.addrs, passed.has)) && slices.ContainsFunc(h.Sufferers, passes) {
+		if slices.ContainsFunc(router, passed.has) && slices.ContainsFunc(h.Sufferers, passes) {
 			p.Forward = s.Now.Add(s.params.Window)
 		}
 	}
