@@ -55,11 +55,17 @@ func (v *view) shareLostReplies(r, best *rival) {
 
 // hurtsBeside reports whether the flows that come to r from some address, and avoid best, all suffer as the panel does.
 func (v *view) hurtsBeside(r, best *rival) bool {
-	fars := r.farAddrs()
+	var fars []int32
+	for _, addr := range r.farAddrs() {
+		fars = append(fars, v.chart.addrs.of(addr))
+	}
 	byNear := map[netip.Addr][]*witness{}
 	for _, w := range v.others {
-		ttl := slices.IndexFunc(w.path, func(n *node) bool { return slices.Contains(fars, n.addr) })
-		if ttl <= 0 || w.N == 0 || r.aliased && !slices.ContainsFunc(r.off, func(c crossing) bool { return c.witness == w }) {
+		if w.N == 0 {
+			continue
+		}
+		ttl := slices.IndexFunc(w.path, func(n *node) bool { return slices.Contains(fars, n.number) })
+		if ttl <= 0 || r.aliased && !slices.ContainsFunc(r.off, func(c crossing) bool { return c.witness == w }) {
 			continue
 		}
 		if may, _ := v.crosses(best, w); !may {

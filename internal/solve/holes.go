@@ -29,9 +29,9 @@ func (c *court) interlocks(l verdict.Link) bool {
 
 // shownOtherWay reports whether traces in the other direction show a router in a gap of several hops.
 // A gap of one does not count: it is mostly a silent ECMP member, and those traces take its siblings.
-func (c *court) shownOtherWay(l verdict.Link) bool {
-	return c.uses(ruleOtherWay) && l.HiddenHops > 1 && slices.ContainsFunc(c.likelyAddrs(l.Near), func(near netip.Addr) bool {
-		return len(c.waysBetween(verdict.Link{Near: l.Far, Far: near, HiddenHops: l.HiddenHops})) > 0
+func (v *view) shownOtherWay(l verdict.Link) bool {
+	return v.uses(ruleOtherWay) && l.HiddenHops > 1 && slices.ContainsFunc(v.likelyAddrs(l.Near), func(near netip.Addr) bool {
+		return len(v.waysBetween(verdict.Link{Near: l.Far, Far: near, HiddenHops: l.HiddenHops})) > 0
 	})
 }
 

@@ -109,9 +109,9 @@ func mostly(hurt []step, harm func(*witness) float64) (router netip.Addr) {
 // onSameSteps returns the other flows that take one of the panel's steps. It leaves out those that show another address of the given router, and reports
 // whether any do. They clear nothing: routers whose links meet in a hidden tunnel pass for one, and each has a link of its own into it.
 func (v *view) onSameSteps(panel []step, router netip.Addr) (others []step, aliased bool) {
-	nears, taken := map[int32][]netip.Addr{}, make([]bool, len(v.chart.sections.values))
+	taken := zeroed(&v.scratch.taken, len(v.chart.sections.values))
 	for _, s := range panel {
-		nears[s.section()], taken[s.section()] = including(nears[s.section()], s.near().addr), true
+		taken[s.section()] = true
 	}
 	for _, w := range v.others {
 		if w.N == 0 {
@@ -122,7 +122,8 @@ func (v *view) onSameSteps(panel []step, router netip.Addr) (others []step, alia
 			continue
 		}
 		s := step{w, i + 1}
-		alias := s.near().Kin == router && !slices.Contains(nears[s.section()], s.near().addr)
+		same := func(o step) bool { return o.section() == s.section() && o.near().number == s.near().number }
+		alias := s.near().Kin == router && !slices.ContainsFunc(panel, same)
 		if !alias || v.isDirect(s) || !v.uses(ruleOwnFlows) {
 			others = append(others, s)
 		} else {
