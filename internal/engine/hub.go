@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/owner"
@@ -117,7 +118,7 @@ func (h *Hub) Atlas() *Atlas { return &Atlas{h.lists, h.Globals, h.centre.Watche
 // The error reports panics that were got over: there is always a directive, but no answer until the solver has recovered.
 // If Step itself panics, the hub and the shards must be replaced.
 func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, error) {
-	answer, d, crash := h.direct(reports)
+	answer, d, learn, crash := h.direct(reports)
 	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Retired: h.retired, SiteAt: h.centre.SiteAt, Heir: h.centre.Heir, Suffix: h.IDs.suffix()}
 	if h.Afresh {
 		cut.Afresh, cut.Inherited = true, slices.Concat(h.Listed, h.Unlisted)
@@ -138,7 +139,12 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 		}
 	}
 	crash = errors.Join(crash, h.hearBorrows(reports, cut))
-	failure := try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) })
+	var failure, unlearnt error
+	parallel.Beside(
+		func() { failure = try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) }) },
+		func() { unlearnt = try("planner", learn) },
+	)
+	crash = errors.Join(crash, h.survive(unlearnt, d))
 	if failure == nil {
 		h.Listed, h.Afresh = answer.Verdicts, false
 		if s, ok := h.solver.(interface{ Unlisted() []verdict.Verdict }); ok {
@@ -153,8 +159,8 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 	return answer, d, errors.Join(crash, failure, h.orderBorrows(d))
 }
 
-// direct does all of a step but the solving.
-func (h *Hub) direct(reports []*shard.Report) (answer *verdict.Answer, d *shard.Directive, crash error) {
+// direct does what must come before the solving, and returns the planning that can go on beside it.
+func (h *Hub) direct(reports []*shard.Report) (answer *verdict.Answer, d *shard.Directive, learn func(), crash error) {
 	before := h.Now
 	h.Now = reports[0].Now
 	answer, d = &verdict.Answer{Watermark: h.Now}, &shard.Directive{Cut: h.Now}
@@ -179,18 +185,34 @@ func (h *Hub) direct(reports []*shard.Report) (answer *verdict.Answer, d *shard.
 			answer.SitesBehind = append(answer.SitesBehind, site.Name)
 		}
 	}
-	crash = errors.Join(crash, h.reviewRouters(reports, d), h.plan(returns, d))
-	if h.Now/limitsEvery != before/limitsEvery {
+	crash = errors.Join(crash, h.reviewRouters(reports, d))
+	reviews := h.Now/limitsEvery != before/limitsEvery
+	learn = func() {}
+	crash = errors.Join(crash, h.survive(try("planner", func() { learn = h.plan(returns, d, reviews) }), d))
+	if reviews {
 		h.reviewLimits()
 	}
 	h.post(reports, d)
-	return answer, d, crash
+	return answer, d, learn, crash
 }
 
-// plan replaces a centre that crashes. The shards' planners then start afresh too, and agents keep their plans meanwhile.
-func (h *Hub) plan(returns []*planner.Return, d *shard.Directive) error {
-	router := func(addr netip.Addr) netip.Addr { return cmp.Or(h.Globals.Routers[addr].Kin, addr) }
-	crash := try("planner", func() { d.Terms = *h.centre.Step(h.Now, returns, router) })
+// plan steps the centre, and returns what is left to do. That is nothing if its limits are wanted at once.
+func (h *Hub) plan(returns []*planner.Return, d *shard.Directive, atOnce bool) (rest func()) {
+	routers := h.Globals.Routers
+	terms, learn := h.centre.Muster(h.Now, returns)
+	rest = func() {
+		learn(func(addr netip.Addr) netip.Addr { return cmp.Or(routers[addr].Kin, addr) })
+		d.Terms = *terms
+	}
+	if !atOnce {
+		return rest
+	}
+	rest()
+	return func() {}
+}
+
+// survive replaces a centre that has crashed. The shards' planners then start afresh too, and agents keep their plans meanwhile.
+func (h *Hub) survive(crash error, d *shard.Directive) error {
 	if crash != nil {
 		h.centre = planner.NewCentre(planner.CentreState{Clock: h.centre.Clock}, h.lists.Targets, h.lists.Forbidden)
 		d.Terms.Afresh = true

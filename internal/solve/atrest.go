@@ -66,7 +66,7 @@ func (g *gauge) noteCalm(seconds float64) {
 
 // followAtRest starts to follow the loss on a link that has been well. A full limit makes holes, so those show nothing.
 func (s *Solver) followAtRest(at place, limits []place) {
-	g := s.Gauges.byPlace[at]
+	g := s.Gauges.at(at)
 	// A host's limit hides nothing, since the link's other flows avoid it.
 	if limits = slices.DeleteFunc(limits, place.isEnd); len(limits) == 0 || g == nil || at.Kind >= exit || g.Meters[loss].Gross.Calm.Borne == 0 {
 		return
@@ -98,9 +98,9 @@ func (s *Solver) hidesLoss(l *limit) bool {
 }
 
 // countAtRest adds the cut's steady probes to each resting loss, and drops those that have ended or come to nothing.
-func (s *Solver) countAtRest(blows []blow) {
+func (s *Solver) countAtRest(blows []*blow) {
 	s.Resting = slices.DeleteFunc(s.Resting, func(r *restingLoss) bool {
-		g := s.Gauges.byPlace[r.Place]
+		g := s.Gauges.at(r.Place)
 		if g == nil || len(s.Limits) == 0 || r.Rate == 0 && s.Now.Sub(r.Since) > history {
 			return true
 		}
@@ -144,10 +144,10 @@ func (s *Solver) prolongRest(r *restingLoss) {
 	}
 }
 
-func (r *restingLoss) noteHosts(g *gauge, blows []blow) {
+func (r *restingLoss) noteHosts(g *gauge, blows []*blow) {
 	const kept = 32
 	for i, added := 0, 0; i < len(blows) && added < kept && r.Rate == 0 && g.Meters[loss].cut.K > 0; i++ {
-		if b := &blows[i]; b.symptom == loss && slices.Contains(b.on, g) {
+		if b := blows[i]; b.symptom == loss && slices.Contains(b.on, g.index) {
 			r.Hosts, added = append(r.Hosts[max(0, len(r.Hosts)+1-kept):], b.Flow.Tuple.Dst), added+1
 		}
 	}

@@ -80,7 +80,7 @@ func TestAnOnsetShowsNoFaultBesideHeavyLossThatWasSetAside(t *testing.T) {
 			v.gauges.link()
 			step := seam.Step{Near: hopAddr('a'), Far: hopAddr('m')}
 			v.gauges.set(v.gauges.laneOf(v.atlas, step), 0, &seam.Rate{Step: step, PerSecond: 500})
-			v.gauges.byPlace[v.Suspect].Carried = 500
+			v.gauges.at(v.Suspect).Carried = 500
 			v.Onset = v.Onset.Add(time.Minute)
 			for _, w := range v.tested {
 				w.Past = []bygone{{Count: count{N: 50}}}

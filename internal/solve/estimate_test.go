@@ -43,7 +43,7 @@ func TestOneSitesRunOfLossesStandsForNoOtherSitesTraffic(t *testing.T) {
 	}
 	s := New(Defaults())
 	s.Step(cut)
-	m := &s.Gauges.byPlace[place{Kind: arrival, Far: far}].Meters[loss]
+	m := &s.Gauges.at(place{Kind: arrival, Far: far}).Meters[loss]
 	m.Run, m.Level = count{K: 13, N: 13}, 1
 	v := &view{court: &court{Params: new(Defaults()), atlas: s.atlas, gauges: &s.Gauges}, trial: &trial{Symptom: loss}, odds: new(odds)}
 	v.p = 1

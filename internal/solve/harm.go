@@ -214,7 +214,7 @@ func (v *view) extent(sufferers []*witness) (share float64, recent []seam.Harm) 
 	for _, w := range sufferers[:min(len(sufferers), 4)] {
 		for _, step := range w.Flow.Steps() {
 			for _, p := range placesOf(v.atlas, step) {
-				if g := v.gauges.byPlace[p]; g != nil {
+				if g := v.gauges.at(p); g != nil {
 					m := &g.Meters[v.Symptom]
 					part := m.rise(v.Base) / v.p
 					if hurt := float64(g.Share) / 1e6 * min(1, part); part >= 0.5 && hurt > share && (m.Level > 0 || m.strength() >= v.Hurt) {

@@ -20,6 +20,9 @@ type largeMeter struct {
 	// Rings counts its alarms in a row, of which the last was at Rang.
 	Rings int
 	Rang  clock.Time
+
+	// ids runs beside Witnesses.
+	ids flowIDs
 }
 
 const (
@@ -37,7 +40,7 @@ func (g *gauge) smallLoss() float64 {
 
 // weighLarge takes a padded flow's losses. They would have gone bad at the steepest rate anyway, for harm that is already ringing.
 func (g *gauge) weighLarge(b *blow) {
-	if b.symptom != loss || b.Flow.Tuple.Size == 0 {
+	if b.symptom != loss || !b.padded {
 		return
 	}
 	// A flow that loses many at once has a trouble of its own, or else other flows will tell.
@@ -50,8 +53,13 @@ func (g *gauge) weighLarge(b *blow) {
 	likely := max(g.Meters[loss].usual, g.smallLoss(), b.steepest, min(float64(b.Chronic), mostChronic))
 	m.Sum, m.Run.K = m.Sum+telling*math.Log(1+largeRise/likely), m.Run.K+b.weight
 	// Chance gives every gauge its first loss all the time.
-	if m.Run.K > 1 && !slices.ContainsFunc(m.Witnesses, func(h seam.Harm) bool { return h.Flow.ID == b.Flow.ID }) {
-		m.Witnesses = append(slices.Delete(m.Witnesses, 0, max(0, len(m.Witnesses)-keptWitnesses+1)), *b.Harm)
+	if m.Run.K <= 1 {
+		return
+	}
+	m.ids.follow(m.Witnesses)
+	if !slices.Contains(m.ids, b.id) {
+		spare := max(0, len(m.ids)-keptWitnesses+1)
+		m.Witnesses, m.ids = append(slices.Delete(m.Witnesses, 0, spare), b.Harm), append(slices.Delete(m.ids, 0, spare), b.id)
 	}
 }
 

@@ -111,9 +111,10 @@ func (s *CentreState) Clone() CentreState {
 	return c
 }
 
-// Step takes one cut's returns, by shard. Router gives one address for all of a router's.
-func (c *Centre) Step(now clock.Time, returns []*Return, router func(netip.Addr) netip.Addr) *Terms {
-	t, priced := new(Terms), false
+// Muster takes one cut's returns, by shard, and settles the agents and their targets. The terms are complete once learn has seen to the limits and prices.
+// While that runs, others may ask about the agents. Its router gives one address for all of a router's.
+func (c *Centre) Muster(now clock.Time, returns []*Return) (t *Terms, learn func(router func(netip.Addr) netip.Addr)) {
+	t = new(Terms)
 	c.tick(now)
 	for shard, r := range returns {
 		if r.Fresh {
@@ -130,10 +131,6 @@ func (c *Centre) Step(now clock.Time, returns []*Return, router func(netip.Addr)
 			count(c.Egresses, h.Addr, shard, int(h.Egresses)-int(c.Egresses[h.Addr][shard]))
 			c.Reshare = append(c.Reshare, h.Addr)
 		}
-		c.Gauges.take(shard, r, c.Age)
-		if r.Loads != nil {
-			c.Loads[shard], priced = *r.Loads, true
-		}
 	}
 	if c.spreadUnmanned() {
 		for _, a := range c.Members {
@@ -141,12 +138,20 @@ func (c *Centre) Step(now clock.Time, returns []*Return, router func(netip.Addr)
 		}
 	}
 	busy := c.deal(t)
-	c.share(t)
-	c.Gauges.review(t, c.Clock, busy, router, c.isTarget)
-	if priced {
-		t.Prices = c.prices(c.sumLoads())
+	return t, func(router func(netip.Addr) netip.Addr) {
+		priced := false
+		for shard, r := range returns {
+			c.Gauges.take(shard, r, c.Age)
+			if r.Loads != nil {
+				c.Loads[shard], priced = *r.Loads, true
+			}
+		}
+		c.share(t)
+		c.Gauges.review(t, c.Clock, busy, router, c.isTarget)
+		if priced {
+			t.Prices = c.prices(c.sumLoads())
+		}
 	}
-	return t
 }
 
 // forget drops what a shard has claimed, and has it told everything again.
@@ -165,7 +170,6 @@ func (c *Centre) forget(shard int) {
 	for addr, egresses := range c.Egresses {
 		count(c.Egresses, addr, shard, -int(egresses[shard]))
 	}
-	c.Gauges.forget(shard)
 }
 
 func count(counts map[netip.Addr]byShard, addr netip.Addr, shard, by int) {

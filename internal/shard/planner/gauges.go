@@ -3,9 +3,11 @@ package planner
 import (
 	"math"
 	"net/netip"
+	"runtime"
 	"slices"
 	"time"
 
+	"hopscope/internal/base/table"
 	"hopscope/internal/model/api"
 )
 
@@ -33,11 +35,12 @@ type gauge struct {
 	// Hop was seen on a path, and Target is probed end to end.
 	Hop, Target, Free bool
 	// Stale is set if the shards must be told of it whether or not it has changed, and Claimed if a claim has.
-	Stale, Claimed              bool
-	Made, Used, Grouped, Parted time.Duration
+	Stale, Claimed bool
+	// What a tally changes lies together.
 	Counts                      counts
-	Limiter                     limiter
 	Testimony                   testimony
+	Used, Made, Grouped, Parted time.Duration
+	Limiter                     limiter
 	Use, Held, Pressed          [Shards]float32
 	Calms                       [Shards]Calm
 	// Told is what the shards last heard.
@@ -52,7 +55,9 @@ type gauge struct {
 type gauges struct {
 	All    []gauge
 	Unused []gaugeID
-	index  map[[16]byte]gaugeID
+	// index holds ids plus 1, and 0 for the addresses that have been forgotten since it was made.
+	index     table.ByAddr[gaugeID]
+	forgotten int
 }
 
 func addrOf(a [16]byte) netip.Addr {
@@ -63,18 +68,30 @@ func addrOf(a [16]byte) netip.Addr {
 }
 
 func (gs *gauges) reindex() {
-	gs.index = make(map[[16]byte]gaugeID, len(gs.All))
+	gs.index, gs.forgotten = table.ByAddr[gaugeID]{}, 0
 	for i := range gs.All {
 		if !gs.All[i].Free {
-			gs.index[gs.All[i].Addr] = gaugeID(i)
+			gs.note(gs.All[i].Addr, gaugeID(i))
 		}
 	}
 }
 
+// noGauge is the id of an address that has none.
+const noGauge gaugeID = -1
+
+func (gs *gauges) note(addr [16]byte, id gaugeID) { gs.index.Set(addrOf(addr), id+1) }
+
+func (gs *gauges) find(addr netip.Addr) gaugeID {
+	if !addr.Is4() {
+		addr = addrOf(addr.As16())
+	}
+	return gs.index.Get(addr) - 1
+}
+
 // of returns an address's gauge, and makes one if need be.
 func (gs *gauges) of(addr netip.Addr, now time.Duration) gaugeID {
-	id, ok := gs.index[addr.As16()]
-	if ok {
+	id := gs.find(addr)
+	if id != noGauge {
 		return id
 	}
 	if n := len(gs.Unused); n > 0 {
@@ -83,13 +100,45 @@ func (gs *gauges) of(addr netip.Addr, now time.Duration) gaugeID {
 		id, gs.All = gaugeID(len(gs.All)), append(gs.All, gauge{})
 	}
 	gs.All[id] = gauge{Addr: addr.As16(), Router: id, Made: now, Used: now, Limiter: limiter{Swept: now, Since: now}}
-	gs.index[addr.As16()] = id
+	gs.note(addr.As16(), id)
 	return id
 }
 
+// talliesAtOnce is few enough for all that they touch to stay in the nearest cache.
+const talliesAtOnce = 64
+
 func (gs *gauges) take(shard int, r *Return, now time.Duration) {
-	for _, t := range r.Tallies {
-		id := gs.of(t.Addr, now)
+	if r.Fresh {
+		gs.forget(shard)
+	}
+	for some := range slices.Chunk(r.Tallies, talliesAtOnce) {
+		gs.tally(shard, some, now)
+	}
+	for _, c := range r.Claims {
+		if id := gs.find(c.Addr); id != noGauge {
+			g := &gs.All[id]
+			g.Held[shard], g.Pressed[shard], g.Claimed = c.Held, c.Pressed, true
+		}
+	}
+}
+
+func (gs *gauges) tally(shard int, tallies []Tally, now time.Duration) {
+	// In loops of their own, the waits for memory overlap.
+	var ids, routers [talliesAtOnce]gaugeID
+	for i := range tallies {
+		ids[i] = gs.of(tallies[i].Addr, now)
+	}
+	for i := range tallies {
+		routers[i] = gs.All[ids[i]].Router
+	}
+	var sum float32
+	for i := range tallies {
+		r := &gs.All[routers[i]]
+		sum += float32(r.Counts.Asked) + r.Limiter.Limit + r.Use[shard]
+	}
+	runtime.KeepAlive(sum)
+	for i := range tallies {
+		t, id := &tallies[i], ids[i]
 		g := &gs.All[id]
 		if g.Used = now; t.Hop {
 			g.Hop = true
@@ -100,12 +149,6 @@ func (gs *gauges) take(shard int, r *Return, now time.Duration) {
 		router := &gs.All[g.Router]
 		router.Counts.add(t.Asked, t.Answered)
 		router.Use[shard] += float32(t.Asked)
-	}
-	for _, c := range r.Claims {
-		if id, ok := gs.index[c.Addr.As16()]; ok {
-			g := &gs.All[id]
-			g.Held[shard], g.Pressed[shard], g.Claimed = c.Held, c.Pressed, true
-		}
 	}
 }
 
@@ -118,7 +161,7 @@ func (gs *gauges) forget(shard int) {
 
 // retell repeats a target's limit for a shard that may be new to it.
 func (gs *gauges) retell(addr netip.Addr) {
-	if id, ok := gs.index[addr.As16()]; ok {
+	if id := gs.find(addr); id != noGauge {
 		gs.All[id].Stale = true
 	}
 }
@@ -133,6 +176,9 @@ func (gs *gauges) review(t *Terms, c Clock, busy [Shards]bool, router func(netip
 		if g := &gs.All[id]; due || g.Stale || g.Claimed {
 			gs.tell(t, id, c.Age, busy)
 		}
+	}
+	if gs.forgotten > len(gs.All) {
+		gs.reindex()
 	}
 }
 
@@ -163,7 +209,8 @@ func (gs *gauges) visit(id gaugeID, now time.Duration, router func(netip.Addr) n
 	calm := l.Phase == watching && l.Limit == 0 && !l.Suspect && l.Loss == 0 && now-l.Since > calmAfter && !l.strained(2)
 	switch idle := now - g.Used; {
 	case idle > gaugeTimeout || calm && g.Target && !g.Hop && g.Grouped == 0:
-		delete(gs.index, g.Addr)
+		gs.note(g.Addr, noGauge)
+		gs.forgotten++
 		*g = gauge{Addr: g.Addr, Router: id, Free: true, Told: g.Told}
 		gs.Unused = append(gs.Unused, id)
 	case idle > gaugeTimeout/2:

@@ -143,8 +143,8 @@ func TestALimitedHopIsLeasedWithTheNoteThatTellsOfIt(t *testing.T) {
 
 // Limited returns the learnt limit of the router or target at addr, or 0.
 func (c *Centre) Limited(addr netip.Addr) float64 {
-	id, ok := c.Gauges.index[addr.As16()]
-	if !ok {
+	id := c.Gauges.find(addr)
+	if id == noGauge {
 		return 0
 	}
 	return c.Gauges.shownLimit(&c.Gauges.All[id])

@@ -298,3 +298,10 @@ func (p *Planner) cut(now clock.Time, m Map) *Return {
 	p.TakeTurns(m)
 	return p.Return()
 }
+
+// Step is both halves of the centre's.
+func (c *Centre) Step(now clock.Time, returns []*Return, router func(netip.Addr) netip.Addr) *Terms {
+	t, learn := c.Muster(now, returns)
+	learn(router)
+	return t
+}
