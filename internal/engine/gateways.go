@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strings"
 
 	"hopscope/internal/model/alias"
 	"hopscope/internal/model/seam"
@@ -45,6 +46,13 @@ func limitGateways(limits map[netip.Addr]float32, routers map[netip.Addr]seam.Ro
 
 var ownAddr = regexp.MustCompile(`(?:::ffff:)?([0-9a-f:.]+)%[0-9a-f]+`)
 
+func plainText(text string) string {
+	if !strings.Contains(text, "%") {
+		return text
+	}
+	return ownAddr.ReplaceAllString(text, "$1")
+}
+
 // showPlainly takes the sites off a verdict's addresses. It changes nothing that the solver may share.
 func showPlainly(v *verdict.Verdict) {
 	v.Place, v.Candidates = plainPlace(v.Place), mapped(v.Candidates, plainPlace)
@@ -72,7 +80,7 @@ func plainFlow(f verdict.FlowEvidence) verdict.FlowEvidence {
 }
 
 func plainRival(r verdict.Rival) verdict.Rival {
-	r.Place, r.What, r.Why = plainPlace(r.Place), ownAddr.ReplaceAllString(r.What, "$1"), ownAddr.ReplaceAllString(r.Why, "$1")
+	r.Place, r.What, r.Why = plainPlace(r.Place), plainText(r.What), plainText(r.Why)
 	if r.Direction != nil {
 		d := *r.Direction
 		plainPair := func(pair [2]verdict.FlowEvidence) [2]verdict.FlowEvidence {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"net/netip"
 )
 
@@ -67,6 +68,31 @@ func (r *Reader) Float() float64 { return math.Float64frombits(r.Uint64()) }
 
 // Uvarint reads what binary.AppendUvarint wrote.
 func (r *Reader) Uvarint() uint64 {
+	if r.at < len(r.data) && r.data[r.at] < 0x80 {
+		r.at++
+		return uint64(r.data[r.at-1])
+	}
+	return r.longUvarint()
+}
+
+// longUvarint takes eight bytes at once. Times and ids fill them, and a loop would guess wrong where each ends.
+func (r *Reader) longUvarint() uint64 {
+	if rest := r.Rest(); len(rest) > 8 {
+		word := binary.LittleEndian.Uint64(rest)
+		ends := ^word & 0x8080808080808080
+		v := word & (ends ^ (ends - 1))
+		v = v&0x007f007f007f007f | v&0x7f007f007f007f00>>1
+		v = v&0x00003fff00003fff | v&0x3fff00003fff0000>>2
+		v = v&0x000000000fffffff | v&0x0fffffff00000000>>4
+		if ends != 0 {
+			r.at += bits.TrailingZeros64(ends)/8 + 1
+			return v
+		}
+		if rest[8] < 0x80 {
+			r.at += 9
+			return v | uint64(rest[8])<<56
+		}
+	}
 	v, n := binary.Uvarint(r.Rest())
 	if n <= 0 {
 		r.Fail(errShort)

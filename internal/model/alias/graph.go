@@ -2,9 +2,10 @@ package alias
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 	"slices"
+
+	"hopscope/internal/base/table"
 )
 
 // node is an address, by its rank among all that were seen.
@@ -40,8 +41,9 @@ type sight struct {
 
 // graph is the sum of some views. It does not depend on their order.
 type graph struct {
-	addrs  []netip.Addr
-	index  map[netip.Addr]node
+	addrs []netip.Addr
+	// index holds nodes plus 1.
+	index  table.ByAddr[node]
 	sights []sight
 	// in lists the addresses before each, and seenBy the sites that have it in a step.
 	in     [][]node
@@ -53,22 +55,50 @@ type graph struct {
 	findings
 }
 
+func (g *graph) find(addr netip.Addr) (n node, seen bool) {
+	n = g.index.Get(addr) - 1
+	return max(n, 0), n >= 0
+}
+
+// hosts lists the addresses that are next to each host.
+type hosts struct {
+	// first holds the earliest, plus 1. Few hosts have another, and only those are in all.
+	first table.ByAddr[node]
+	all   map[netip.Addr][]node
+}
+
+func (h *hosts) add(host netip.Addr, n node) {
+	switch first := h.first.Get(host) - 1; {
+	case first < 0:
+		h.first.Set(host, n+1)
+	case first == n:
+	case h.all[host] == nil:
+		h.all[host] = []node{first, n}
+	case !slices.Contains(h.all[host], n):
+		h.all[host] = append(h.all[host], n)
+	}
+}
+
 func newGraph(views []*View) *graph {
-	g := &graph{index: map[netip.Addr]node{}}
+	g := new(graph)
 	var sites []string
 	for _, v := range views {
 		sites = append(sites, v.Sites...)
 		for i := range v.Addrs {
-			g.index[v.Addrs[i].Addr] = 0
+			if addr := v.Addrs[i].Addr; g.index.Get(addr) == 0 {
+				g.index.Set(addr, 1)
+				g.addrs = append(g.addrs, addr)
+			}
 		}
 	}
 	slices.Sort(sites)
-	sites, g.addrs = slices.Compact(sites), slices.SortedFunc(maps.Keys(g.index), netip.Addr.Compare)
+	sites = slices.Compact(sites)
+	slices.SortFunc(g.addrs, netip.Addr.Compare)
 	for n, addr := range g.addrs {
-		g.index[addr] = node(n)
+		g.index.Set(addr, node(n+1))
 	}
 	g.sights, g.in, g.seenBy = make([]sight, len(g.addrs)), make([][]node, len(g.addrs)), make([]SiteSet, len(g.addrs))
-	homes := map[netip.Addr][]node{}
+	homes := &hosts{all: map[netip.Addr][]node{}}
 	for _, v := range views {
 		g.add(v, sites, homes)
 	}
@@ -81,9 +111,9 @@ func newGraph(views []*View) *graph {
 		}
 		g.seenBy[near] = g.seenBy[near].or(s.sites)
 	}
-	for host, home := range homes {
+	for host, home := range homes.all {
 		// A router that is probed as a target has many routers before it.
-		if _, router := g.index[host]; len(home) > 1 && !router {
+		if _, router := g.find(host); !router {
 			slices.Sort(home)
 			g.homes = append(g.homes, home)
 		}
@@ -97,7 +127,7 @@ func newGraph(views []*View) *graph {
 }
 
 // add takes in a view, given the names of all views' sites in order.
-func (g *graph) add(v *View, sites []string, homes map[netip.Addr][]node) {
+func (g *graph) add(v *View, sites []string, homes *hosts) {
 	var numbers [maxSites]SiteSet
 	for i, name := range v.Sites {
 		number, _ := slices.BinarySearch(sites, name)
@@ -112,16 +142,15 @@ func (g *graph) add(v *View, sites []string, homes map[netip.Addr][]node) {
 	nodes := make([]node, len(v.Addrs))
 	for i := range v.Addrs {
 		a := &v.Addrs[i]
-		nodes[i] = g.index[a.Addr]
+		nodes[i], _ = g.find(a.Addr)
 		s := &g.sights[nodes[i]]
 		s.beyond.Merge(a.Beyond)
 		for hops, set := range a.Back {
 			s.back[hops] = s.back[hops].or(renumber(set))
 		}
 		for _, host := range a.Hosts {
-			if s.hosts = true; !slices.Contains(homes[host], nodes[i]) {
-				homes[host] = append(homes[host], nodes[i])
-			}
+			s.hosts = true
+			homes.add(host, nodes[i])
 		}
 	}
 	for _, s := range v.Steps {

@@ -42,7 +42,7 @@ func (r *resolver) joinAbreast(ways []seam.Answering) (joined bool) {
 		for i, a := range out {
 			for _, b := range out[:i] {
 				x, y := r.of[a.far], r.of[b.far]
-				if x != y && r.mayBeLinkOut(a.far) && r.mayBeLinkOut(b.far) && r.followSame(a.far, b.far) && leadToSame(x, y, ways) && !r.firmlyApart(x, y) {
+				if x != y && r.mayBeLinkOut(a.far) && r.mayBeLinkOut(b.far) && leadToSame(x, y, ways) && r.followSame(a.far, b.far) && !r.firmlyApart(x, y) {
 					r.join(x, y)
 					joined = true
 				}

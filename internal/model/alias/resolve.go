@@ -68,7 +68,7 @@ func (r *resolver) start(g *graph, listed [][]netip.Addr) {
 	for _, line := range listed {
 		var x *group
 		for _, addr := range line {
-			if n, seen := g.index[addr]; seen && x == nil {
+			if n, seen := g.find(addr); seen && x == nil {
 				x, r.of[n].listed = r.of[n], true
 			} else if seen {
 				x = r.join(x, r.of[n])
@@ -149,7 +149,7 @@ func (r *resolver) surelyOne(x, y *group) bool {
 func (r *resolver) names(before map[netip.Addr]seam.Router, name func(seam.Router) netip.Addr) []netip.Addr {
 	names, votes := make([]netip.Addr, len(r.addrs)), make([]int, len(r.addrs))
 	for n, addr := range r.addrs {
-		if old, ok := r.index[name(before[addr])]; ok && r.of[old] == r.of[n] {
+		if old, ok := r.find(name(before[addr])); ok && r.of[old] == r.of[n] {
 			votes[old]++
 		}
 	}

@@ -39,11 +39,11 @@ func (g *graph) addTests(views []*View) {
 	g.deaf, g.asked = make([]bool, len(g.addrs)), map[[2]node]bool{}
 	for _, v := range views {
 		for _, t := range v.Tests {
-			a, known := g.index[t.Addr]
+			a, known := g.find(t.Addr)
 			if known && t.Finding == evidence.Deaf {
 				g.deaf[a] = true
 			}
-			b, both := g.index[t.Other]
+			b, both := g.find(t.Other)
 			if !known || !both {
 				continue
 			}

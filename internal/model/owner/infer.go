@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 
+	"hopscope/internal/base/table"
 	"hopscope/internal/model/alias"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
@@ -42,7 +43,8 @@ type router struct {
 type graph struct {
 	list    List
 	routers map[netip.Addr]*router
-	addrs   map[netip.Addr]*address
+	addrs   []*address
+	byAddr  table.ByAddr[*address]
 	// size counts each network's addresses, and transit marks those through which another is reached.
 	size    votes
 	transit map[uint32]bool
@@ -60,7 +62,7 @@ type address struct {
 
 // Infer works out the holders of the routers in the views. routers is as from alias.Resolve.
 func Infer(views []*alias.View, routers map[netip.Addr]seam.Router, list List) Map {
-	g := &graph{list: list, routers: map[netip.Addr]*router{}, addrs: map[netip.Addr]*address{}, transit: map[uint32]bool{}, names: map[uint32]string{}}
+	g := &graph{list: list, routers: map[netip.Addr]*router{}, transit: map[uint32]bool{}, names: map[uint32]string{}}
 	for _, view := range views {
 		addrs := make([]*address, len(view.Addrs))
 		for i := range view.Addrs {
@@ -95,7 +97,8 @@ func (g *graph) addNeighbours(m Map) {
 		upstream, hidden votes
 	}
 	networks := map[uint32]network{}
-	for addr, a := range g.addrs {
+	for _, a := range g.addrs {
+		addr := a.addr
 		asn, enters := m.Of(addr, g.list).ASN, len(a.prev) == 0
 		n := networks[asn]
 		for _, prev := range a.prev {
@@ -140,14 +143,15 @@ func (g *graph) network(addr netip.Addr) (asn uint32, alone bool) {
 }
 
 func (g *graph) add(seen *alias.Address, routers map[netip.Addr]seam.Router) *address {
-	a := g.addrs[seen.Addr]
+	a := g.byAddr.Get(seen.Addr)
 	if a == nil {
 		id := cmp.Or(routers[seen.Addr].Kin, seen.Addr)
 		if g.routers[id] == nil {
 			g.routers[id] = &router{}
 		}
 		a = &address{router: g.routers[id], addr: seen.Addr}
-		g.addrs[seen.Addr], a.addrs = a, append(a.addrs, seen.Addr)
+		g.byAddr.Set(seen.Addr, a)
+		g.addrs, a.addrs = append(g.addrs, a), append(a.addrs, seen.Addr)
 		n, _ := g.list(seen.Addr)
 		if asn, alone := g.network(seen.Addr); alone {
 			a.asn, a.stated = asn, max(a.stated, asn)

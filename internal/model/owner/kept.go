@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"hopscope/internal/base/table"
 	"hopscope/internal/model/alias"
 	"hopscope/internal/model/verdict"
 )
@@ -16,16 +17,23 @@ type Traced []netip.Addr
 
 // TracedIn returns the addresses in some views.
 func TracedIn(views []*alias.View) (all Traced) {
+	var seen table.ByAddr[bool]
+	add := func(addr netip.Addr) {
+		if !seen.Get(addr) {
+			seen.Set(addr, true)
+			all = append(all, addr)
+		}
+	}
 	for _, view := range views {
 		for i := range view.Addrs {
-			all = append(all, view.Addrs[i].Addr)
+			add(view.Addrs[i].Addr)
 		}
 		for _, g := range view.Gateways {
-			all = append(all, g.Addr)
+			add(g.Addr)
 		}
 	}
 	slices.SortFunc(all, netip.Addr.Compare)
-	return slices.Clone(slices.Compact(all))
+	return all
 }
 
 // Kept holds the networks that verdicts were last given. It is never changed.
