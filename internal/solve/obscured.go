@@ -21,7 +21,7 @@ func (v *view) obscured() bool {
 		if len(v.Open) > 0 && !v.Suspect.isEnd() {
 			near = near[max(0, w.at.from+v.First-1):min(len(near), w.at.to+v.Last+2)]
 		}
-		return slices.ContainsFunc(near, func(n node) bool { return n.hole() })
+		return slices.ContainsFunc(near, func(n *node) bool { return n.hole() })
 	})
 	return v.Suspect.Kind != target && v.Suspect.Kind != agent && 4*len(holed) >= 3*len(v.tested)
 }
@@ -38,14 +38,12 @@ func (v *view) beganLikeAFault(r *response) bool {
 // They may then have tipped a policer over in one step.
 func (v *view) beganUnderTrials() bool {
 	const part, slots = 0.3, 4
-	lanes, onset := v.gauges.withHidden(v.gauges.across(v.selector(v.Suspect))), slotOf(v.Onset)
-	load := steadyRate(lanes)
-	for at := onset - slots; at <= onset; at++ {
-		if at <= slotOf(v.now)-loadSlots || extra(lanes, at) > part*load {
-			return true
-		}
+	first := slotOf(v.Onset) - slots
+	if first <= slotOf(v.now)-loadSlots {
+		return true
 	}
-	return false
+	lanes := v.gauges.withHidden(v.gauges.across(v.selector(v.Suspect)))
+	return slices.Max(v.gauges.loads.extra(lanes, first, slots+1)) > part*steadyRate(lanes)
 }
 
 // creep is the evidence that the tested flows' loss moved in more than one step, as a limit's does under the probes that it draws.
