@@ -789,6 +789,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A tunnel that stopped saying "too big" was never found](bug-tunnel-that-became-a-hole.md)
 - [Two `onlink` gateways on one device counted as one uplink](bug-onlink-gateways.md)
 - [Holes at rationed routers held up a name for a minute or more](bug-rationed-routers-held-up-a-name.md)
+- [A name among rationed routers took up to 50 s](bug-names-on-rations-were-late.md)
 - [A branch had no name where its siblings passed for one router](bug-siblings-joined-as-one-router.md)
 - [IPv6 prefixes were moved on an IPv4 link's list](bug-ipv6-moved-on-an-ipv4-list.md)
 - [A segment's list went wrong once its traffic had been moved](bug-moved-traffic-left-a-list.md)

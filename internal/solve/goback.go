@@ -11,6 +11,10 @@ func (v *view) goBack(open []*rival) bool {
 	wider := first(open, func(r *rival) bool {
 		return r.Kind < router && r.against < v.Bracket && r.beside >= 2*max(v.Hurt, v.gain) && r.drawable() != v.Suspect && slices.Contains(v.Tried, r.drawable())
 	})
+	// A suspect with a hole, or with one site's address, has only some of a link's flows, and those fade as holes are filled.
+	if best := open[0]; wider == nil && v.rationing && v.Suspect.Kind != arrival && best.drawable().Kind == arrival && best.beside >= 0 {
+		wider = best
+	}
 	if wider != nil {
 		v.aim(v.court, wider.drawable())
 	}

@@ -83,7 +83,7 @@ func (v *view) setAside(m *member, across *seam.Draw) bool {
 func (v *view) sumUnlike() {
 	for _, w := range v.unlike {
 		w.count, _ = v.from(w.arm(0), v.since())
-		w.flowOdds = v.flow(w.count, w.Seed && v.Live)
+		w.flowOdds = v.flow(w.count, v.pickedForLoss(w))
 	}
 }
 

@@ -3,6 +3,7 @@
 package linuxrouters
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -33,6 +34,8 @@ type habit struct {
 	withinS float64
 	// onceLate has seeds on which that time was missed in virtual time.
 	onceLate []uint64
+	// hashSeed, if set, is every router's in virtual time.
+	hashSeed uint64
 	// play replaces rig.play, to look at the network too.
 	play func(*rig) []verdict.Line
 	// defaults is as in netns.Options. Linux cannot play a habit that is emulated.
@@ -107,11 +110,21 @@ func TestRationedRoutersDoNotHoldUpAName(t *testing.T) {
 	}
 }
 
+// Routers on one kernel share the hash that it drew at boot, so a flow's first branch decides its second. These seeds took 33 to 50 s.
+func TestRationedRoutersThatHashAlikeDoNotHoldUpAName(t *testing.T) {
+	for _, seed := range []uint64{110, 111, 164, 263, 276, 286} {
+		habit{file: "linux-defaults", withinS: 30, hashSeed: 7919*seed + 1}.inVirtualTime(t, seed)
+	}
+}
+
 func (h habit) inVirtualTime(t *testing.T, seed uint64) {
 	t.Run(fmt.Sprint(h.file, "/", seed), func(t *testing.T) {
 		t.Parallel()
 		sc := load(h.file)
 		sc.Seed = seed
+		for i := range sc.Routers {
+			sc.Routers[i].HashSeed = cmp.Or(h.hashSeed, sc.Routers[i].HashSeed)
+		}
 		if err := h.judge(t, sc, must(lab.Virtual{Scenario: sc, Cores: 1}.Run(t.Context())).History.Lines); err != nil {
 			t.Error(err)
 		}
