@@ -7,7 +7,13 @@
 The test's seed hardly matters on Linux. Routers on one kernel share the hash that it drew at boot, so every flow on the third branch of the first diamond takes the same branch of the second.
 The emulator gave each router its own hash. With one for all, it gives Linux's three-link segment, and a seed that takes 44 s. It is also 50 times cheaper, so the work was done there.
 
-RESULTS
+| seconds to a name | runs | median | 90% | over 20 | over 30 | slowest |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, with a hash for each router | 400 | 11.2 | 17.2 | 19 | 2 | 34.0 |
+| Before, with one hash | 300 | 11.8 | 17.5 | 19 | 6 | 49.5 |
+| After, on the same seeds | 300 | 10.2 | 14.5 | 7 | 0 | 26.2 |
+| Before, on Linux, with a hash seed for each run | 28 | 10.7 | 16.5 | 1 | 0 | 21.5 |
+| After, on Linux | 24 | 9.7 | 11.1 | 0 | 0 | 16.4 |
 
 ## Causes
 
