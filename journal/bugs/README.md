@@ -621,3 +621,4 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [A first batch was taken for a missing one](first-batch-taken-for-missing.md)
 - [A restored solver watched an echo that its twin refused](restored-solver-watched-an-echo.md)
 - [A steady 3% loss was shown as 14%](bad-second-taken-for-a-burst.md)
+- [A name among rationed routers took up to 50 s](names-on-rations-were-late.md)
