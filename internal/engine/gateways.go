@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"maps"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -34,7 +33,11 @@ func partGateways(routers, before map[netip.Addr]seam.Router, views []*alias.Vie
 
 // limitGateways gives such gateways the limit that the planner has found at their address.
 func limitGateways(limits map[netip.Addr]float32, routers map[netip.Addr]seam.Router) {
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(limits)), netip.Addr.IsPrivate) {
+	private := false
+	for addr := range limits {
+		private = private || addr.IsPrivate()
+	}
+	if !private {
 		return
 	}
 	for own := range routers {

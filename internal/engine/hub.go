@@ -237,8 +237,10 @@ func (h *Hub) post(reports []*shard.Report, d *shard.Directive) {
 
 func (h *Hub) reviewLimits() {
 	g := *h.Globals
-	g.Listed, g.Limits = h.centre.Limits(), h.centre.Rations()
-	limitGateways(g.Limits, g.Routers)
+	parallel.Beside(func() { g.Listed = h.centre.Limits() }, func() {
+		g.Limits = h.centre.Rations(len(g.Limits))
+		limitGateways(g.Limits, g.Routers)
+	})
 	g.Borrowing = h.Broker.Status()
 	if !slices.Equal(g.Listed, h.Globals.Listed) || !maps.Equal(g.Limits, h.Globals.Limits) || !slices.Equal(g.Borrowing, h.Globals.Borrowing) {
 		h.Globals = &g

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard"
 )
@@ -26,6 +27,7 @@ type Replayed struct {
 // ReplayHub runs the hub alone on a tape. An error ends the sequence.
 func ReplayHub(dir string, config Config) iter.Seq2[Replayed, error] {
 	var hub *Hub
+	var rooms [shard.Count][]byte
 	restore := func(r io.Reader) (err error) {
 		hub, _, err = readUpToShards(r, config)
 		return err
@@ -33,12 +35,11 @@ func ReplayHub(dir string, config Config) iter.Seq2[Replayed, error] {
 	return replay(dir, hubFile, restore, func(schema []byte, c *hubCut) (Replayed, error) {
 		began := time.Now()
 		reports := make([]*shard.Report, len(c.Reports))
-		for i, packed := range c.Reports {
-			report, err := unpack[shard.Report](schema, packed)
-			if err != nil {
-				return Replayed{}, err
-			}
-			reports[i] = report
+		var failures [shard.Count]error
+		// A node decodes them side by side too.
+		parallel.Each(parallel.Cores(), len(reports), func(_, i int) { reports[i], failures[i] = unpack[shard.Report](schema, c.Reports[i], &rooms[i]) })
+		if err := errors.Join(failures[:]...); err != nil {
+			return Replayed{}, err
 		}
 		answer, directive, crash := hub.Step(reports)
 		took := time.Since(began)
@@ -49,6 +50,7 @@ func ReplayHub(dir string, config Config) iter.Seq2[Replayed, error] {
 // ReplayShard runs one site shard alone on a tape. An error ends the sequence.
 func ReplayShard(dir string, index int) iter.Seq2[Replayed, error] {
 	var s *shard.Shard
+	var room []byte
 	restore := func(r io.Reader) (err error) {
 		s, err = readShard(r, index)
 		return err
@@ -65,7 +67,7 @@ func ReplayShard(dir string, index int) iter.Seq2[Replayed, error] {
 		}
 		report, _ := s.CutSeries(c.Now)
 		if c.Directive != nil {
-			directive, err := unpack[shard.Directive](schema, c.Directive)
+			directive, err := unpack[shard.Directive](schema, c.Directive, &room)
 			if err != nil {
 				return Replayed{}, err
 			}

@@ -106,7 +106,7 @@ func (s *Solver) countAtRest(blows []*blow) {
 			return true
 		}
 		m := &g.Meters[loss]
-		if r.noteHosts(g, blows); len(m.Witnesses) > 0 {
+		if r.noteHosts(g, blows, s.Gauges.met.at(int(g.index))); len(m.Witnesses) > 0 {
 			r.Witnesses = slices.Clone(m.Witnesses)
 		}
 		if r.Second.add(count{m.cut.N, m.Gross.cut}, 1); s.Now.Sub(r.Counted) < time.Second {
@@ -145,10 +145,11 @@ func (s *Solver) prolongRest(r *restingLoss) {
 	}
 }
 
-func (r *restingLoss) noteHosts(g *gauge, blows []*blow) {
+// noteHosts is given the places of the gauge's own blows, with one for each time that a flow crosses it.
+func (r *restingLoss) noteHosts(g *gauge, blows []*blow, own []int32) {
 	const kept = 32
-	for i, added := 0, 0; i < len(blows) && added < kept && r.Rate == 0 && g.Meters[loss].cut.K > 0; i++ {
-		if b := blows[i]; b.symptom == loss && slices.Contains(b.on, g.index) {
+	for i, added := 0, 0; i < len(own) && added < kept && r.Rate == 0 && g.Meters[loss].cut.K > 0; i++ {
+		if b := blows[own[i]]; b.symptom == loss && (i == 0 || own[i] != own[i-1]) {
 			r.Hosts, added = append(r.Hosts[max(0, len(r.Hosts)+1-kept):], b.Flow.Tuple.Dst), added+1
 		}
 	}

@@ -42,7 +42,7 @@ func (b *blow) part(m *meter) float64 {
 func (s *Solver) listen(cut *seam.Cut, seconds float64) (alarms []alarm) {
 	blows, lost := s.strike(s.blows(cut))
 	tick := s.ticker(seconds)
-	s.Gauges.count(seconds, lost, tick)
+	parallel.Beside(func() { s.Gauges.count(seconds, lost, tick) }, func() { s.Gauges.met.sort(blows, len(s.Gauges.All)) })
 	s.findExcesses()
 	s.countAtRest(blows)
 	inBlocks(len(blows), func(i int) { s.Gauges.compare(blows[i], s.params.Alarm) })
@@ -208,7 +208,6 @@ func (ms *meetings) at(gauge int) []int32 {
 
 // attribute weighs each blow at the gauges on its path, and ticks those that were struck. It goes by gauge, so that it fetches each once.
 func (gs *gauges) attribute(blows []*blow, tick func(*gauge)) {
-	gs.met.sort(blows, len(gs.All))
 	inRanges(len(gs.All), func(from, to int) {
 		var ws [symptoms]weighing
 		for i := from; i < to; i++ {

@@ -34,6 +34,9 @@ func (c count) rate() float64 { return c.K / max(c.N, 1e-9) }
 // versus is the evidence that probes go bad at rate p, against q.
 func (c count) versus(p, q float64) float64 {
 	p, q = min(p, 0.995), min(q, 0.995)
+	if c.K == 0 && min(p, q) > 0 {
+		return c.N * math.Log((1-p)/(1-q)) // Most counts have no loss, and a logarithm is dear.
+	}
 	return c.K*math.Log(p/q) + (c.N-c.K)*math.Log((1-p)/(1-q))
 }
 

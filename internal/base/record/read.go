@@ -1,8 +1,10 @@
 package record
 
 import (
+	"hash/maphash"
 	"net/netip"
 	"reflect"
+	"sync/atomic"
 	"unsafe"
 
 	"hopscope/internal/base/fields"
@@ -33,7 +35,7 @@ func (r *reader) read(s steps, value unsafe.Pointer) {
 		case reflect.Int:
 			*(*int)(p) = int(r.Varint())
 		case reflect.String:
-			*(*string)(p) = string(r.Take(r.length()))
+			*(*string)(p) = shared(r.Take(r.length()))
 		case kindAddr:
 			*(*netip.Addr)(p) = r.addr()
 		case kindPrefix:
@@ -52,6 +54,26 @@ func (r *reader) read(s steps, value unsafe.Pointer) {
 			r.fresh(step.of, step.elem)
 		}
 	}
+}
+
+// Names of agents and sites come again in every flow. recent holds the last short string with each hash, so that most share one copy.
+var (
+	recent     [1 << 15]atomic.Pointer[string]
+	recentSeed = maphash.MakeSeed()
+)
+
+func shared(data []byte) string {
+	const longestName = 64
+	if len(data) == 0 || len(data) > longestName {
+		return string(data)
+	}
+	slot := &recent[maphash.Bytes(recentSeed, data)%uint64(len(recent))]
+	if known := slot.Load(); known != nil && *known == string(data) {
+		return *known
+	}
+	fresh := string(data)
+	slot.Store(&fresh)
+	return fresh
 }
 
 // length keeps damaged data from taking all memory: nothing is written in less than a byte.

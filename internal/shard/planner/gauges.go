@@ -342,9 +342,9 @@ func (c *Centre) Limits() []api.ReplyLimit {
 	return limits
 }
 
-// Rations gives the replies a second of each address in Limits, and of each target that is suspected of a limit.
-func (c *Centre) Rations() map[netip.Addr]float32 {
-	rations := map[netip.Addr]float32{}
+// Rations gives the replies a second of each address in Limits, and of each target that is suspected of a limit. It makes room for so many.
+func (c *Centre) Rations(expected int) map[netip.Addr]float32 {
+	rations := make(map[netip.Addr]float32, expected)
 	for i := range c.Gauges.All {
 		g := &c.Gauges.All[i]
 		if rate := c.Gauges.shownLimit(g); rate > 0 {
