@@ -48,7 +48,7 @@ func createPrivate(path string, content []byte) error {
 
 type credentialIssueCommand struct {
 	SecretFile string    `required:"" placeholder:"FILE" help:"The cluster's secret."`
-	Role       auth.Role `required:"" enum:"reader,agent,admin,node" help:"One of reader, agent, admin or node."`
+	Role       auth.Role `required:"" enum:"reader,agent,feed,admin,node" help:"One of reader, agent, feed, admin or node."`
 	Name       string    `required:"" help:"Whose it is. For an agent, its --name; for a node, its host."`
 	Site       string    `help:"For an agent, its --site. Without this, the credential keeps to the first site that it reports."`
 	Days       uint16    `default:"730" help:"How long it is good for."`

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
 	"hopscope/internal/base/wait"
 	"hopscope/internal/ledger/state"
@@ -22,15 +23,16 @@ type targetsCommands struct {
 
 type listFlags struct {
 	clusterFlags
-	List api.Setting `enum:"targets,forbidden,networks,aliases,names" default:"targets" help:"Which list: targets, forbidden (never probed), networks (AS numbers), aliases or names (of routers and interfaces)."`
+	List api.Setting `enum:"targets,forbidden,networks,exchanges,aliases,names" default:"targets" help:"Which list: targets, forbidden (never probed), networks (AS numbers), exchanges (their LANs), aliases or names (of routers and interfaces)."`
 }
 
 type targetsSetCommand struct {
 	listFlags
-	AllowEmpty  bool   `help:"Take a list of no targets. Unless agents have their own, reads are then refused."`
-	AllowShrink bool   `help:"Take a list that has lost over a quarter of its entries. Without this, it is taken for a file that was cut short."`
-	OwnASN      uint32 `name:"own-asn" placeholder:"N" help:"The network of an MRT dump's routes that have no AS path."`
-	File        string `arg:"" help:"The new list. For networks, it may be an MRT table dump."`
+	AllowEmpty  bool           `help:"Take a list of no targets. Unless agents have their own, reads are then refused."`
+	AllowShrink bool           `help:"Take a list that has lost over a quarter of its entries. Without this, it is taken for a file that was cut short."`
+	MaxAge      *time.Duration `placeholder:"D" help:"Raise an alert if the list is not set again within this time, such as 48h. 0 lifts that."`
+	OwnASN      uint32         `name:"own-asn" placeholder:"N" help:"The network of an MRT dump's routes that have no AS path."`
+	File        string         `arg:"" help:"The new list. For networks, it may be an MRT table dump."`
 }
 
 func (c *targetsSetCommand) Run(ctx context.Context) error {
@@ -44,6 +46,9 @@ func (c *targetsSetCommand) Run(ctx context.Context) error {
 	}
 	if c.AllowShrink {
 		allowed.Set(api.AllowShrink, "")
+	}
+	if c.MaxAge != nil {
+		allowed.Set(api.MaxAge, c.MaxAge.String())
 	}
 	path := api.PathSettings + string(c.List) + "?" + allowed.Encode()
 	var saved api.Saved

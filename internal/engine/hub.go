@@ -96,10 +96,10 @@ func (h *Hub) SetLists(lists *shard.Lists) {
 		h.centre.SetLists(lists.Targets, lists.Forbidden)
 	}
 	h.Aliases.Due = h.Aliases.Due || !slices.EqualFunc(lists.Aliases, h.lists.Aliases, slices.Equal)
-	if !slices.Equal(lists.Networks, h.lists.Networks) {
+	if !lists.SameNetworks(h.lists) {
 		g := *h.Globals
 		// A job under way starts again, as it would in a restored hub.
-		g.Owners, h.Globals, h.Aliases.Due, h.resolving = nil, &g, true, nil
+		g.Owners, h.Globals, h.Aliases.Due, h.resolving = g.Owners.Relisted(h.lists.Network, lists.Network), &g, true, nil
 		g.Traced, h.Kept = nil, h.Kept.Relisted()
 	}
 	h.lists = lists

@@ -25,6 +25,9 @@ type Lists struct {
 	// These hold no pointers in their entries, which the collector would go through again and again.
 	prefixes prefixes.Set
 	networks prefixes.Table[int32]
+	// exchanges are few.
+	exchanges []listfile.Network
+	lans      prefixes.Table[int32]
 	// shared has the targets that are probed at an address, heaviest first, where its longest match does not tell them all.
 	shared map[netip.Addr][]plan.Target
 	// fellows counts, for the heaviest of each, the others that lie apart from it.
@@ -93,11 +96,30 @@ func (l Lists) WithForbidden(prefixes []netip.Prefix) *Lists {
 
 // WithNetworks replaces the owners of addresses.
 func (l Lists) WithNetworks(networks []listfile.Network) *Lists {
-	l.Networks, l.networks = networks, new(bart.Table[int32])
-	for i, n := range networks {
-		l.networks.Insert(n.Prefix, int32(i))
-	}
+	l.Networks, l.networks = networks, indexOf(networks)
 	return &l
+}
+
+// WithExchanges replaces the exchanges' LANs.
+func (l Lists) WithExchanges(lans []listfile.Network) *Lists {
+	l.exchanges, l.lans = lans, indexOf(lans)
+	return &l
+}
+
+func indexOf(networks []listfile.Network) *bart.Table[int32] {
+	index := new(bart.Table[int32])
+	for i, n := range networks {
+		index.Insert(n.Prefix, int32(i))
+	}
+	return index
+}
+
+// Exchanges returns the LANs, which the caller must not change.
+func (l *Lists) Exchanges() []listfile.Network { return l.exchanges }
+
+// SameNetworks reports whether Network gives the same answers in both.
+func (l *Lists) SameNetworks(other *Lists) bool {
+	return slices.Equal(l.Networks, other.Networks) && slices.Equal(l.exchanges, other.exchanges)
 }
 
 // WithAliases replaces the groups of addresses that are known to be one router.
@@ -133,6 +155,9 @@ func (l Lists) Joined(other *Lists) *Lists {
 	}
 	if other.networks != nil {
 		l.Networks, l.networks = other.Networks, other.networks
+	}
+	if other.lans != nil {
+		l.exchanges, l.lans = other.exchanges, other.lans
 	}
 	if other.Forbidden != nil {
 		l.Forbidden = other.Forbidden
@@ -218,11 +243,21 @@ func (l *Lists) Around(dest netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(dest, 48).Masked()
 }
 
-// Network returns the owner of an address.
+// Network returns the owner of an address. Whoever announces an exchange's LAN runs none of the routers on it, so there only an address that is listed alone has one.
 func (l *Lists) Network(addr netip.Addr) (listfile.Network, bool) {
-	if l.networks != nil {
-		if i, ok := l.networks.Lookup(addr); ok {
-			return l.Networks[i], true
+	n, listed := longestMatch(l.Networks, l.networks, addr)
+	lan, onLAN := longestMatch(l.exchanges, l.lans, addr)
+	if onLAN && !n.Prefix.IsSingleIP() {
+		return lan, true
+	}
+	n.Exchange = lan.Exchange
+	return n, listed
+}
+
+func longestMatch(networks []listfile.Network, index prefixes.Table[int32], addr netip.Addr) (listfile.Network, bool) {
+	if index != nil {
+		if i, ok := index.Lookup(addr); ok {
+			return networks[i], true
 		}
 	}
 	return listfile.Network{}, false

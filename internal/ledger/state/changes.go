@@ -24,6 +24,8 @@ type Change struct {
 	Enrol *Enrolment `json:"enrol,omitempty"`
 	// Restore has credentials that another history confirmed.
 	Restore []Holder `json:"restore,omitempty"`
+	// MaxAges sets some lists' limits. 0 is none.
+	MaxAges map[api.Setting]time.Duration `json:"max_ages,omitempty"`
 	// RetireSite stops a site from counting as behind, until it reports again.
 	RetireSite string `json:"retire_site,omitempty"`
 	// Heard goes with a retirement, for salvage: the last batch of each start of the agents concerned.
@@ -91,6 +93,7 @@ func (s *State) applyChange(body []byte) Outcome {
 		s.Holders[holder.Name] = holder
 	}
 	s.restoreHolders(c.Restore)
+	maps.Copy(s.MaxAges, c.MaxAges)
 	delete(s.Sites, c.RetireSite)
 	if c.Revoke != "" && !s.Revoked[c.Revoke] {
 		s.Revoked[c.Revoke] = true

@@ -22,6 +22,7 @@ var listReaders = map[api.Setting]struct{ offered, stored listReader }{
 	api.Forbidden:   {readList(listfile.Forbidden, shard.Lists.WithForbidden), readList(listfile.StoredForbidden, shard.Lists.WithForbidden)},
 	api.Networks:    {readList(listfile.Networks, shard.Lists.WithNetworks), readList(listfile.StoredNetworks, shard.Lists.WithNetworks)},
 	api.Aliases:     {readList(listfile.Aliases, shard.Lists.WithAliases), readList(listfile.StoredAliases, shard.Lists.WithAliases)},
+	api.Exchanges:   {readList(listfile.Exchanges, shard.Lists.WithExchanges), readList(listfile.StoredExchanges, shard.Lists.WithExchanges)},
 	api.Maintenance: {readWindows, readWindows},
 	api.Names:       {readList(listfile.Names, func(l shard.Lists, _ []listfile.Named) *shard.Lists { return &l }), skipList},
 }

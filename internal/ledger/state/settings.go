@@ -17,7 +17,8 @@ const (
 	settingPartBytes = 512 << 10
 	recentUploads    = 16
 	// A list of over longListBytes ends in an empty part. Nodes read it before that puts it in force, so no shard waits for it.
-	longListBytes = 4 << 20
+	// A shorter one is read in under 0.1 s.
+	longListBytes = 256 << 10
 )
 
 // Neither constructor can fail with these options.

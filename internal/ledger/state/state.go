@@ -63,6 +63,8 @@ type data struct {
 	Brought []verdict.Spell
 
 	Settings map[api.Setting]Setting
+	// MaxAges says how often each list is meant to be set.
+	MaxAges map[api.Setting]time.Duration
 	// Windows is the maintenance setting, parsed.
 	Windows []maintenance.Window
 	// Uploads are those of earlier releases.
@@ -92,6 +94,7 @@ func New() *State {
 		Sites:        map[string]*siteRecord{},
 		Imports:      recordSet{},
 		Settings:     map[api.Setting]Setting{},
+		MaxAges:      map[api.Setting]time.Duration{},
 		Revoked:      map[string]bool{},
 		Revokers:     map[string]revoker{},
 		Holders:      map[string]Holder{},

@@ -34,6 +34,8 @@ type Status struct {
 	Commands uint64 `json:"commands"`
 	// RawSince is how far back this node's raw evidence goes.
 	RawSince clock.Time `json:"raw_since,omitzero"`
+	// ListsOverdue describes those that have not been set within their limit.
+	ListsOverdue []string `json:"lists_overdue,omitempty"`
 	// Expiring names the first credential to expire, of those in use at this node, once that is near.
 	Expiring string `json:"expiring,omitempty"`
 }

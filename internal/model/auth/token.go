@@ -22,6 +22,8 @@ const (
 	Reader Role = "reader"
 	// Agent sends batches and takes plans, under its own name only.
 	Agent Role = "agent"
+	// Feed reads, and sets the targets and the networks.
+	Feed Role = "feed"
 	// Admin also imports, and changes settings and members.
 	Admin Role = "admin"
 	// Node also takes part in replication.
@@ -57,7 +59,7 @@ func (p Principal) ExpiredBy(now time.Time) bool { return !p.Expires.IsZero() &&
 
 // May reports whether p may do what the given role may.
 func (p Principal) May(role Role) bool {
-	return p.Role == role || p.Role == Node || p.Role == Admin && role != Node
+	return p.Role == role || p.Role == Node || p.Role == Admin && role != Node || p.Role == Feed && role == Reader
 }
 
 // A token is this prefix, the principal, a dot, and a signature over the first

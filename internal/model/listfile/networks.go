@@ -18,6 +18,8 @@ type Network struct {
 	Prefix netip.Prefix `json:"prefix"`
 	ASN    uint32       `json:"asn"`
 	Name   string       `json:"name,omitempty"`
+	// Exchange names the LAN that it is, or lies in.
+	Exchange string `json:"exchange,omitempty"`
 }
 
 // A prefix of up to defaultRouteBits is a default route or a part of one, such as 128.0.0.0/1 or 2000::/3.
@@ -60,9 +62,9 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 			span := netipx.IPRangeFrom(prefixes[0].Addr(), netipx.PrefixLastIP(prefixes[len(prefixes)-1]))
 			// The more specific line wins, though a wider range happens to be cut into the same piece.
 			if at, known := seen[prefix]; !known {
-				seen[prefix], networks = len(networks), append(networks, Network{prefix, asn, f[nameColumn]})
+				seen[prefix], networks = len(networks), append(networks, Network{Prefix: prefix, ASN: asn, Name: f[nameColumn]})
 			} else if wider := pieceOf[prefix]; wider != span && wider.Contains(span.From()) && wider.Contains(span.To()) {
-				networks[at] = Network{prefix, asn, f[nameColumn]}
+				networks[at] = Network{Prefix: prefix, ASN: asn, Name: f[nameColumn]}
 				l.noteChange(r.line, "this line now wins over the wider range before it")
 			} else {
 				continue
@@ -80,6 +82,17 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 	l.value, l.valueName, l.valueHeader, l.named, l.byName = asnColumn, "the AS number", "asn", true, add
 	lines := headerless{list: l, add: add}
 	l.byPosition, l.doubt = lines.take, doubtMissedHeader
+	l.quick = func(text string) bool {
+		n, plain := plainNetwork(text)
+		if _, known := seen[n.Prefix]; !plain || known || paths.header || len(networks) >= maxRows {
+			return false
+		}
+		seen[n.Prefix], networks = len(networks), append(networks, n)
+		if lines.unsized = true; n.Name != "" {
+			paths.longer++
+		}
+		return true
+	}
 	l.noteHeader = paths.noteHeader
 	err := l.read(name, r)
 	if err == nil {

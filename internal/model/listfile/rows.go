@@ -76,6 +76,8 @@ type list struct {
 	// byPosition reads an entry that has no header, and byName one that has.
 	byPosition func(row) error
 	byName     func(row, fields) error
+	// quick, if set, is first offered each line after the first entry of a list with no header. It reports whether it took it.
+	quick func(text string) bool
 	// noteHeader, if set, is shown the first entry and the line before it, which may be a comment. It may refuse that line.
 	noteHeader func(header, first row, comment bool) error
 	// doubt, if set, may refuse the way that the first entry is about to be read. It returns the line at fault.
@@ -140,6 +142,10 @@ func (l *list) read(name string, r io.Reader) error {
 
 // take reads one line. With an error it returns the line at fault.
 func (f *reading) take(text string, line int) (int, error) {
+	if f.offersQuick() && f.quick(text) {
+		f.rows++
+		return 0, nil
+	}
 	entry, err := f.split(text, f.table.header.separator, f.table)
 	entry.line = line
 	if f.rows == 0 && !addressLike.MatchString(text) {
@@ -191,6 +197,10 @@ func (f *reading) take(text string, line int) (int, error) {
 		}
 	}
 	return line, err
+}
+
+func (f *reading) offersQuick() bool {
+	return f.quick != nil && f.rows > 0 && f.rows < maxRows && f.table.meaning == nil && f.table.header.separator == 0
 }
 
 // settleLayout decides how the entries are read, given the first. With an error it returns the line at fault.

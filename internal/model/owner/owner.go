@@ -7,6 +7,7 @@ package owner
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -39,6 +40,17 @@ func (m Map) Of(addr netip.Addr, list List) Holder {
 	}
 	n, _ := list(addr)
 	return Holder{Owner: verdict.Owner{ASN: n.ASN, Name: n.Name}}
+}
+
+// Relisted keeps the holders of the addresses that a new list leaves as they were. They stand in until the next Map is worked out.
+func (m Map) Relisted(old, now List) Map {
+	kept := maps.Clone(m)
+	maps.DeleteFunc(kept, func(addr netip.Addr, _ Holder) bool {
+		was, _ := old(addr)
+		is, _ := now(addr)
+		return was != is
+	})
+	return kept
 }
 
 // name fills in the networks of the routers at a verdict's place.
@@ -111,7 +123,7 @@ func (m Map) doubtBorders(v *verdict.Verdict, list List) {
 		backward := slices.Index(v.Links, verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops})
 		switch {
 		case len(v.Routers) > 0, near == far, near == 0, far == 0, backward >= 0 && backward < slices.Index(v.Links, l):
-		case numbered.ASN == near, other.ASN == near, other.Prefix.IsSingleIP(), numbered.Prefix.IsSingleIP(), before.Prefix.IsSingleIP(), exchangeName.MatchString(numbered.Name):
+		case numbered.ASN == near, other.ASN == near, other.Prefix.IsSingleIP(), numbered.Prefix.IsSingleIP(), before.Prefix.IsSingleIP(), exchangeName.MatchString(numbered.Name), numbered.Exchange != "":
 		case slices.ContainsFunc(v.Doubts, func(d verdict.Doubt) bool { return d.Router == l.Far }):
 		case numbered.ASN == far:
 			v.Doubts = append(v.Doubts, verdict.Doubt{Router: l.Far})

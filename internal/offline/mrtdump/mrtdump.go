@@ -4,6 +4,7 @@ package mrtdump
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/bzip2"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/osrg/gobgp/v3/pkg/packet/mrt"
 
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/listfile"
 )
 
 // longestRecord holds one prefix from thousands of peers.
@@ -130,18 +132,23 @@ func next(records io.Reader, first bool) (*routes, error) {
 	return parseRoutes(mrt.MRTSubTypeTableDumpv2(header.SubType), body)
 }
 
-// add gives a prefix the origin that most of its routes have, or of those the first.
-func (n *Networks) add(r *routes, ownASN uint32) {
-	origin, votes := ownASN, map[uint32]int{}
-	for _, asn := range r.origins {
+// Commonest returns the origin that most of a prefix's routes have, or of those the first. It is 0 if there are none.
+func Commonest(origins []uint32) (origin uint32) {
+	votes := map[uint32]int{}
+	for _, asn := range origins {
 		votes[asn]++
 		if len(votes) == 1 || votes[asn] > votes[origin] {
 			origin = asn
 		}
 	}
+	return origin
+}
+
+func (n *Networks) add(r *routes, ownASN uint32) {
+	origin := cmp.Or(Commonest(r.origins), ownASN)
 	if origin == 0 {
 		n.Local++
 		return
 	}
-	n.Text = fmt.Appendf(n.Text, "%s AS%d\n", r.prefix, origin)
+	n.Text = listfile.AppendNetwork(n.Text, listfile.Network{Prefix: r.prefix, ASN: origin})
 }

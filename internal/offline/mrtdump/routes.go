@@ -1,6 +1,7 @@
 package mrtdump
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 
@@ -81,7 +82,6 @@ func originOf(attributes cryptobyte.String) (uint32, error) {
 	return 0, nil
 }
 
-// lastOf takes a path that ends in a set of several for an aggregate, which belongs to the network that made it.
 func lastOf(path []byte) (origin uint32, err error) {
 	for len(path) > 0 {
 		var segment bgp.As4PathParam
@@ -89,10 +89,17 @@ func lastOf(path []byte) (origin uint32, err error) {
 			return 0, err
 		}
 		path = path[segment.Len():]
-		n := len(segment.AS)
-		if n > 0 && segment.Type == bgp.BGP_ASPATH_ATTR_TYPE_SEQ || n == 1 && segment.Type == bgp.BGP_ASPATH_ATTR_TYPE_SET {
-			origin = segment.AS[n-1]
-		}
+		origin = cmp.Or(OriginIn(&segment), origin)
 	}
 	return origin, nil
+}
+
+// OriginIn returns 0 for a segment of an AS path that leaves the origin to the one before.
+// A path that ends in a set of several is an aggregate's, which belongs to the network that made it.
+func OriginIn(segment bgp.AsPathParamInterface) uint32 {
+	asns, kind := segment.GetAS(), segment.GetType()
+	if len(asns) > 0 && kind == bgp.BGP_ASPATH_ATTR_TYPE_SEQ || len(asns) == 1 && kind == bgp.BGP_ASPATH_ATTR_TYPE_SET {
+		return asns[len(asns)-1]
+	}
+	return 0
 }

@@ -74,6 +74,7 @@ func reader(node *server.Node) func(context.Context) Reading {
 		}
 		r.Refusal, _ = errors.AsType[*api.Error](err)
 		r.FirstToExpire = node.FirstToExpire()
+		r.ListsOverdue, r.ListsLimited = node.ListsOverdue()
 		r.Leads, r.Term, r.Outside = node.IsLeader(), node.Term(), node.IsOutside()
 		return r
 	}

@@ -25,6 +25,7 @@ const (
 	NoQuorum    = "HopscopeNoQuorum"
 	Expiring    = "HopscopeCredentialExpiring"
 	SitesBehind = "HopscopeSitesBehind"
+	ListOverdue = "HopscopeListOverdue"
 )
 
 // The outcomes of a fault's alert. Only the first is a repair.
@@ -112,6 +113,9 @@ type Reading struct {
 	Term           uint64
 	// FirstToExpire is among the credentials that the node has lately seen in use.
 	FirstToExpire auth.Principal
+	// ListsLimited is set if any list could be among ListsOverdue.
+	ListsOverdue []string
+	ListsLimited bool
 }
 
 func (r *Reading) cutOff() bool { return r.Refusal != nil && r.Refusal.Code == api.NoQuorum }
@@ -120,8 +124,8 @@ func (r *Reading) cutOff() bool { return r.Refusal != nil && r.Refusal.Code == a
 type Tracker struct {
 	Node string
 
-	noQuorum, blind, behind condition
-	expiry                  expiry
+	noQuorum, blind, behind, overdue condition
+	expiry                           expiry
 }
 
 // Observe returns the alerts that this node can vouch for. Without a quorum that
@@ -135,6 +139,11 @@ func (t *Tracker) Observe(r Reading) []Alert {
 		Alert{Name: NoQuorum, Subject: t.Node, Summary: "Node " + t.Node + " refuses reads: " + why}, "Node "+t.Node+" is not waiting for a quorum.")
 	if alerts = append(alerts, t.expiry.observe(t.Node, r)...); r.cutOff() {
 		return alerts
+	}
+	// A cluster whose lists have no limit need not be told that none is passed.
+	if r.ListsLimited || t.overdue != (condition{}) {
+		alerts = append(alerts, t.overdue.observe(len(r.ListsOverdue) > 0, r.Now,
+			Alert{Name: ListOverdue, Summary: "These lists are out of date, so see to the feed or job that sets them: " + report.List(r.ListsOverdue)}, "No list is overdue.")...)
 	}
 	behind := r.Answer.SitesBehind
 	return slices.Concat(alerts,

@@ -109,6 +109,9 @@ func Status(s Overview) string {
 		w.line("Egress astray\t%s", StrayEgress(e))
 	}
 	w.line("Raw evidence since\t%s, on %s", Stamp(s.RawSince), s.Node)
+	for _, list := range s.ListsOverdue {
+		w.line("List overdue\t%s", list)
+	}
 	if s.Expiring != "" {
 		w.line("Credentials\t%s", s.Expiring)
 	}

@@ -70,9 +70,17 @@ func Contact(v *verdict.Verdict) string {
 	case v.Scope == verdict.ScopeDestination:
 		return "the destination's operator"
 	case len(Owners(v)) == 0:
-		return "the owner of these addresses"
+		return "the owner of these addresses" + across(v)
 	}
-	return networks(v)
+	return networks(v) + across(v)
+}
+
+// across names the exchanges between a link's ends, whose switches may be at fault as well.
+func across(v *verdict.Verdict) string {
+	if len(v.Exchanges) == 0 {
+		return ""
+	}
+	return ", across " + strings.Join(v.Exchanges, " or ")
 }
 
 // Parties divides a verdict's networks into those that have a part in the fault whichever of its links it is, and the rest.

@@ -21,6 +21,7 @@ func (n *Node) describeMembers(into *api.Status) {
 	status := n.ledger.Status()
 	into.Node, into.Leader, into.RawSince = status.Self, status.Leader, status.Disk.Since
 	into.Expiring = n.expiring()
+	into.ListsOverdue, _ = n.ListsOverdue()
 	n.clocks.with(func(k *state.Timekeeper) {
 		for _, m := range status.Members {
 			node := api.Node{Addr: m.Addr, Worker: !m.Voter, Up: m.Reachable, Joining: m.Joining}

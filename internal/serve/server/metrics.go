@@ -34,7 +34,7 @@ func newMetrics(n *Node) *metrics {
 	n.addCheckpointMetrics(add)
 	n.addMemoryMetrics(add)
 	n.classes.addMetrics(add)
-	registry.MustRegister(&uplinkMetrics{node: n})
+	registry.MustRegister(&uplinkMetrics{node: n}, listMetrics{n})
 	buckets := []float64{.005, .01, .025, .05, .1, .25, .5, 1, 2.5}
 	return &metrics{
 		registry: registry,

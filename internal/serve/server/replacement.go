@@ -9,17 +9,19 @@ import (
 
 	"hopscope/internal/ledger/state"
 	"hopscope/internal/model/api"
+	"hopscope/internal/model/auth"
 	"hopscope/internal/model/listfile"
 	"hopscope/internal/model/plan"
 	"hopscope/internal/tier"
 )
 
-const (
-	// A list that loses over mostShrinkage of its entries was more likely cut short than edited.
-	mostShrinkage = 0.25
-	// Up to editedByHand entries may go from any list, or each edit of a short one would need a confirmation.
-	editedByHand = 10
-)
+// mayReplace keeps a feed, which listens to the network, to the two lists that it makes, and to changes that need no operator's word.
+func mayReplace(caller auth.Principal, name api.Setting, allowed url.Values) error {
+	if caller.Role == auth.Feed && (name != api.Targets && name != api.Networks || allowed.Has(api.AllowEmpty) || allowed.Has(api.AllowShrink)) {
+		return api.Errorf(api.Denied, "this needs the role %s, and the credential is that of %s", auth.Admin, caller)
+	}
+	return nil
+}
 
 // checkReplacement refuses a list that is unsound, or that looks like a mistake beside what the cluster has.
 func (n *Node) checkReplacement(name api.Setting, text []byte, allowed url.Values) (api.Saved, error) {
@@ -35,8 +37,7 @@ func (n *Node) checkReplacement(name api.Setting, text []byte, allowed url.Value
 		return saved, nil
 	}
 	had := n.entriesIn(name)
-	lost := had - saved.Entries
-	if lost > editedByHand && float64(lost) > mostShrinkage*float64(had) {
+	if listfile.LosesMuch(had, had-saved.Entries) {
 		return saved, api.Errorf(api.Invalid, "the %s list would go from %d entries to %d, so the file may be cut short; if that is meant, give --%s (or ?%[4]s)",
 			name, had, saved.Entries, api.AllowShrink)
 	}
@@ -56,7 +57,7 @@ func (n *Node) entriesIn(name api.Setting) (entries int) {
 	if err != nil {
 		return 0 // None was ever set.
 	}
-	return len(lists.Targets) + len(lists.Forbidden) + len(lists.Networks) + len(lists.Aliases)
+	return len(lists.Targets) + len(lists.Forbidden) + len(lists.Networks) + len(lists.Aliases) + len(lists.Exchanges())
 }
 
 func (n *Node) checkList(name api.Setting, text []byte) (api.Saved, error) {

@@ -52,7 +52,7 @@ func (n *Node) route() {
 	n.routeArchive()
 
 	n.Handle("GET "+api.PathSettings+"{name}", auth.Reader, n.getSetting)
-	n.Handle("PUT "+api.PathSettings+"{name}", auth.Admin, n.putSetting)
+	n.Handle("PUT "+api.PathSettings+"{name}", auth.Feed, n.putSetting)
 	n.Handle("GET "+api.PathRevocations, auth.Admin, n.getRevocations)
 	n.Handle("GET "+api.PathRevocations+"/{id}", Anyone, n.getRevocation)
 	n.Handle("PUT "+api.PathRevocations+"/{id}", auth.Admin, n.revoke)

@@ -39,6 +39,10 @@ func (n *Node) setting(name api.Setting) ([]byte, error) { return n.packedSettin
 
 func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 	name := api.Setting(r.PathValue("name"))
+	maxAge, err := parseMaxAge(r.URL.Query())
+	if err = cmp.Or(mayReplace(caller, name, r.URL.Query()), err); err != nil {
+		return err
+	}
 	command, err := n.beginCommand(r, caller, state.ListSubject(name))
 	if err != nil {
 		return err
@@ -49,6 +53,9 @@ func (n *Node) putSetting(w http.ResponseWriter, r *http.Request, caller auth.Pr
 			return err
 		}
 		if err := n.saveSetting(r.Context(), named(command, r, text), name, text); err != nil {
+			return err
+		}
+		if err := n.saveMaxAge(r.Context(), caller.ID, name, maxAge); err != nil {
 			return err
 		}
 		n.log.Info("changed a setting", "setting", name, "entries", saved.Entries, "by", caller)
