@@ -21,6 +21,7 @@ var mayImport = map[string][]string{
 	"tier":    {"base", "model", "shard", "engine", "ledger"},
 	"serve":   {"base", "model", "client", "shard", "engine", "ledger", "tier"},
 	"offline": {"base", "model", "client", "engine", "serve"},
+	"feed":    {"base", "model", "client", "offline"},
 	"lab":     {"base", "model", "client", "agent", "shard", "solve", "engine", "ledger", "tier", "serve", "offline"},
 }
 

@@ -25,6 +25,7 @@ type commands struct {
 	Paths       pathsCommand        `cmd:"" help:"Show the paths and incidents for a prefix, address, link, site or AS."`
 	Status      statusCommand       `cmd:"" help:"Show the cluster's progress, nodes and agents."`
 	Targets     targetsCommands     `cmd:"" help:"Set or show the targets and the cluster's other lists."`
+	Feed        feedCommand         `cmd:"" help:"Keep the networks, targets and weights up to date from routers' BMP and flow records."`
 	Maintenance maintenanceCommands `cmd:"" help:"Plan work, within which faults do not page."`
 	Cluster     clusterCommands     `cmd:"" help:"Add, remove, drain and inspect nodes."`
 	Audit       auditCommand        `cmd:"" help:"Recount from every node's raw log, and reproduce the verdicts."`

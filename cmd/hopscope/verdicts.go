@@ -98,7 +98,7 @@ func gistOf(answer api.Answer, refusal *api.Error) string {
 	claims := map[string]string{}
 	for i := range answer.Verdicts {
 		v := &answer.Verdicts[i]
-		claims[v.ID] = fmt.Sprint(v.Standing(), v.ASNs, v.Networks, v.Bystanders, v.Owners, v.Doubts, v.Exchanges, v.Severity, v.Site, v.Maintenance, v.Only, v.OutOfSight())
+		claims[v.ID] = fmt.Sprint(v.Standing(), v.ASNs, v.Networks, v.Bystanders, v.Owners, v.Doubts, v.Severity, v.Site, v.Maintenance, v.Only, v.OutOfSight())
 	}
 	return fmt.Sprint(claims, answer.SitesBehind, answer.SitesQuiet, answer.Health, answer.MayCross, answer.Watermark.Sub(answer.EvidenceThrough) > api.SilentAfter)
 }

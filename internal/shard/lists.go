@@ -250,7 +250,6 @@ func (l *Lists) Network(addr netip.Addr) (listfile.Network, bool) {
 	if onLAN && !n.Prefix.IsSingleIP() {
 		return lan, true
 	}
-	n.Exchange = lan.Exchange
 	return n, listed
 }
 

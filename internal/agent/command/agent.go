@@ -19,6 +19,7 @@ import (
 	"hopscope/internal/agent/uplink"
 	"hopscope/internal/client"
 	"hopscope/internal/client/cli"
+	"hopscope/internal/client/scrape"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -142,7 +143,7 @@ func (c *Agent) probe(ctx context.Context, vantages []agent.Config, egresses []e
 		ups = append(ups, up)
 	}
 	if c.Metrics != "" {
-		server, err := serveHealth(c.Metrics, health{ups, keeper})
+		server, err := scrape.Serve(c.Metrics, health{ups, keeper}.handler())
 		if err != nil {
 			return err
 		}

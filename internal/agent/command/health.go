@@ -3,26 +3,17 @@ package command
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"hopscope/internal/agent/enrol"
 	"hopscope/internal/agent/uplink"
+	"hopscope/internal/client/scrape"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
-)
-
-// Askers must not take the files and the time that probing needs.
-const (
-	maxAskers    = 16
-	askerTimeout = 10 * time.Second
 )
 
 // health reads what the agent counts anyway, and only when it is asked.
@@ -32,20 +23,8 @@ type health struct {
 	keeper *enrol.Keeper
 }
 
-func serveHealth(addr string, h health) (*http.Server, error) {
-	listener, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("--metrics: %w", err)
-	}
-	server := &http.Server{Handler: h.handler(), ReadTimeout: askerTimeout, WriteTimeout: askerTimeout}
-	go server.Serve(netutil.LimitListener(listener, maxAskers)) //nolint:errcheck // It ends when the server is closed.
-	return server, nil
-}
-
 func (h health) handler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(h.metrics(), promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux := scrape.Mux(h.metrics())
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := unready(total(h.uplinks), clock.Now()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -86,7 +65,6 @@ func total(uplinks []*uplink.Uplink) (all uplink.Stats) {
 
 func (h health) metrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	add := promauto.With(prometheus.WrapRegistererWithPrefix("hopscope_agent_", registry))
 	counter := func(name, help string, read func(uplink.Stats) float64) {
 		add.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return read(total(h.uplinks)) })

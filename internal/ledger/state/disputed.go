@@ -44,6 +44,6 @@ func (s *State) guarded(offered []verdict.Verdict) (kept []verdict.Verdict) {
 // unname makes a named place only a suspect.
 func unname(v *verdict.Verdict, reason verdict.ReasonCode) {
 	v.Explain(reason)
-	v.State, v.Owners, v.Doubts, v.Exchanges = verdict.Undetermined, nil, nil, nil
+	v.State, v.Owners, v.Doubts = verdict.Undetermined, nil, nil
 	v.Place, v.Candidates, v.ASNs, v.Bystanders, v.Networks = verdict.Place{}, []verdict.Place{v.Place}, nil, nil, nil
 }

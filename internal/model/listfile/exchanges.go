@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+
+	"hopscope/internal/model/verdict"
 )
 
 // No exchange's LAN is wider than these. A wider prefix is a slip, which would take many routers from their networks.
 const widestLAN4, widestLAN6 = 16, 32
 
-// Exchanges reads the prefix of an exchange's LAN, and then its name, on each line.
+// Exchanges reads the prefix of an exchange's LAN, and then its name, on each line. Each comes as a network with no AS number.
 func Exchanges(name string, r io.Reader) ([]Network, error) { return readExchanges(name, r, false) }
 
 // StoredExchanges reads a list that a cluster has taken. It never fails.
@@ -36,7 +38,7 @@ func readExchanges(name string, r io.Reader, stored bool) ([]Network, error) {
 			return fmt.Errorf("%s is also on line %d", prefix, lineOf[prefix])
 		}
 		lineOf[prefix] = r.line
-		lans = append(lans, Network{Prefix: prefix, Exchange: r.join(r.cells[1:])})
+		lans = append(lans, Network{Prefix: prefix, Name: r.join(r.cells[1:]) + verdict.ExchangeMark})
 		return nil
 	}
 	if err := (&list{byPosition: add, named: true, stored: stored}).read(name, r); err != nil {

@@ -18,8 +18,6 @@ type Network struct {
 	Prefix netip.Prefix `json:"prefix"`
 	ASN    uint32       `json:"asn"`
 	Name   string       `json:"name,omitempty"`
-	// Exchange names the LAN that it is, or lies in.
-	Exchange string `json:"exchange,omitempty"`
 }
 
 // A prefix of up to defaultRouteBits is a default route or a part of one, such as 128.0.0.0/1 or 2000::/3.

@@ -2,19 +2,29 @@ package owner
 
 import (
 	"slices"
+	"strings"
 
+	"hopscope/internal/model/listfile"
 	"hopscope/internal/model/verdict"
 )
 
-// exchanges names those that a place's links cross. A router answers from the port that the probe came in by, so only the far end tells.
-func (list List) exchanges(p *verdict.Place) (names []string) {
-	if len(p.Routers) > 0 {
-		return nil
+// nameExchanges adds those that a verdict's links cross. A router answers from the port that the probe came in by, so only the far end tells.
+func (list List) nameExchanges(v *verdict.Verdict) {
+	if len(v.Routers) > 0 {
+		return
 	}
-	for _, l := range p.Links {
-		if n, _ := list(l.Far); n.Exchange != "" && !slices.Contains(names, n.Exchange) {
-			names = append(names, n.Exchange)
+	for _, l := range v.Links {
+		n, _ := list(l.Far)
+		// The operator has said whose port this is, so only the address beside it shows the LAN.
+		if n.Prefix.IsSingleIP() {
+			n = list.otherEnd(l.Far)
+		}
+		if isLAN(n) && !slices.Contains(v.Networks, n.Name) {
+			v.Networks = append(v.Networks, n.Name)
 		}
 	}
-	return names
+}
+
+func isLAN(n listfile.Network) bool {
+	return n.ASN == 0 && strings.HasSuffix(n.Name, verdict.ExchangeMark)
 }

@@ -56,7 +56,6 @@ type numbering struct {
 func (k Kept) Name(verdicts []verdict.Verdict, m Map, traced Traced, list List) (next Kept) {
 	for i := range verdicts {
 		v := &verdicts[i]
-		v.Exchanges = list.exchanges(&v.Place)
 		a := m.attribute(v, list)
 		if len(a.Numbered) == 0 {
 			continue

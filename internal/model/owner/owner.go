@@ -89,6 +89,7 @@ func (m Map) name(v *verdict.Verdict, list List) {
 	if m.mayHideANetwork(v, list) {
 		v.ASNs, v.Networks, v.Bystanders = nil, nil, v.ASNs
 	}
+	list.nameExchanges(v)
 }
 
 // otherEnd returns the list's entry for the other end of an address's /31, or else of its /30.
@@ -123,7 +124,7 @@ func (m Map) doubtBorders(v *verdict.Verdict, list List) {
 		backward := slices.Index(v.Links, verdict.Link{Near: l.Far, Far: l.Near, HiddenHops: l.HiddenHops})
 		switch {
 		case len(v.Routers) > 0, near == far, near == 0, far == 0, backward >= 0 && backward < slices.Index(v.Links, l):
-		case numbered.ASN == near, other.ASN == near, other.Prefix.IsSingleIP(), numbered.Prefix.IsSingleIP(), before.Prefix.IsSingleIP(), exchangeName.MatchString(numbered.Name), numbered.Exchange != "":
+		case numbered.ASN == near, other.ASN == near, other.Prefix.IsSingleIP(), numbered.Prefix.IsSingleIP(), before.Prefix.IsSingleIP(), exchangeName.MatchString(numbered.Name):
 		case slices.ContainsFunc(v.Doubts, func(d verdict.Doubt) bool { return d.Router == l.Far }):
 		case numbered.ASN == far:
 			v.Doubts = append(v.Doubts, verdict.Doubt{Router: l.Far})

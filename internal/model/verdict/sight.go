@@ -24,6 +24,6 @@ func (v *Verdict) Close(code ReasonCode, how Closing) {
 		v.Candidates = []Place{v.Place}
 	}
 	v.State, v.Place, v.Closed, v.Record = Undetermined, Place{}, &how, nil
-	v.ASNs, v.Networks, v.Bystanders, v.Owners, v.Doubts, v.Exchanges = nil, nil, nil, nil, nil, nil
+	v.ASNs, v.Networks, v.Bystanders, v.Owners, v.Doubts = nil, nil, nil, nil, nil
 	v.Explain(code)
 }

@@ -110,12 +110,10 @@ type Verdict struct {
 	// Bystanders are those of ASNs that some of its links do not touch. They may have no part in the fault.
 	Bystanders []uint32 `json:"possible_bystanders,omitempty"`
 	// Owners pairs ASNs with their names, as Networks leaves out those that have none. The agents' own network comes last.
-	Owners []Owner `json:"owners,omitempty"`
-	Doubts []Doubt `json:"other_possible_owners,omitempty"`
-	// Exchanges are those whose LANs its links cross.
-	Exchanges    []string `json:"exchanges,omitempty"`
-	Loss         float64  `json:"loss,omitempty"`
-	AddedDelayMs float64  `json:"added_delay_ms,omitempty"`
+	Owners       []Owner `json:"owners,omitempty"`
+	Doubts       []Doubt `json:"other_possible_owners,omitempty"`
+	Loss         float64 `json:"loss,omitempty"`
+	AddedDelayMs float64 `json:"added_delay_ms,omitempty"`
 	// Only is set if flows of other kinds were shown to be spared, or to suffer far less.
 	Only evidence.Kind `json:"only,omitempty"`
 	// Reason words ReasonCode, for people. Explain sets both.

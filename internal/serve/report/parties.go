@@ -77,10 +77,10 @@ func Contact(v *verdict.Verdict) string {
 
 // across names the exchanges between a link's ends, whose switches may be at fault as well.
 func across(v *verdict.Verdict) string {
-	if len(v.Exchanges) == 0 {
+	if len(v.Exchanges()) == 0 {
 		return ""
 	}
-	return ", across " + strings.Join(v.Exchanges, " or ")
+	return ", across " + strings.Join(v.Exchanges(), " or ")
 }
 
 // Parties divides a verdict's networks into those that have a part in the fault whichever of its links it is, and the rest.
