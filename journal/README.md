@@ -136,6 +136,7 @@ These stand.
 - [analyze sorts everything first](analyze-sorting.md)
 - [Counting each imported record once](import-identity.md)
 - [One reader for operators' lists](list-files.md)
+- [Lists from BMP and flow records](lists-from-routers.md)
 - [Keeping a page current](live-pages.md)
 - [Paging by impact](paging-by-impact.md)
 - [Who runs a router](who-runs-a-router.md)

@@ -74,10 +74,12 @@ func (s *station) serve(ctx context.Context, listener net.Listener) error {
 
 // unlessEnded drops the error of a listener that was closed on purpose.
 func unlessEnded(ctx context.Context, err error) error {
-	if errors.Is(err, net.ErrClosed) && ctx.Err() != nil {
+	select {
+	case <-ctx.Done():
 		return nil
+	default:
+		return err
 	}
-	return err
 }
 
 // begin ends the router's last session, which it may have left with no word.

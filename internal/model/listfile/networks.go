@@ -80,17 +80,7 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 	l.value, l.valueName, l.valueHeader, l.named, l.byName = asnColumn, "the AS number", "asn", true, add
 	lines := headerless{list: l, add: add}
 	l.byPosition, l.doubt = lines.take, doubtMissedHeader
-	l.quick = func(text string) bool {
-		n, plain := plainNetwork(text)
-		if _, known := seen[n.Prefix]; !plain || known || paths.header || len(networks) >= maxRows {
-			return false
-		}
-		seen[n.Prefix], networks = len(networks), append(networks, n)
-		if lines.unsized = true; n.Name != "" {
-			paths.longer++
-		}
-		return true
-	}
+	l.quick = func(text string) bool { return lines.takePlain(text, &networks, seen, &paths) }
 	l.noteHeader = paths.noteHeader
 	err := l.read(name, r)
 	if err == nil {

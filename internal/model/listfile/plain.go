@@ -19,7 +19,23 @@ func AppendNetwork(text []byte, n Network) []byte {
 	return append(text, '\n')
 }
 
-// plainNetwork reads such a line in a fifth of the time, since none of the doubts about other lines can arise.
+// takePlain does all that take would, if the line is plain and its prefix is new.
+func (h *headerless) takePlain(text string, networks *[]Network, seen map[netip.Prefix]int, paths *pathFinder) bool {
+	n, plain := plainNetwork(text)
+	_, known := seen[n.Prefix]
+	if !plain || known || paths.header || len(*networks) >= maxRows {
+		return false
+	}
+	seen[n.Prefix] = len(*networks)
+	*networks = append(*networks, n)
+	h.unsized = true
+	if n.Name != "" {
+		paths.longer++
+	}
+	return true
+}
+
+// plainNetwork reads such a line in a third of the time, since none of the doubts about other lines can arise.
 // Every node reads a table of a million lines at each change of it.
 func plainNetwork(text string) (_ Network, plain bool) {
 	cell, rest, _ := strings.Cut(text, " AS")
