@@ -177,7 +177,7 @@ func (v *view) carried() (share float64) {
 	}
 	if v.Suspect.Kind == router {
 		for _, l := range v.gauges.across(v.selector(v.Suspect)) {
-			for _, r := range l.Rates {
+			for r := range v.gauges.ratesOf(l) {
 				share += float64(r.Share) / 1e6
 			}
 		}
@@ -216,7 +216,7 @@ func (v *view) extent(sufferers []*witness) (share float64, recent []seam.Harm) 
 	for _, w := range sufferers[:min(len(sufferers), 4)] {
 		for _, step := range w.Flow.Steps() {
 			for _, p := range placesOf(v.atlas, step) {
-				if g := v.gauges.byPlace[p]; g != nil {
+				if g := v.gauges.at(p); g != nil {
 					m := &g.Meters[v.Symptom]
 					part := m.rise(v.Base) / v.p
 					if hurt := float64(g.Share) / 1e6 * min(1, part); part >= 0.5 && hurt > share && (m.Level > 0 || m.strength() >= v.Hurt) {

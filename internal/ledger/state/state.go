@@ -63,12 +63,16 @@ type data struct {
 	Brought []verdict.Spell
 
 	Settings map[api.Setting]Setting
+	// MaxAges says how often each list is meant to be set.
+	MaxAges map[api.Setting]time.Duration
 	// Windows is the maintenance setting, parsed.
 	Windows []maintenance.Window
 	// Uploads are those of earlier releases.
 	Uploads, LaterUploads []*upload
 	Revoked               map[string]bool
 	Revokers              map[string]revoker
+	// Holders are the enrolled agents, by name.
+	Holders map[string]Holder
 	// Commands counts those that have taken effect, and Overwrites holds the last on each subject.
 	Commands   uint64
 	Overwrites map[string]overwrite
@@ -90,8 +94,10 @@ func New() *State {
 		Sites:        map[string]*siteRecord{},
 		Imports:      recordSet{},
 		Settings:     map[api.Setting]Setting{},
+		MaxAges:      map[api.Setting]time.Duration{},
 		Revoked:      map[string]bool{},
 		Revokers:     map[string]revoker{},
+		Holders:      map[string]Holder{},
 		Overwrites:   map[string]overwrite{},
 		SiteOf:       map[string]string{},
 		ClockOffsets: map[string]time.Duration{},

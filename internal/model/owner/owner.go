@@ -7,6 +7,7 @@ package owner
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -39,6 +40,17 @@ func (m Map) Of(addr netip.Addr, list List) Holder {
 	}
 	n, _ := list(addr)
 	return Holder{Owner: verdict.Owner{ASN: n.ASN, Name: n.Name}}
+}
+
+// Relisted keeps the holders of the addresses that a new list leaves as they were. They stand in until the next Map is worked out.
+func (m Map) Relisted(old, now List) Map {
+	kept := maps.Clone(m)
+	maps.DeleteFunc(kept, func(addr netip.Addr, _ Holder) bool {
+		was, _ := old(addr)
+		is, _ := now(addr)
+		return was != is
+	})
+	return kept
 }
 
 // name fills in the networks of the routers at a verdict's place.
@@ -77,6 +89,7 @@ func (m Map) name(v *verdict.Verdict, list List) {
 	if m.mayHideANetwork(v, list) {
 		v.ASNs, v.Networks, v.Bystanders = nil, nil, v.ASNs
 	}
+	list.nameExchanges(v)
 }
 
 // otherEnd returns the list's entry for the other end of an address's /31, or else of its /30.
