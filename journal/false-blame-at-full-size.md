@@ -2,22 +2,33 @@
 
 **Problem.** A run of 300 faults with 3,000 agents has 3 to 9 false blames. Nobody had put them under causes.
 
-**Result.** Five wrong names were set beside their scenarios' truth, and they have five causes. One has a fix. **The rate is not shown to have fallen.**
+**Result.** Nineteen wrong answers were set beside their scenarios' truth. Eight are of one kind: the claim stops just short of the faulty link. Two causes have a fix, and not that one. **The rate is not shown to have fallen.**
 
-## The five
+## The nineteen
 
-Four come from two runs on the wall clock, of 300 and 240 s before nodes were killed (`kestrel-wide`, seed 730915, `shared-limit=0.9`). They have no log of looks, so the causes were read from a virtual run of the same faults, and from its map at second 165.
-The fifth is the only one in 240 faults with 500 agents.
+Ten come from three runs with 3,000 agents on the wall clock (`kestrel-wide`, seed 730915, `shared-limit=0.9`), which have no log of looks. Nine come from ten virtual runs with 500 agents. One that two builds made counts once.
 
-| named | truth | cause | |
+| kind | with 3,000; 500 | what is known | |
 | --- | --- | --- | --- |
-| A step over one hidden hop | The link out of that hop | The hidden router answers 10 probes a second. Of over 60 steps into the far address, none showed it. But four steps showed the other end of that link's /31, one of them from the very near address. | Fixed in a crowd |
-| The link into a router | Its link out | The router's replies leave by the faulty link. The next router is flooded, and a hole on 128 of 142 flows, so nothing shows that replies go on. The rival on the true link holds only the flows with the hole, and the other 14 cost it 3 nats. | Likely; open |
-| Two links before a target, at 1.6% | One of two parallel links out of a silent router, three hops earlier, at 3% | Half of the flows at twice the rate look the same at first. The virtual trial fitted 2.1% on all flows, and 11 s later 3.2% on half. The routers between answer too little to object. | Likely; open |
-| A target, at 29% | A host that answers 50 probes a second, and has much traffic | The virtual run knew no limit for it. Why the dose test passed is not known. The scorer calls the claim vague, since some faults lay on paths to it, and then counts its end as eight false all-clears. | Open |
-| A link | Its other direction | Its network hashes a flow and its reply alike, so siblings gave 16 nats. Paired hop replies gave 6.6, where 6.5 were asked. The last router's clean replies had held the name back 0.75 s before, at -2.4 nats, and had since come to -1.4. | Open |
+| **The fault is on a link out of the claim's last router,** or once on the link after that | 4; 4 | See below. | Open |
+| A step over a router that answers, but is flooded | 2; 1 | One such router answers 10 probes a second. Of over 60 steps into the far address, none showed it. But four showed the other end of that link's /31, one of them from the very near address. | That case is fixed in a crowd. The other two were not examined, and one came with the fix. |
+| A busy host that answers 50 or 100 probes a second | 2; 1 | All came in the first 160 s. Why the dose test passed is not known. The scorer counts the end of such a name as a false all-clear for each fault on a path to the host, up to eight. | Open |
+| The other direction of the link | 1; 1 | In the one with a log, routers hash a flow and its reply alike, so siblings gave 16 nats. Paired hop replies gave 6.6, where 6.5 were asked. | Open |
+| Two links before a target at 1.6%, for one of two parallel links at 3% | 1; 0 | Half of the flows at twice the rate look the same at first. A virtual trial of that fault fitted 2.1% on all flows, and 11 s later 3.2% on half. | Open |
+| A link beside the fault, on 7 flows | 0; 1 | Not examined. | Open |
+| A cleared id that another fault took, and that fell back to its old networks | 0; 1 | | [Fixed in a crowd](one-fault-one-verdict.md#what-passed-ids-on) |
 
-Three of the five lie beside a hole at a router that answers. The cure for those is to stop flooding routers.
+## The claim that stops short
+
+Five list three links, from a router through one branch of a diamond to where the branches meet. Three links are the most that may be named. So a trial that keeps the true link gets no name, and only one that drops it speaks.
+In all eight, the faulty link's near router answers 50 or 100 probes a second.
+
+Two trials of one such fault have logs. In both, only a rung stood for the true link. It fitted the panel as well as any rival, and lost 7 and 13 nats to flows that were taken to cross it, and came back.
+
+*Guess:* those flows do not cross it. `onSameSteps` gives a rung every flow that shares a step with any of the panel's, and takes it as sure. Where the near router is flooded, that step starts before a hole, and so also fits the flows on another branch.
+The run that would have shown their paths was cut short. **Try first:** let no step with a hole clear a rung.
+
+To see it, play the network of seed 61003 in [the other entry](one-fault-one-verdict.md#before-and-after) to second 193, with this change. Seed 61006 shows it at second 306, with the rule `crowd` off.
 
 ## The bounds allow about this many
 
@@ -25,7 +36,7 @@ A claim may leave out 1 chance in 400, and a direction 1 in 90 where routers has
 
 What stricter thresholds would hold back, of 245 first names in the logged runs:
 
-| a name would need | names that wait | the false one in those runs |
+| a name would need | names that wait | the one false name among them |
 | --- | --- | --- |
 | A doubt under 1 in 2,000 | 90 | waits |
 | 7 nats from the second witness of direction | 22 | waits |
@@ -41,7 +52,7 @@ It acts only in a crowd of faults, so that small runs keep their dice. Nothing e
 
 ## Names that grow rarer
 
-No cause was found. With 500 agents, each 30 faults in turn had 28, 25, 24 and 21 names in one run, and 26, 23, 24 and 24 in the other. No whole run at full size was at hand. Leads, from second 165 with 3,000 agents:
+No cause was found. With 500 agents, each 30 faults in turn had 28, 25, 24 and 21 names in one run, and 26, 23, 24 and 24 in the other. With 3,000 agents and placed verdicts, each 50 had 30, 32, 29, 28, 25 and 24 names. Names and placed faults together stayed at 34 to 41, so the late faults are still found, and stay too wide. Leads, from second 165 with 3,000 agents:
 
 - The threshold of alarms had already risen by its most, 6 nats. Of 208 trials with no finding, 104 had nothing to show.
 - The solver held 127 limits, each for 30 minutes. Only 47 were at an address or target that has one. The rest were elsewhere, mostly on routers and holes, and as guesses that rise. Many may lie beside a true one.

@@ -3,7 +3,7 @@
 **Problem.** With 30 faults open, those with no name shared a few `undetermined` verdicts of up to 270 candidates, and nobody could be called. Ids also passed from fault to fault.
 In one run of 120 faults with 500 agents, one id named three faults in turn, and was cleared while the third went on. Another was open for five minutes, and then gave a new fault its date.
 
-**Result.** A fault that is shown to lie on a stretch has a verdict of its own. It answers about half of the misses with 500 agents and with 3,000, and gave no wrong provider. **It may cost names: 11 of 261 went.**
+**Result.** A fault that is shown to lie on a stretch has a verdict of its own. It answers a third to a half of the misses with 500 agents and with 3,000, and gave no wrong provider. **It may cost names: 11 of 261 went.**
 
 ## Which stretch can be trusted
 
@@ -54,7 +54,7 @@ Four fresh networks of 500 agents and 3,300 routers, with `shared-limit=0.9`, in
 | False all-clears | 7 | 5 |
 | Faults with a second id; never merged | 19; 13 | 18; 16 |
 
-- Of the faults that only one build named, 17 were the old one's and 7 the new one's. Chance gives so uneven a split about 1 time in 16. The first two networks had 12 and 2, and the others 5 and 5. The looks of seven lost names showed no cause.
+- Of the faults that only one build named, 17 were the old one's and 7 the new one's. Chance gives so uneven a split about 1 time in 16. The first two networks had 12 and 2, and the others 5 and 5. The looks of five lost names showed no cause.
 - 127 verdicts were placed at some time, and 87 had networks. Most went on to a name.
 - All the false all-clears but one, of the old build, are the end of one [limited host's name](false-blame-at-full-size.md).
 - The changes were not run apart. Only the stretch can place a fault, so that gain is its own. What the ties and the [way by a link's other end](false-blame-at-full-size.md#the-fix) gain is not shown.
