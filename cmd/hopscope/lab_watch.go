@@ -29,7 +29,7 @@ func (c *labWatchCommand) Run(ctx context.Context) error {
 		}
 		w := lab.Watcher{Scenario: sc, Client: cluster, Start: clock.From(c.Start), Changed: printNews, Log: slog.Default()}
 		if err := w.Watch(ctx); err != nil {
-			return nil, err
+			return &w.Result, err
 		}
 		w.End(ctx)
 		return &w.Result, nil

@@ -14,6 +14,8 @@ const (
 	// The solver rests for one part in so many of each step. It rests longer while its twin has to catch up, or its node has
 	// no core to spare, but only until cuts are state.SlowCutInterval apart.
 	briefRestParts, longRestParts = 8, 2
+	// A twin on a machine that is this much slower would not catch up in the longer rests either.
+	tooSlowToWaitFor = 1.5
 )
 
 // A Pacer times each cut so that its reports reach the solver just as that is free.
@@ -66,7 +68,11 @@ func (p *Pacer) Due(b *Book, now clock.Time) bool {
 }
 
 func (b *Book) solverRest(step time.Duration) time.Duration {
-	pressed := func(h Host) bool { return !b.Ready(Solver, h) || b.Nodes[h.Addr].Strained }
+	pressed := func(h Host) bool {
+		node := b.Nodes[h.Addr]
+		leftBehind := node.Slowness >= tooSlowToWaitFor && AuthorOf(h.Addr) != b.Shards[Solver].Author
+		return !leftBehind && (!b.Ready(Solver, h) || node.Strained)
+	}
 	rest := step / briefRestParts
 	if slices.ContainsFunc(b.Shards[Solver].Hosts, pressed) {
 		rest = max(rest, min(step/longRestParts, state.SlowCutInterval-step))

@@ -74,3 +74,11 @@ func TestAQuickSolverGetsEveryCut(t *testing.T) {
 		t.Errorf("%d cuts were made, and not %d", b.Cuts, want)
 	}
 }
+
+func TestASolverDoesNotWaitForATwinOnASlowMachine(t *testing.T) {
+	b := &Book{Nodes: map[string]Presence{"slow": {Fitness: Fitness{Slowness: 2, Strained: true}}}}
+	b.Shards[Solver].Hosts = []Host{{Addr: "slow"}}
+	if _, busy, _ := paced(b, 200*time.Millisecond, func() time.Duration { return time.Second }); busy < 0.8 {
+		t.Errorf("it worked %.2f of the time", busy)
+	}
+}

@@ -13,14 +13,14 @@ const (
 	Copies = 2
 	// idleCores stands for a copy's memory, and spreads idle shards by their number.
 	idleCores = 0.005
-	// solverCores is about how many the solver uses while it is busy, if it has them. A site shard uses one.
-	solverCores = 2
+	// solverCores are kept for the solver while it is busy, since every verdict waits for it. It uses two on average, and all in bursts. A site shard uses one.
+	solverCores = 3
 	// A move for balance must leave the busier node lighter by this share of the mean, or loads that wander would cause moves without end.
 	worthMoving = 0.1
 	// rescueFor is how long a stuck shard stays where it was rescued to.
 	rescueFor = 30 * time.Second
-	// On a busy cluster, a lost twin is replaced only where the copies then take under twinShare of the cores.
-	// The agents, the log and the collector need the rest, and more so while nodes are lost.
+	// While a busy cluster lacks a node, a site shard's lost twin is replaced only where the copies then take under twinShare of the cores.
+	// The lost node's agents need the rest.
 	twinShare = 0.55
 )
 
@@ -36,18 +36,22 @@ type Node struct {
 }
 
 // Stalls are the shards that give no output. Those that are Overdue have also had time enough for their newest copy to load.
-type Stalls struct{ Stuck, Overdue Set }
+type Stalls struct {
+	Stuck, Overdue Set
+	// Shorthanded is set while some member is not up.
+	Shorthanded bool
+}
 
 // Place returns the next changes of hosts, or nil. Up lists the members that can run a copy.
 // It first mends and finishes, and with nothing else to do, makes moves for balance if it may.
 func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) *Placement {
-	p := placer{Book: b, up: up, now: now, load: map[string]float64{}, changed: map[ID][]Host{}}
+	p := placer{Book: b, up: up, now: now, shorthanded: stalls.Shorthanded, load: map[string]float64{}, changed: map[ID][]Host{}}
 	for _, n := range up {
 		p.mostCores = max(p.mostCores, b.Nodes[n.Addr].Cores)
 	}
 	p.choose()
 	ids := All()
-	slices.SortStableFunc(ids, func(i, j ID) int { return cmp.Compare(b.Shards[j].Cores, b.Shards[i].Cores) })
+	slices.SortStableFunc(ids, func(i, j ID) int { return cmp.Compare(p.weight(j), p.weight(i)) })
 	var hosts [Count][]Host
 	// On a busy cluster, shards that stall together are short of cores, and more copies would take more.
 	busy := b.Inertia() > 0 || slices.ContainsFunc(up, func(n Node) bool { return b.Nodes[n.Addr].Strained })
@@ -79,8 +83,9 @@ func (b *Book) Place(up []Node, stalls Stalls, now clock.Time, mayBalance bool) 
 
 type placer struct {
 	*Book
-	up  []Node
-	now clock.Time
+	up          []Node
+	now         clock.Time
+	shorthanded bool
 	// mostCores are those of the largest node, or 0 until one has said.
 	mostCores int
 	// fit lists the nodes that should host, and load sums the copies that stay on each.
@@ -122,7 +127,7 @@ func (p *placer) settled(id ID) bool {
 	return !slices.ContainsFunc(p.Shards[id].Hosts, func(h Host) bool { return h.Leaving || !p.Ready(id, h) })
 }
 
-func (p *placer) willing(n Node) bool { return !n.Shunned && !p.Nodes[n.Addr].Draining }
+func (b *Book) willing(n Node) bool { return !n.Shunned && !b.Nodes[n.Addr].Draining }
 
 // shuns keeps the solver off the leader, if that leaves a choice. At 3,000 agents, to lead takes a core that the solver needs.
 func (p *placer) shuns(id ID, addr string) bool {
@@ -137,7 +142,7 @@ func (b *Book) BetterLeaders(up []Node) (addrs []string) {
 		if n.Leads && (!solves || b.Inertia() == 0) {
 			return nil
 		}
-		if !solves && !n.Absent && !n.Shunned && !b.Nodes[n.Addr].Strained {
+		if !solves && !n.Absent && b.willing(n) && !b.Nodes[n.Addr].Strained {
 			addrs = append(addrs, n.Addr)
 		}
 	}
@@ -235,7 +240,7 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 		hosts[i].Leaving = true
 	}
 	for len(staying()) < Copies {
-		lostTwin := p.Inertia() > 0 && len(hosts) == 1 && !hosts[0].Leaving
+		lostTwin := p.lacksTwin(id, hosts)
 		free := slices.DeleteFunc(slices.Clone(p.fit), func(addr string) bool {
 			return indexOf(staying(), addr) >= 0 || p.shuns(id, addr) || !p.isUp(addr) || lostTwin && !p.hasRoomForTwin(id, addr)
 		})
@@ -256,7 +261,8 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 		p.load[addr] += p.cost(id, addr)
 	}
 	ready := func(h Host) bool { return p.Ready(id, h) }
-	if len(slices.DeleteFunc(staying(), ready)) == 0 {
+	enough := len(staying()) >= min(Copies, len(p.fit)) || p.lacksTwin(id, hosts)
+	if enough && len(slices.DeleteFunc(staying(), ready)) == 0 {
 		return staying()
 	}
 	// Moves that overlap would pile up leaving copies. Those that are loading go first, and the newest of them.
@@ -270,11 +276,24 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 	return hosts
 }
 
+// lacksTwin reports whether a busy cluster runs one copy of a shard, which may be on its way to another node.
+func (p *placer) lacksTwin(id ID, hosts []Host) bool {
+	switch {
+	case p.Inertia() == 0 || len(hosts) == 0 || hosts[len(hosts)-1].Leaving:
+		return false
+	case len(hosts) == Copies && hosts[0].Leaving:
+		// Two copies of which one must leave its node look the same, once the other runs.
+		return slices.Contains(p.fit, hosts[0].Addr) || !p.Ready(id, hosts[1])
+	}
+	return len(hosts) == 1
+}
+
 // hasRoomForTwin lets a busy cluster replace lost twins one at a time on each node, and only once every shard runs.
 // All at once, they would take the cores and memory that the copies which are left need.
 func (p *placer) hasRoomForTwin(id ID, addr string) bool {
 	node := p.Nodes[addr]
-	if node.Strained || node.Full || p.mostCores > 0 && p.load[addr]+p.cost(id, addr) > twinShare*float64(p.mostCores) {
+	crowded := p.shorthanded && id != Solver && p.mostCores > 0 && p.load[addr]+p.cost(id, addr) > twinShare*float64(p.mostCores)
+	if node.Strained || node.Full || crowded {
 		return false
 	}
 	for _, other := range All() {
@@ -334,6 +353,18 @@ func (p *placer) bestMove(free []string, leastRelief float64) (shard ID, from in
 		}
 	}
 	return shard, from, to
+}
+
+// BalanceAfter is the time between moves that only even out the load. Each costs a busy cluster seconds of CPU,
+// and its loads wander, so it makes few unless a strained node can be relieved.
+func (b *Book) BalanceAfter(up []Node) time.Duration {
+	const soonest, perInertia = time.Second, 4
+	strained := func(n Node) bool { return b.Nodes[n.Addr].Strained }
+	roomy := func(n Node) bool { return !strained(n) && !b.Nodes[n.Addr].Full }
+	if slices.ContainsFunc(up, strained) && slices.ContainsFunc(up, roomy) {
+		return soonest + b.Inertia()/2
+	}
+	return soonest + perInertia*b.Inertia()
 }
 
 // Inertia is how much longer than usual a host may seem gone or stuck before its copies move. It is 0 on a small cluster.

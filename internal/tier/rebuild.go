@@ -11,14 +11,11 @@ import (
 // restoresAtOnce bounds the packed shards in memory. One more is being read meanwhile.
 const restoresAtOnce = 2
 
-// ReadSavedCopy reads one shard of a checkpoint, as of the entry at which it was packed. That may be before the checkpoint's last.
-func ReadSavedCopy(checkpoint io.Reader, id ID, shop *Shop) (*Copy, error) {
-	var snapshot []byte
+// ReadSnapshot returns one shard of a checkpoint, as of the entry at which it was packed. That may be before the checkpoint's last.
+func ReadSnapshot(checkpoint io.Reader, id ID) (snapshot []byte, _ error) {
 	pass := reading{wanted: 1 << id, snapshot: func(_ ID, packed []byte) { snapshot = packed }}
-	if err := pass.read(checkpoint); err != nil {
-		return nil, err
-	}
-	return RestoreCopy(id, shop, snapshot)
+	err := pass.read(checkpoint)
+	return snapshot, err
 }
 
 // ReplayCheckpoint is ReadCheckpoint and NewReplay, but holds neither all the wanted snapshots nor all the entries.

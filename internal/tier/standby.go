@@ -3,6 +3,7 @@ package tier
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,29 +33,31 @@ func (b *Book) Standbys(addr string) (set Set) {
 	return set
 }
 
-// standbyOf draws by hash, so that a move of one copy leaves the other standbys where they are.
-func (b *Book) standbyOf(id ID, hosts []string) (standby string) {
-	var best uint64
-	for _, addr := range hosts {
-		_, holds := b.Shards[id].Host(addr)
-		draw := xxhash.Sum64String(id.String() + addr)
-		if !holds && draw >= best {
-			standby, best = addr, draw
+// standbyOf deals the shards that would be lost together to the other hosts in turn, so that they are loaded side by side.
+func (b *Book) standbyOf(id ID, hosts []string) string {
+	own := b.hosts([]ID{id})
+	others := slices.DeleteFunc(slices.Clone(hosts), func(addr string) bool { return slices.Contains(own, addr) })
+	if len(others) == 0 {
+		return ""
+	}
+	turn := xxhash.Sum64String(strings.Join(own, ",")) % uint64(len(others))
+	for earlier := range id {
+		if slices.Equal(b.hosts([]ID{earlier}), own) {
+			turn++
 		}
 	}
-	return standby
+	return others[turn%uint64(len(others))]
 }
 
-// hosts lists the nodes that hold a copy of any of these shards.
+// hosts lists the nodes that hold a copy of any of these shards, in order.
 func (b *Book) hosts(ids []ID) (addrs []string) {
 	for _, id := range ids {
 		for _, h := range b.Shards[id].Hosts {
-			if !slices.Contains(addrs, h.Addr) {
-				addrs = append(addrs, h.Addr)
-			}
+			addrs = append(addrs, h.Addr)
 		}
 	}
-	return addrs
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
 }
 
 // work is about what one copy does in so long.

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -57,7 +58,8 @@ func TestLostTwinsComeBackOneAtATimeAndOnlyWhereThereIsRoom(t *testing.T) {
 		b.Shards[i].Cores *= 1.5
 	}
 	fill := func(up []Node) (single int) {
-		for p := b.Place(up, Stalls{}, epoch, false); p != nil; p = b.Place(up, Stalls{}, epoch, false) {
+		stalls := Stalls{Shorthanded: len(up) < 5}
+		for p := b.Place(up, stalls, epoch, false); p != nil; p = b.Place(up, stalls, epoch, false) {
 			b.place(p.Hosts)
 			twins := map[string]int{}
 			for _, s := range b.Describe() {
@@ -91,14 +93,15 @@ func TestALostSolverSkipsTheLogAndKeepsItsVerdicts(t *testing.T) {
 	fly := s.fleet(gen.Schedule{Faults: 1, HoldS: 90})
 	s.flyUntil(fly, "some cuts", func() bool { return s.Book.Shards[Solver].Seq > 20 })
 	s.save()
-	old := must(ReadSavedCopy(bytes.NewReader(s.checkpoint), Solver, s.shop))
+	packed := must(ReadSnapshot(bytes.NewReader(s.checkpoint), Solver))
+	old := must(RestoreCopy(Solver, s.shop, packed))
 	s.flyUntil(fly, "a name", s.named)
 	id := s.State.Latest().Verdicts[0].ID
 	if s.Book.Skip(old) {
 		t.Fatal("an idle solver skips the log")
 	}
 	s.Book.Shards[Solver].Cores = 2
-	if !s.Book.Skip(old) {
+	if !s.Book.WouldSkip(Solver, bytes.NewReader(packed)) || !s.Book.Skip(old) {
 		t.Fatal("a busy solver replays it")
 	}
 	s.nodes[0].copies[Solver], s.mayStray = old, true
@@ -106,5 +109,26 @@ func TestALostSolverSkipsTheLogAndKeepsItsVerdicts(t *testing.T) {
 	s.flyUntil(fly, "the name again", func() bool { return s.State.Latest().Time > lost.Add(10*time.Second) && s.named() })
 	if got := s.State.Latest().Verdicts; len(got) != 1 || got[0].ID != id || s.Book.Generation != old.Generation || old.Unsound != nil {
 		t.Errorf("%s became %+v, and the copy is %v", id, got, old.Unsound)
+	}
+}
+
+func TestShardsThatAreLostTogetherHaveDifferentStandbys(t *testing.T) {
+	b, up := busyCluster(t)
+	for id := range 6 {
+		b.Shards[id].Hosts = []Host{{Addr: "0"}, {Addr: "1"}}
+	}
+	for _, n := range up[2:] {
+		if count := bits.OnesCount32(uint32(b.Standbys(n.Addr) & 0b111111)); count != 2 {
+			t.Errorf("%s stands by for %d of 6", n.Addr, count)
+		}
+	}
+}
+
+func TestABusyClusterSeldomMovesShardsUnlessThatRelievesANode(t *testing.T) {
+	b, up := busyCluster(t)
+	calm := b.BalanceAfter(up)
+	b.setFitness("0", Fitness{Strained: true})
+	if pressed := b.BalanceAfter(up); calm < 15*time.Second || pressed > 5*time.Second {
+		t.Errorf("moves are %v apart, and %v with a node strained", calm, pressed)
 	}
 }

@@ -83,6 +83,8 @@ type Host struct {
 	silences [tier.Count]silence
 	gate     tier.Gate
 	gateTerm uint64
+	// ruledAt is when the node last applied a ruling.
+	ruledAt time.Time
 	// offerTakes is how long this node's outputs have lately taken to reach the log.
 	offerTakes time.Duration
 	// disputes has when the log last said that each shard's copies differ.
@@ -190,6 +192,9 @@ func (h *Host) deliver(it tier.Item) {
 	h.standbys.note(&it)
 	if it.Output == nil {
 		return
+	}
+	if it.Output.Shard == tier.Solver {
+		h.ruledAt = time.Now()
 	}
 	if h.runners[it.Output.Shard] != nil {
 		h.offers.Raise()

@@ -34,15 +34,12 @@ const (
 	// A node with a full disk follows the log, but can put no output in it. It gets no shards from
 	// muteAfter its last beat until readyWithin after its next, or until it has room.
 	muteAfter = 2500 * time.Millisecond
-	// balanceEvery spaces the moves that only even out the load. A busy cluster adds twice its inertia.
-	balanceEvery = time.Second
-	// A leader that holds a busy solver hands over once there has been a better one for yieldAfter, so not in the midst of a failure.
-	yieldAfter = 15 * time.Second
 )
 
 // keepPlacement tells the book what this node runs and, on the leader, says where shards should run.
 func (h *Host) keepPlacement(ctx context.Context) {
-	var told, placed, suited time.Time
+	var told, placed time.Time
+	var lead leadership
 	var last tier.Presence
 	var lastVersion uint64
 	watch, reviewed := newWatch(), time.Now()
@@ -58,15 +55,14 @@ func (h *Host) keepPlacement(ctx context.Context) {
 		var betterLeaders []string
 		now, leads := h.Latest().Time, status.IsLeader && h.Current()
 		h.Inspect(func(b *tier.Book) {
-			if up, stalls := watch.up(b, &status, h.silent(quietAfter)), watch.stalls(b, h.stuck()); leads {
-				p = b.Place(up, stalls, now, time.Since(placed) > balanceEvery+2*b.Inertia())
+			up, stalls := watch.up(b, &status, h.silent(quietAfter)), watch.stalls(b, h.stuck())
+			stalls.Shorthanded = len(up) < len(status.Members)
+			if leads {
+				p = b.Place(up, stalls, now, time.Since(placed) > b.BalanceAfter(up))
 				betterLeaders = b.BetterLeaders(up)
 			}
 		})
-		if len(betterLeaders) == 0 {
-			suited = time.Now()
-		} else if time.Since(suited) > yieldAfter {
-			suited = time.Now()
+		if lead.yields(len(betterLeaders) > 0, time.Now()) {
 			h.ledger.Yield(betterLeaders, "this node runs a busy solver")
 		}
 		if p != nil && (p.Version != lastVersion || time.Since(placed) > repeatAfter) {

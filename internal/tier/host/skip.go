@@ -1,15 +1,20 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	"hopscope/internal/tier"
 )
 
+// aloneAfter with no ruling in the log, beyond the solver's longest steps, no twin is making any.
+const aloneAfter = 3 * time.Second
+
 // skipped returns the copy in the newest checkpoint if it skips the log since, or else nil.
-func (r *runner) skipped(ctx context.Context) (c *tier.Copy) {
+func (r *runner) skipped(ctx context.Context) *tier.Copy {
 	h := r.host
 	var may bool
 	h.Inspect(func(b *tier.Book) { may = b.MaySkip(r.id) })
@@ -17,15 +22,32 @@ func (r *runner) skipped(ctx context.Context) (c *tier.Copy) {
 	if !may || len(saved) == 0 {
 		return nil
 	}
+	var packed []byte
 	err := h.ledger.ReadCheckpoint(slices.Max(saved), func(checkpoint io.Reader) (err error) {
-		c, err = tier.ReadSavedCopy(checkpoint, r.id, h.Shop)
+		packed, err = tier.ReadSnapshot(checkpoint, r.id)
 		return err
 	})
+	h.Inspect(func(b *tier.Book) { may = b.WouldSkip(r.id, bytes.NewReader(packed)) })
 	// A replay meets the same error, and knows what to try next.
-	if err != nil || ctx.Err() != nil || !r.skipIfLong(c) {
+	if err != nil || !may || ctx.Err() != nil {
+		return nil
+	}
+	c, err := tier.RestoreCopy(r.id, h.Shop, packed)
+	if err != nil || !r.skipIfLong(c) {
 		return nil
 	}
 	return c
+}
+
+// skipIfAlone is for a running copy that is far behind, as after a restart or on a slow node, once no twin rules in its place.
+func (r *runner) skipIfAlone() {
+	h := r.host
+	h.mu.Lock()
+	alone := time.Since(h.ruledAt) > aloneAfter+2*h.book.Shards[r.id].Slowest
+	h.mu.Unlock()
+	if alone && r.skipIfLong(r.copy) {
+		r.publish()
+	}
 }
 
 // skipIfLong leaves a copy astray, so that it loads from its twin after all, or has the shards hand over.

@@ -13,6 +13,9 @@ import (
 // A standby with standbyBytes of items takes a new snapshot, however little work they are. At four times that it has failed to, and starts again.
 const standbyBytes = 64 << 20
 
+// A node that holds standbyMemory of its limit keeps none. It would soon refuse new flows.
+const standbyMemory = 0.8
+
 // standby is a snapshot of a shard that runs elsewhere, and every item since.
 type standby struct {
 	// saved is nil until the first has come. The last was asked for at asked.
@@ -121,13 +124,19 @@ func (h *Host) keepStandbys(ctx context.Context) {
 
 // dueStandby returns the one that has waited longest for a snapshot, and the entry that this must cover.
 func (h *Host) dueStandby() (id tier.ID, due *standby, index uint64) {
-	// A node that is short of disk has better uses for it, and a late one for its link.
+	// A node that is short of disk or memory has better uses for them, and a late one for its link.
 	short, late := h.ledger.Status().Disk.Short, h.Behind()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	wanted := h.book.Standbys(h.self)
-	if short || h.draining.Load() {
+	if short || h.draining.Load() || h.Memory != nil && h.Memory() > standbyMemory {
 		wanted = 0
+	}
+	for other, at := range h.disputes {
+		// The copy that was saved may be the spoilt one.
+		if time.Since(at) < disputeLasts {
+			wanted &^= 1 << other
+		}
 	}
 	h.standbys.keepOnly(wanted)
 	for _, other := range tier.All() {

@@ -52,7 +52,6 @@ func (r *runner) unstash() *tier.Copy {
 		h.reload(r)
 		return nil
 	}
-	r.skipIfLong(c)
 	h.Log.Info("resumed a stashed copy", "shard", r.id, "index", r.from, "took", time.Since(began).Round(time.Millisecond))
 	return c
 }
