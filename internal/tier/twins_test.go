@@ -10,14 +10,14 @@ import (
 // mend places until nothing changes. Every copy loads at once.
 func mend(b *Book, up []Node, mayBalance bool) (single []ID) {
 	for range 500 {
+		for _, n := range up {
+			b.Nodes[n.Addr] = Presence{Ready: everyShard, Version: b.Version, Fitness: b.Nodes[n.Addr].Fitness, Draining: b.Nodes[n.Addr].Draining}
+		}
 		p := b.Place(up, Stalls{Shorthanded: len(up) < 5}, epoch, mayBalance)
 		if p == nil {
 			break
 		}
 		b.place(p.Hosts)
-		for _, n := range up {
-			b.Nodes[n.Addr] = Presence{Ready: everyShard, Version: b.Version, Fitness: b.Nodes[n.Addr].Fitness, Draining: b.Nodes[n.Addr].Draining}
-		}
 	}
 	return slices.DeleteFunc(All(), func(id ID) bool { return len(b.Shards[id].Hosts) >= Copies })
 }
