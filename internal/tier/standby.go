@@ -15,7 +15,7 @@ const (
 	// A shard that keeps under standbyCores busy is rebuilt from a checkpoint in a few seconds.
 	standbyCores = 0.03
 	// A standby takes a new snapshot once it would have standbyReplay of work to repeat.
-	standbyReplay = 2500 * time.Millisecond
+	standbyReplay = 5 * time.Second
 )
 
 // Standbys returns the shards that a node should stand by for.
