@@ -260,7 +260,7 @@ func (p *placer) fill(id ID, hosts []Host) []Host {
 		hosts = append(hosts, Host{Addr: addr, Since: p.Version + 1})
 		p.load[addr] += p.cost(id, addr)
 	}
-	ready := func(h Host) bool { return p.Ready(id, h) }
+	ready := func(h Host) bool { return p.Ready(id, h) && p.isUp(h.Addr) }
 	enough := len(staying()) >= min(Copies, len(p.fit)) || p.lacksTwin(id, hosts)
 	if enough && len(slices.DeleteFunc(staying(), ready)) == 0 {
 		return staying()

@@ -17,7 +17,9 @@ func (b *Book) MaySkip(id ID) bool { return id == Solver && b.Inertia() > 0 }
 func (b *Book) skips(id ID, at *position) bool {
 	line := &b.Shards[id]
 	// Since another generation, the site shards may have started afresh and used its flows' names again.
-	return b.MaySkip(id) && at.Generation == b.Generation && line.work(line.Cut.Sub(at.Time)) > longestReplay
+	behind := at.Generation == b.Generation && at.Seq < line.Seq
+	// A copy has no time until its first ruling in a generation.
+	return b.MaySkip(id) && behind && at.Time != 0 && line.work(line.Cut.Sub(at.Time)) > longestReplay
 }
 
 // WouldSkip is Skip's answer for a copy that is still packed. It reads only the start.
