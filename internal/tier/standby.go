@@ -40,6 +40,11 @@ func (b *Book) standbyOf(id ID, hosts []string) string {
 	if len(others) == 0 {
 		return ""
 	}
+	// A shard that has lost a copy needs the standby that it has.
+	kept := slices.IndexFunc(others, func(addr string) bool { return b.Nodes[addr].Standby.Has(id) })
+	if len(own) < Copies && kept >= 0 {
+		return others[kept]
+	}
 	turn := xxhash.Sum64String(strings.Join(own, ",")) % uint64(len(others))
 	for earlier := range id {
 		if slices.Equal(b.hosts([]ID{earlier}), own) {

@@ -132,3 +132,17 @@ func TestABusyClusterSeldomMovesShardsUnlessThatRelievesANode(t *testing.T) {
 		t.Errorf("moves are %v apart, and %v with a node strained", calm, pressed)
 	}
 }
+
+func TestAShardThatHasLostACopyKeepsItsStandby(t *testing.T) {
+	b, up := standingBy(t)
+	for id := range b.Shards {
+		b.Shards[id].Hosts = slices.DeleteFunc(b.Shards[id].Hosts, func(h Host) bool { return h.Addr == "0" })
+	}
+	for _, n := range up[1:] {
+		for _, id := range Askable() {
+			if len(b.Shards[id].Hosts) == 1 && b.Nodes[n.Addr].Standby.Has(id) && !b.Standbys(n.Addr).Has(id) {
+				t.Errorf("%s gives up %v", n.Addr, id)
+			}
+		}
+	}
+}
