@@ -77,6 +77,8 @@ type move struct {
 	newSeen clock.Time
 	// oldSeen is when the old way last had probes. It has been well since oldWell, unless that is 0.
 	oldSeen, oldWell clock.Time
+	// sinceWell has the old way's probes since then.
+	sinceWell count
 	// lossy is set as it is withdrawn for its new way's loss.
 	lossy bool
 }

@@ -380,3 +380,29 @@ func TestAMoveOutlastsItsEgressReplacingItsFlows(t *testing.T) {
 		})
 	}
 }
+
+// A trial takes most of the old egress's rate, so its windows hold many probes from the calm and few from the fault.
+func TestAFewLuckyProbesAreNoRepair(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, onlyToB(), 2)
+		w.rateByA = 6
+		w.run(30)
+		w.rateByA = 1
+		w.lose("a", 0.1)
+		w.run(60)
+		if w.on("b") != all || w.count(Withdraw) > 0 {
+			t.Errorf("seed %d: %d prefixes are moved, and %d were withdrawn", seed, w.on("b"), w.count(Withdraw))
+		}
+	}
+}
+
+func TestPrefixesWhoseOwnFaultHasEndedGoBackBeforeTheRest(t *testing.T) {
+	for seed := range *seeds {
+		w := newWorld(t, seed, onlyToB(), 2)
+		w.lose("a", 0.1)
+		w.reaches("b", all, 40)
+		w.lose("a", 0, w.prefixes[:4]...)
+		w.reaches("a", 4, 90)
+		w.stays("a", 4, 60)
+	}
+}

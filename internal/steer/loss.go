@@ -2,6 +2,7 @@ package steer
 
 import (
 	"math"
+	"time"
 
 	"hopscope/internal/model/api"
 )
@@ -49,10 +50,16 @@ func (c count) above(o count) float64 {
 	return c.surprise(both) + o.surprise(both)
 }
 
-func (c count) plainlyAbove(o count) bool { return c.above(o) >= plain }
+// below is the log-likelihood ratio by which c loses less than a rate, or 0.
+func (c count) below(rate float64) float64 {
+	rate = min(rate, deadLoss) // One answer would be endless proof against a rate of 1.
+	if c.rate() >= rate {
+		return 0
+	}
+	return c.surprise(rate)
+}
 
-// wholeSeconds is what all windows cover.
-var wholeSeconds = float64(api.WindowEnds[api.Windows-1])
+func (c count) plainlyAbove(o count) bool { return c.above(o) >= plain }
 
 // history has a count for each window, newest first.
 type history [api.Windows]count
@@ -81,6 +88,12 @@ func (h history) minus(o history) history {
 // recent covers the last 8 s, and whole the last 30 s.
 func (h history) recent() count { return h[0].plus(h[1]) }
 func (h history) whole() count  { return h.recent().plus(h[2]) }
+
+// last is the newest window's part for so long a time. Those of successive readings count each probe once.
+func (h history) last(d time.Duration) count {
+	part := min(1, d.Seconds()/float64(api.WindowEnds[0]))
+	return count{part * h[0].sent, part * h[0].lost}
+}
 
 // current goes back only as far as the loss has not plainly changed, so that it follows a fault or a repair at once.
 func (h history) current() count {

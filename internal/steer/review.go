@@ -13,7 +13,7 @@ import (
 const (
 	// The old way is well once it loses no more than mendedWithin above the new one. That is half of badLoss, so that no move swings.
 	mendedWithin = badLoss / 2
-	// It must stay so for mendedFor, and until it would have lost `plain` probes if it were as bad as before.
+	// It must stay so for mendedFor, and until its probes show that it is not as bad as before.
 	mendedFor = 10 * time.Second
 	// forgetAfter is how long a move outlasts the last probes by its old way.
 	forgetAfter = 10 * time.Minute
@@ -29,6 +29,7 @@ const (
 
 // review withdraws the moves that have turned bad, or are no longer needed.
 func (c *Controller) review(now clock.Time, r *reading) []Decision {
+	convoys := c.convoys(now, r)
 	decisions := c.withdrawEach(now, func(prefix netip.Prefix, m *move) string {
 		d := r.byPrefix[prefix]
 		switch {
@@ -53,7 +54,7 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 		if m.fault.AddedDelayMs > 0 && slower(d.way(m.to), d.way(m.from)) {
 			return fmt.Sprintf("%s is slower than %s", m.to, m.from)
 		}
-		return m.needless(now, r, d)
+		return m.needless(now, r, d, convoys[pair{m.from, m.to}])
 	})
 	return append(decisions, c.reviewTogether(now, r)...)
 }
@@ -180,10 +181,11 @@ func slower(w, old *way) bool {
 	return old.rttMs > 0 && w.rttMs > old.rttMs+slowerByMs && !lossy(old.pooled)
 }
 
-// needless says why the old way will do again, or gives "".
-func (m *move) needless(now clock.Time, r *reading, d *destination) string {
+// needless says why the old way will do again, or gives "". The convoy may be nil.
+func (m *move) needless(now clock.Time, r *reading, d *destination, all *convoy) string {
 	old := d.way(m.from)
 	probes := old.pooled.whole()
+	elapsed := now.Sub(m.oldSeen)
 	if probes.sent > 0 {
 		m.oldSeen = now
 	}
@@ -202,12 +204,21 @@ func (m *move) needless(now clock.Time, r *reading, d *destination) string {
 		}
 		return ""
 	case m.oldWell == 0:
-		m.oldWell = now
+		m.oldWell, m.sinceWell = now, count{}
+	default:
+		m.sinceWell = m.sinceWell.plus(old.pooled.last(elapsed))
 	}
-	wellFor := now.Sub(m.oldWell)
-	wouldHaveLost := wellFor.Seconds() * probes.sent / wholeSeconds * m.loss
-	if wellFor < mendedFor || m.fault.ID == "" && wouldHaveLost < plain {
+	if now.Sub(m.oldWell) < mendedFor || !m.showsRepair(all) {
 		return ""
 	}
 	return m.from + " is well again"
+}
+
+// showsRepair weighs only the probes since the old way has seemed well. Its windows may still hold the calm before the fault.
+// While it loses for the others that left it, a few prefixes will seem well by luck, so that takes more.
+func (m *move) showsRepair(all *convoy) bool {
+	if all != nil && lossy(all.old) {
+		return m.sinceWell.below(all.old.current().rate()) >= sure
+	}
+	return m.fault.ID != "" || m.sinceWell.below(m.loss) >= plain
 }

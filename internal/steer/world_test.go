@@ -30,6 +30,8 @@ type world struct {
 	age      float64
 	// paused egresses send nothing.
 	paused bool
+	// rateByA, if set, replaces egressRate for a.
+	rateByA int
 	// lingering keeps traffic's counts through a move, as for flows that have yet to be traced again.
 	lingering bool
 	decisions []Decision
@@ -129,6 +131,8 @@ func (w *world) step() {
 			switch {
 			case slices.Contains(p.noRoute, egress):
 				row.By[egress] = api.Way{NoRoute: true}
+			case egress == "a" && w.rateByA > 0:
+				row.By[egress] = w.probe(p, egress, egress, w.rateByA)
 			case !slices.Contains(p.absent, egress) && !slices.Contains(w.astray, egress):
 				row.By[egress] = w.probe(p, egress, egress, rate)
 			}
