@@ -232,6 +232,7 @@ func (h *Hub) name(verdicts []verdict.Verdict) []verdict.Verdict {
 	}
 	h.Kept = h.Kept.Name(verdicts, h.Globals.Owners, h.Globals.Traced, h.lists.Network)
 	for i := range verdicts {
+		owner.NameExchanges(&verdicts[i], h.lists.LAN)
 		// A host's own trouble hurts none of the prefixes that it stands for.
 		if v := &verdicts[i]; !bringHome(v, h.lists) && v.Impact != nil && v.Evidence != nil {
 			if n := h.lists.Count(v.Evidence.Prefixes); n > max(v.Impact.Prefixes, len(v.Evidence.Prefixes)) {

@@ -246,11 +246,16 @@ func (l *Lists) Around(dest netip.Addr) netip.Prefix {
 // Network returns the owner of an address. Whoever announces an exchange's LAN runs none of the routers on it, so there only an address that is listed alone has one.
 func (l *Lists) Network(addr netip.Addr) (listfile.Network, bool) {
 	n, listed := longestMatch(l.Networks, l.networks, addr)
-	lan, onLAN := longestMatch(l.exchanges, l.lans, addr)
+	lan, onLAN := l.LAN(addr)
 	if onLAN && !n.Prefix.IsSingleIP() {
 		return lan, true
 	}
 	return n, listed
+}
+
+// LAN returns the exchange's that holds an address.
+func (l *Lists) LAN(addr netip.Addr) (listfile.Network, bool) {
+	return longestMatch(l.exchanges, l.lans, addr)
 }
 
 func longestMatch(networks []listfile.Network, index prefixes.Table[int32], addr netip.Addr) (listfile.Network, bool) {

@@ -89,7 +89,6 @@ func (m Map) name(v *verdict.Verdict, list List) {
 	if m.mayHideANetwork(v, list) {
 		v.ASNs, v.Networks, v.Bystanders = nil, nil, v.ASNs
 	}
-	list.nameExchanges(v)
 }
 
 // otherEnd returns the list's entry for the other end of an address's /31, or else of its /30.
