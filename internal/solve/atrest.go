@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 )
@@ -66,7 +67,7 @@ func (g *gauge) noteCalm(seconds float64) {
 
 // followAtRest starts to follow the loss on a link that has been well. A full limit makes holes, so those show nothing.
 func (s *Solver) followAtRest(at place, limits []place) {
-	g := s.Gauges.byPlace[at]
+	g := s.Gauges.at(at)
 	// A host's limit hides nothing, since the link's other flows avoid it.
 	if limits = slices.DeleteFunc(limits, place.isEnd); len(limits) == 0 || g == nil || at.Kind >= exit || g.Meters[loss].Gross.Calm.Borne == 0 {
 		return
@@ -89,7 +90,7 @@ func (s *Solver) loaded(at place) bool {
 	if l := first(s.Limits, func(l *limit) bool { return l.Place == at }); l != nil {
 		most = max(most, gentleShare*l.Passed)
 	}
-	return now+extra(lanes, slotOf(s.Now)-2) > most
+	return now+s.Gauges.loads.extra(lanes, slotOf(s.Now)-2, 1)[0] > most
 }
 
 // hidesLoss reports whether loss has lasted at rest across a limit. Trials must then keep well under it, or they would see only their own doing.
@@ -98,14 +99,14 @@ func (s *Solver) hidesLoss(l *limit) bool {
 }
 
 // countAtRest adds the cut's steady probes to each resting loss, and drops those that have ended or come to nothing.
-func (s *Solver) countAtRest(blows []blow) {
+func (s *Solver) countAtRest(blows []*blow) {
 	s.Resting = slices.DeleteFunc(s.Resting, func(r *restingLoss) bool {
-		g := s.Gauges.byPlace[r.Place]
+		g := s.Gauges.at(r.Place)
 		if g == nil || len(s.Limits) == 0 || r.Rate == 0 && s.Now.Sub(r.Since) > history {
 			return true
 		}
 		m := &g.Meters[loss]
-		if r.noteHosts(g, blows); len(m.Witnesses) > 0 {
+		if r.noteHosts(g, blows, s.Gauges.met.at(int(g.index))); len(m.Witnesses) > 0 {
 			r.Witnesses = slices.Clone(m.Witnesses)
 		}
 		if r.Second.add(count{m.cut.N, m.Gross.cut}, 1); s.Now.Sub(r.Counted) < time.Second {
@@ -144,10 +145,11 @@ func (s *Solver) prolongRest(r *restingLoss) {
 	}
 }
 
-func (r *restingLoss) noteHosts(g *gauge, blows []blow) {
+// noteHosts is given the places of the gauge's own blows, with one for each time that a flow crosses it.
+func (r *restingLoss) noteHosts(g *gauge, blows []*blow, own []int32) {
 	const kept = 32
-	for i, added := 0, 0; i < len(blows) && added < kept && r.Rate == 0 && g.Meters[loss].cut.K > 0; i++ {
-		if b := &blows[i]; b.symptom == loss && slices.Contains(b.on, g) {
+	for i, added := 0, 0; i < len(own) && added < kept && r.Rate == 0 && g.Meters[loss].cut.K > 0; i++ {
+		if b := blows[own[i]]; b.symptom == loss && (i == 0 || own[i] != own[i-1]) {
 			r.Hosts, added = append(r.Hosts[max(0, len(r.Hosts)+1-kept):], b.Flow.Tuple.Dst), added+1
 		}
 	}
@@ -221,11 +223,19 @@ func (s *Solver) lowerGuesses(r *restingLoss) (lowered bool) {
 
 // tryAtRest opens a trial for the worst loss that has lasted at rest and has no verdict. Other trials of it may see only the limit.
 func (s *Solver) tryAtRest() {
+	shown := make([]bool, len(s.Resting))
+	lasted := func(r *restingLoss) bool { return r.Rate != 0 && len(r.Witnesses) > 0 }
+	if !slices.ContainsFunc(s.Resting, lasted) {
+		return
+	}
+	s.withWitnessesNoted(func() {
+		parallel.Each(parallel.Cores(), len(shown), func(_, i int) { shown[i] = lasted(s.Resting[i]) && s.isShown(s.Resting[i]) })
+	})
 	var worst *restingLoss
-	for _, r := range s.Resting {
+	for i, r := range s.Resting {
 		switch {
-		case r.Rate == 0 || len(r.Witnesses) == 0:
-		case s.isShown(r):
+		case !lasted(r):
+		case shown[i]:
 			r.Tried = s.Now // A verdict sees the repair sooner than these counts do.
 		case s.Now.Sub(r.Tried) > s.params.Window && (worst == nil || r.Rate > worst.Rate):
 			worst = r
@@ -248,8 +258,9 @@ func (s *Solver) isShown(r *restingLoss) bool {
 		flows[i] = h.Flow
 	}
 	shares := func(at place) bool { return s.mostlyAcross(flows, at) }
+	selector, across := s.atlas.selector(r.Place), s.crossing(r.Place)
 	return slices.ContainsFunc(s.Trials, func(t *trial) bool { return t.Owed && shares(t.Suspect) }) || slices.ContainsFunc(s.Problems, func(p *problem) bool {
-		return p.open() && p.Symptom == loss && (p.life.Mostly(s.crossing(r.Place)) || slices.ContainsFunc(p.Harms, func(h *harm) bool { return shares(h.Place) }))
+		return p.open() && p.Symptom == loss && (p.mayBeWatched(&selector) && p.life.Mostly(across) || slices.ContainsFunc(p.Harms, func(h *harm) bool { return shares(h.Place) }))
 	})
 }
 
@@ -292,12 +303,19 @@ func (s *Solver) restedRate(a *alarm) float64 {
 
 // lostAtRest returns the most loss that has lasted at rest on a flow's path, or 0.
 func (s *Solver) lostAtRest(f *seam.Flow) (rate float64) {
-	for _, r := range s.Resting {
-		if r.Rate > rate && s.crossing(r.Place)(f) {
-			rate = r.Rate
-		}
-	}
+	s.resting.any(f, func(r *restingLoss) bool {
+		rate = max(rate, r.Rate)
+		return false
+	})
 	return rate
+}
+
+// indexResting leaves out the losses that begin to be followed later in the step. Those have no rate yet.
+func (s *Solver) indexResting() {
+	s.resting = newIndex[*restingLoss]()
+	for _, r := range s.Resting {
+		s.resting.add(s.atlas.selector(r.Place), r)
+	}
 }
 
 // losesAsAtRest reports whether the suspect's flows lost about as much while no trial loaded them.

@@ -36,11 +36,13 @@ const (
 	muteAfter = 2500 * time.Millisecond
 	// balanceEvery spaces the moves that only even out the load. A busy cluster adds twice its inertia.
 	balanceEvery = time.Second
+	// A leader that holds a busy solver hands over once there has been a better one for yieldAfter, so not in the midst of a failure.
+	yieldAfter = 15 * time.Second
 )
 
 // keepPlacement tells the book what this node runs and, on the leader, says where shards should run.
 func (h *Host) keepPlacement(ctx context.Context) {
-	var told, placed time.Time
+	var told, placed, suited time.Time
 	var last tier.Presence
 	var lastVersion uint64
 	watch, reviewed := newWatch(), time.Now()
@@ -53,12 +55,20 @@ func (h *Host) keepPlacement(ctx context.Context) {
 			h.propose(tier.Command{Presence: &own}.Entry(0))
 		}
 		var p *tier.Placement
+		var betterLeaders []string
 		now, leads := h.Latest().Time, status.IsLeader && h.Current()
 		h.Inspect(func(b *tier.Book) {
 			if up, stalls := watch.up(b, &status, h.silent(quietAfter)), watch.stalls(b, h.stuck()); leads {
 				p = b.Place(up, stalls, now, time.Since(placed) > balanceEvery+2*b.Inertia())
+				betterLeaders = b.BetterLeaders(up)
 			}
 		})
+		if len(betterLeaders) == 0 {
+			suited = time.Now()
+		} else if time.Since(suited) > yieldAfter {
+			suited = time.Now()
+			h.ledger.Yield(betterLeaders, "this node runs a busy solver")
+		}
 		if p != nil && (p.Version != lastVersion || time.Since(placed) > repeatAfter) {
 			lastVersion, placed = p.Version, time.Now()
 			h.propose(tier.Command{Placement: p}.Entry(0))
@@ -116,7 +126,12 @@ func (h *Host) silentFor(id tier.ID, atLeast time.Duration) bool {
 // stuck needs mu.
 func (h *Host) stuck() (set tier.Set) {
 	for _, id := range tier.All() {
-		set |= h.silent(stuckAfter+h.book.Inertia()+min(4*h.book.Shards[id].Slowest, maxPatience)) & (1 << id)
+		patience := min(4*h.book.Shards[id].Slowest, maxPatience)
+		// A busy solver's next copy would take longer to load than almost any step.
+		if h.book.MaySkip(id) {
+			patience = maxPatience
+		}
+		set |= h.silent(stuckAfter+h.book.Inertia()+patience) & (1 << id)
 	}
 	return set
 }
@@ -132,12 +147,12 @@ func (h *Host) presence(short bool) (own tier.Presence, known bool) {
 	var lost []*runner
 	h.mu.Lock()
 	h.weigh()
-	own = tier.Presence{Addr: h.self, Version: h.book.Version, Draining: h.draining.Load(), Fitness: h.fitness()}
+	own = tier.Presence{Addr: h.self, Version: h.book.Version, Draining: h.draining.Load(), Standby: h.standbys.saved(), Fitness: h.fitness()}
 	if short {
 		own.Beat = time.Now().Unix()
 	}
 	said := h.book.Nodes[h.self]
-	known = said.Draining == own.Draining && said.Beat == own.Beat && said.Fitness == own.Fitness
+	known = said.Draining == own.Draining && said.Standby == own.Standby && said.Beat == own.Beat && said.Fitness == own.Fitness
 	// Each load costs both twins a core for seconds, so a node that is short of them does one at a time.
 	loading := slices.ContainsFunc(h.runners[:], func(r *runner) bool { return r != nil && !r.loaded.Load() })
 	for _, r := range h.runners {
@@ -264,7 +279,7 @@ func (w *watch) up(b *tier.Book, status *ledger.Status, quiet tier.Set) (up []ti
 		behind := func(by int) bool { return len(w.commits) > by && m.Last < w.commits[len(w.commits)-1-by] }
 		down := !m.Reachable || behind(reviews) || quiet != 0 && behind(reviews/2)
 		if gone := lasted(w.down, m.Addr, down); !down || hosts && (gone < b.Inertia() || !missed && gone < graceFor) {
-			up = append(up, tier.Node{Addr: m.Addr, Voter: m.Voter, Leads: m.Addr == status.Leader, Shunned: w.mute(b, &m) || m.Addr == w.shunned && time.Since(w.shunnedAt) < shunFor})
+			up = append(up, tier.Node{Addr: m.Addr, Voter: m.Voter, Leads: m.Addr == status.Leader, Absent: down, Shunned: w.mute(b, &m) || m.Addr == w.shunned && time.Since(w.shunnedAt) < shunFor})
 		}
 	}
 	return up
