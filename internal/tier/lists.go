@@ -38,6 +38,8 @@ const keptVersions = 3
 type parsedList struct {
 	state.Setting
 	get func() (*shard.Lists, error)
+	// idle is set if nobody has asked for it since the last Prune.
+	idle bool
 }
 
 // Lists parses settings, or finds them parsed.
@@ -75,15 +77,29 @@ func (s *Shop) ReadAhead(settings Settings, list state.Setting) {
 	}
 }
 
+// Prune forgets the versions that are not in force, and that nobody has asked for since it was last called.
+// A feed changes its lists all day, so every node would otherwise hold keptVersions of each for good.
+func (s *Shop) Prune(inForce Settings) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, kept := range s.parsed {
+		kept = slices.DeleteFunc(kept, func(p parsedList) bool { return p.idle && !p.Equal(inForce[name]) })
+		for i := range kept {
+			kept[i].idle = true
+		}
+		s.parsed[name] = kept
+	}
+}
+
 func (s *Shop) parser(name api.Setting, setting state.Setting) func() (*shard.Lists, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.parsed == nil {
 		s.parsed = map[api.Setting][]parsedList{}
 	}
-	kept, wanted := s.parsed[name], parsedList{setting, sync.OnceValues(setting.Parse)}
+	kept, wanted := s.parsed[name], parsedList{Setting: setting, get: sync.OnceValues(setting.Parse)}
 	if at := slices.IndexFunc(kept, func(p parsedList) bool { return p.Equal(setting) }); at >= 0 {
-		wanted = kept[at]
+		wanted.get = kept[at].get
 		kept = slices.Delete(kept, at, at+1)
 	}
 	s.parsed[name] = append([]parsedList{wanted}, kept[:min(len(kept), keptVersions-1)]...)

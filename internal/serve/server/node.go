@@ -244,7 +244,7 @@ func (n *Node) Run(ctx context.Context) error {
 	// The jobs outlive ctx, to carry the node through handing over its leadership.
 	jobCtx, stopJobs := context.WithCancel(context.WithoutCancel(ctx))
 	var jobs sync.WaitGroup
-	for _, job := range []func(context.Context){n.hostShards, n.tick, n.noteTime, n.catchUp, n.saveCheckpoints, n.scrubSlowly, n.offerNetworks, n.doubtLists, n.remapWindows, n.surveyIncidents, n.warnOfExpiry, n.salvage, n.archive.Run, n.archive.Share, n.exportSeries} {
+	for _, job := range []func(context.Context){n.hostShards, n.tick, n.noteTime, n.catchUp, n.saveCheckpoints, n.scrubSlowly, n.offerNetworks, n.doubtLists, n.pruneLists, n.remapWindows, n.surveyIncidents, n.warnOfExpiry, n.salvage, n.archive.Run, n.archive.Share, n.exportSeries} {
 		jobs.Go(func() { job(jobCtx) })
 	}
 	n.log.Info("serving", "url", n.config.Credential.Scheme()+"://"+n.Addr(), "data", n.config.Ledger.Dir)
