@@ -63,18 +63,33 @@ func (c *Centre) SetLists(targets []plan.Target, forbidden []netip.Prefix) {
 		clear(s.holds)
 	}
 	for _, a := range c.Members {
-		var kept []int32
+		var kept, dropped []int32
 		for _, t := range a.Targets {
 			if to := moved[t]; to >= 0 {
 				kept = append(kept, to)
 				c.pool.watchers[to] += a.coverage()
 				a.site.holds[to]++
+			} else {
+				dropped = append(dropped, t)
 			}
 		}
-		had := old.addrs(listed, a.Targets)
 		a.Targets, a.Reassign, a.Retarget = kept, true, true
-		c.redeal(a, had)
+		c.undeal(a, old.addrs(listed, dropped))
 	}
+}
+
+// undeal is redeal for an agent that has only lost targets, at these addresses in order. It sorts none of those that stay.
+func (c *Centre) undeal(a *member, gone []netip.Addr) {
+	for i := 0; i < len(a.Targets) && len(gone) > 0; i++ {
+		addr := c.targets[c.pool.targets[a.Targets[i]].listed].Addr
+		if at, shared := slices.BinarySearchFunc(gone, addr, netip.Addr.Compare); shared {
+			gone = slices.Delete(gone, at, at+1)
+		}
+	}
+	for _, addr := range gone {
+		count(c.dealt, addr, a.Shard, -1)
+	}
+	c.Reshare = append(c.Reshare, gone...)
 }
 
 // renumber gives each old target's index in the new pool, or -1.
