@@ -20,6 +20,15 @@ What did cost was reading the list, three times over on the way in.
 
 A new list of networks also dropped every border router's inferred owner until the next resolving. That was rare by hand, and would be every quarter of an hour with a feed. Those whose own entry is unchanged now stay.
 
+At full size the solver was the next in the way. With 3,000 agents and 400,000 targets, alone in a test of the planner, taking a prepared list stopped it for 0.79 to 0.93 s.
+Two thirds of that sorted each agent's 360 addresses, twice, to find the few that had gone. Starting from the dropped targets takes 0.15 to 0.34 s, over six lists each, and gives the same counts.
+Its next twenty steps then take 50 ms each, for 10, while agents' targets are reviewed.
+
+Agents keep their targets. With a fifth of the weights moved by up to 40%, and some sites serving far more than their room, 5,409 of 1,080,000 assignments changed in 5 s. With no new list, about 3,000 did, as that fleet was still settling.
+Among 300 agents whose sites had room, none changed when all weights did.
+
+A node kept three parsed versions of each list for copies that lag. By hand it seldom had two. It now forgets one that nobody has asked for in 3 to 6 minutes.
+
 ## What a list follows
 
 - **Not the table as it is now.** A route is withdrawn, and traffic stops, in exactly the outage that needs the entry. So both stay for a day, counted only while the routers are heard. That also makes a restart or a half-sent table harmless, with no state on disk.
@@ -42,6 +51,7 @@ Its general producer is most of a record's 6 µs. Picking two fields from the te
 
 An exchange was known only by a word in its network's name, and a dump has no names. It is now a list of its own, which no dump or feed replaces.
 A field for it in the verdict was built and taken out again: it changed two released formats, the history's and the bench's. It is among the verdict's `networks`, with a mark.
+It was first found through the list of networks, by the address beside a port. A run in the lab showed no exchange: there, as in a table of an exchange's members, every port is listed alone.
 
 ## Tried against
 

@@ -19,7 +19,7 @@ func Verdict(v *verdict.Verdict) string {
 	if len(Owners(kept)) > 0 {
 		text += "; " + networks(kept)
 	}
-	text += Unsure(v)
+	text += across(kept) + Unsure(v)
 	for _, part := range []string{Reason(v), Impact(v), course(v), maintenance(v)} {
 		if part != "" {
 			text += "; " + part
