@@ -184,9 +184,10 @@ func (m *laneMap) all(yield func(*lane) bool) {
 }
 
 // keep drops the lanes that are not wanted, which must have no rates, and the addresses that only they had. It numbers the rest anew, in their order.
-func (m *laneMap) keep(wanted func(*lane) bool) {
+// No lane can be found until relist has run, which reads only their ends and gaps.
+func (m *laneMap) keep(wanted func(*lane) bool) (relist func()) {
 	if m.lanes == nil {
-		return
+		return func() {}
 	}
 	laneIDs, addrIDs := make([]laneID, len(m.lanes)), make([]addrID, len(m.addrs))
 	kept := m.lanes[:1]
@@ -198,6 +199,9 @@ func (m *laneMap) keep(wanted func(*lane) bool) {
 	}
 	m.lanes = kept
 	m.keepAddrs(addrIDs)
+	for l := range m.all {
+		l.near, l.far = addrIDs[l.near], addrIDs[l.far]
+	}
 	renumber := func(arcs []arc) []arc {
 		kept := arcs[:0]
 		for _, a := range arcs {
@@ -207,12 +211,12 @@ func (m *laneMap) keep(wanted func(*lane) bool) {
 		}
 		return kept
 	}
-	inBlocks(len(m.ends), func(i int) { m.ends[i] = end{renumber(m.ends[i].into), renumber(m.ends[i].from)} })
-	m.byStep.Clear()
-	for i := 1; i < len(m.lanes); i++ {
-		l := &m.lanes[i]
-		l.near, l.far = addrIDs[l.near], addrIDs[l.far]
-		*m.byStep.At(l.key()) = laneID(i)
+	return func() {
+		inBlocks(len(m.ends), func(i int) { m.ends[i] = end{renumber(m.ends[i].into), renumber(m.ends[i].from)} })
+		m.byStep.Clear()
+		for i := 1; i < len(m.lanes); i++ {
+			*m.byStep.At(m.lanes[i].key()) = laneID(i)
+		}
 	}
 }
 

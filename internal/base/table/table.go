@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 )
 
 // A Table maps numbers below 1<<64-1 to values. Its zero value is empty. Any number of goroutines may read it while none writes.
@@ -47,7 +48,7 @@ func (t *Table[V]) Get(key uint64) (value V) {
 func (t *Table[V]) At(key uint64) *V {
 	// Runs of taken slots grow steeply past three quarters.
 	if 4*t.n >= 3*len(t.slots) {
-		t.refill(make([]slot[V], max(16, 2*len(t.slots))), func(uint64, *V) bool { return true })
+		t.grow()
 	}
 	s := t.find(key + 1)
 	if s.key == 0 {
@@ -66,18 +67,31 @@ func (t *Table[V]) Clear() {
 	t.n = 0
 }
 
-// Keep drops the keys that are not wanted. It asks in no fixed order, and wanted may change the value.
-func (t *Table[V]) Keep(wanted func(key uint64, value *V) bool) {
-	t.refill(make([]slot[V], len(t.slots)), wanted)
+// Keep drops the keys that are not wanted. It asks in no fixed order.
+func (t *Table[V]) Keep(wanted func(V) bool) {
+	// From a free slot on, each key can only move back, into slots that have been seen to.
+	free := slices.IndexFunc(t.slots, func(s slot[V]) bool { return s.key == 0 })
+	for i := range t.slots {
+		at := &t.slots[(free+i)%len(t.slots)]
+		if at.key == 0 {
+			continue
+		}
+		s := *at
+		*at = slot[V]{}
+		if wanted(s.value) {
+			*t.find(s.key) = s
+		} else {
+			t.n--
+		}
+	}
 }
 
-func (t *Table[V]) refill(empty []slot[V], wanted func(uint64, *V) bool) {
+func (t *Table[V]) grow() {
 	old := t.slots
-	t.slots, t.n = empty, 0
+	t.slots = make([]slot[V], max(16, 2*len(old)))
 	for i := range old {
-		if s := &old[i]; s.key != 0 && wanted(s.key-1, &s.value) {
+		if s := &old[i]; s.key != 0 {
 			*t.find(s.key) = *s
-			t.n++
 		}
 	}
 }

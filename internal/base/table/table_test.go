@@ -18,7 +18,7 @@ func TestATableAgreesWithAMap(t *testing.T) {
 			got.Clear()
 			clear(want)
 		case 1, 2:
-			got.Keep(func(_ uint64, value *int) bool { return *value%2 == 0 })
+			got.Keep(func(value int) bool { return value%2 == 0 })
 			maps.DeleteFunc(want, func(_ uint64, value int) bool { return value%2 != 0 })
 		default:
 			if got.Get(key) != want[key] {
