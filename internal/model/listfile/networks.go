@@ -60,9 +60,9 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 			span := netipx.IPRangeFrom(prefixes[0].Addr(), netipx.PrefixLastIP(prefixes[len(prefixes)-1]))
 			// The more specific line wins, though a wider range happens to be cut into the same piece.
 			if at, known := seen[prefix]; !known {
-				seen[prefix], networks = len(networks), append(networks, Network{prefix, asn, f[nameColumn]})
+				seen[prefix], networks = len(networks), append(networks, Network{Prefix: prefix, ASN: asn, Name: f[nameColumn]})
 			} else if wider := pieceOf[prefix]; wider != span && wider.Contains(span.From()) && wider.Contains(span.To()) {
-				networks[at] = Network{prefix, asn, f[nameColumn]}
+				networks[at] = Network{Prefix: prefix, ASN: asn, Name: f[nameColumn]}
 				l.noteChange(r.line, "this line now wins over the wider range before it")
 			} else {
 				continue
@@ -80,6 +80,7 @@ func readNetworks(name string, r io.Reader, l *list) ([]Network, error) {
 	l.value, l.valueName, l.valueHeader, l.named, l.byName = asnColumn, "the AS number", "asn", true, add
 	lines := headerless{list: l, add: add}
 	l.byPosition, l.doubt = lines.take, doubtMissedHeader
+	l.quick = func(text string) bool { return lines.takePlain(text, &networks, seen, &paths) }
 	l.noteHeader = paths.noteHeader
 	err := l.read(name, r)
 	if err == nil {

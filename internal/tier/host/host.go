@@ -75,6 +75,7 @@ type Host struct {
 	// version is that of the book when runners last matched it.
 	version  uint64
 	runners  [tier.Count]*runner
+	standbys standbys
 	backlog  backlog
 	strain   strain
 	pacer    tier.Pacer
@@ -82,6 +83,8 @@ type Host struct {
 	silences [tier.Count]silence
 	gate     tier.Gate
 	gateTerm uint64
+	// offerTakes is how long this node's outputs have lately taken to reach the log.
+	offerTakes time.Duration
 	// disputes has when the log last said that each shard's copies differ.
 	disputes [tier.Count]time.Time
 
@@ -95,7 +98,7 @@ type Host struct {
 	atlas     atomic.Pointer[keptAtlas]
 
 	draining            atomic.Bool
-	differed            atomic.Uint64
+	differed, stoodIn   atomic.Uint64
 	pressures           atomic.Pointer[pressures]
 	spread              atomic.Int32
 	busy, lastComplaint atomic.Int64
@@ -128,6 +131,7 @@ func (h *Host) Run(ctx context.Context) {
 	h.match()
 	h.mu.Unlock()
 	h.jobs.Go(func() { h.offerOutputs(ctx) })
+	h.jobs.Go(func() { h.keepStandbys(ctx) })
 	// The solver takes longest to replay, so its stash waits for no other.
 	for ids := range slices.Chunk(tier.All(), int(tier.Solver)) {
 		h.jobs.Go(func() { h.keepStashes(ctx, ids) })
@@ -183,6 +187,7 @@ func (h *Host) deliver(it tier.Item) {
 			r.push(task{item: &it})
 		}
 	}
+	h.standbys.note(&it)
 	if it.Output == nil {
 		return
 	}
@@ -200,6 +205,7 @@ func (h *Host) Restore(index uint64, saved *tier.Saved) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.book, h.backlog = saved.Book, backlog{}
+	h.standbys.keepOnly(0)
 	h.noteApplied(index, saved.State)
 	h.Past.Add(&tier.Addition{Stamp: h.book.Stamp, Follows: h.book.Stamp})
 	for _, r := range h.runners {
@@ -224,6 +230,7 @@ func (h *Host) match() {
 			h.drop(id)
 		case r == nil:
 			r = newRunner(h.ctx, h, id)
+			h.standbys.handTo(r)
 			h.runners[id] = r
 			h.jobs.Go(r.run)
 		}
