@@ -144,7 +144,7 @@ func (m *laneMap) stepOf(l *lane) seam.Step {
 
 // add makes a lane for a step that has none. Pointers to the other lanes are then stale.
 func (m *laneMap) add(s seam.Step) laneID {
-	if m.lanes == nil {
+	if len(m.lanes) == 0 {
 		m.lanes, m.rates, m.addrs, m.ends = make([]lane, 1), make([]laneRate, 1), make([]netip.Addr, 1), make([]end, 1)
 	}
 	id := laneID(len(m.lanes))
@@ -186,7 +186,7 @@ func (m *laneMap) all(yield func(*lane) bool) {
 // keep drops the lanes that are not wanted, which must have no rates, and the addresses that only they had. It numbers the rest anew, in their order.
 // No lane can be found until relist has run, which reads only their ends and gaps.
 func (m *laneMap) keep(wanted func(*lane) bool) (relist func()) {
-	if m.lanes == nil {
+	if len(m.lanes) == 0 {
 		return func() {}
 	}
 	laneIDs, addrIDs := make([]laneID, len(m.lanes)), make([]addrID, len(m.addrs))
