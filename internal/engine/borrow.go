@@ -5,17 +5,12 @@ import (
 	"hopscope/internal/model/seam"
 	"hopscope/internal/shard"
 	"hopscope/internal/shard/broker"
-	"hopscope/internal/shard/planner"
 )
 
 // hearBorrows joins what the shards have passed on of borrowed flows, and adds that to the solver's cut.
 func (h *Hub) hearBorrows(reports []*shard.Report, cut *seam.Cut) error {
-	returns := make([]*planner.Return, len(reports))
-	for i, r := range reports {
-		returns[i] = &r.Plans
-	}
 	return h.tryBroker(func() {
-		cut.Borrowed = h.Broker.Hear(h.Now, returns, h.centre)
+		cut.Borrowed = h.Broker.Hear(h.Now, returnsOf(reports), h.centre)
 		cut.Borrowers = h.Broker.Able
 	})
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -32,6 +30,8 @@ const (
 	stalledAfter = 1500 * time.Millisecond
 	// limitsEvery is how often the solver and readers get the learnt limits.
 	limitsEvery = clock.Time(time.Second)
+	// With more agents than largeFleet, learning the limits takes too long for the solver to wait. It gets them a cut later.
+	largeFleet = 1000
 )
 
 // Solver is a seam.Solver that a checkpoint can hold.
@@ -96,12 +96,14 @@ func (h *Hub) SetLists(lists *shard.Lists) {
 	if !slices.Equal(lists.Targets, h.lists.Targets) || !slices.Equal(lists.Forbidden, h.lists.Forbidden) {
 		h.centre.SetLists(lists.Targets, lists.Forbidden)
 	}
-	h.Aliases.Due = h.Aliases.Due || !slices.EqualFunc(lists.Aliases, h.lists.Aliases, slices.Equal)
+	if !slices.EqualFunc(lists.Aliases, h.lists.Aliases, slices.Equal) {
+		h.Aliases.Due, h.Aliases.Settled = true, false
+	}
 	if !lists.SameNetworks(h.lists) {
 		g := *h.Globals
 		// A job under way starts again, as it would in a restored hub.
 		g.Owners, h.Globals, h.Aliases.Due, h.resolving = g.Owners.Relisted(h.lists.Network, lists.Network), &g, true, nil
-		g.Traced, h.Kept = nil, h.Kept.Relisted()
+		g.Traced, h.Kept, h.Aliases.Settled = nil, h.Kept.Relisted(), false
 	}
 	h.lists = lists
 }
@@ -118,7 +120,13 @@ func (h *Hub) Atlas() *Atlas { return &Atlas{h.lists, h.Globals, h.centre.Watche
 // The error reports panics that were got over: there is always a directive, but no answer until the solver has recovered.
 // If Step itself panics, the hub and the shards must be replaced.
 func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, error) {
-	answer, d, learn, crash := h.direct(reports)
+	before := h.Now
+	answer, d, crash := h.direct(reports)
+	learning := h.plan(reports, d, h.Now/limitsEvery != before/limitsEvery)
+	if learning.crash != nil || learning.reviews && len(h.centre.Members) <= largeFleet {
+		crash = errors.Join(crash, h.adopt(learning, d))
+	}
+	h.post(reports, d)
 	cut := &seam.Cut{Now: h.Now, Globals: &h.Globals.Globals, Closed: h.closed, Retired: h.retired, SiteAt: h.centre.SiteAt, Heir: h.centre.Heir, Suffix: h.IDs.suffix()}
 	if h.Afresh {
 		cut.Afresh, cut.Inherited = true, slices.Concat(h.Listed, h.Unlisted)
@@ -139,12 +147,9 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 		}
 	}
 	crash = errors.Join(crash, h.hearBorrows(reports, cut))
-	var failure, unlearnt error
-	parallel.Beside(
-		func() { failure = try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) }) },
-		func() { unlearnt = try("planner", learn) },
-	)
-	crash = errors.Join(crash, h.survive(unlearnt, d))
+	var failure error
+	parallel.Beside(func() { failure = try("solver", func() { answer.Verdicts, d.Orders = h.solver.Step(cut) }) }, learning.finish)
+	crash = errors.Join(crash, h.adopt(learning, d))
 	if failure == nil {
 		h.Listed, h.Afresh = answer.Verdicts, false
 		if s, ok := h.solver.(interface{ Unlisted() []verdict.Verdict }); ok {
@@ -159,14 +164,12 @@ func (h *Hub) Step(reports []*shard.Report) (*verdict.Answer, *shard.Directive, 
 	return answer, d, errors.Join(crash, failure, h.orderBorrows(d))
 }
 
-// direct does what must come before the solving, and returns the planning that can go on beside it.
-func (h *Hub) direct(reports []*shard.Report) (answer *verdict.Answer, d *shard.Directive, learn func(), crash error) {
-	before := h.Now
+// direct sums the reports, and sees to the routers.
+func (h *Hub) direct(reports []*shard.Report) (answer *verdict.Answer, d *shard.Directive, crash error) {
 	h.Now = reports[0].Now
 	answer, d = &verdict.Answer{Watermark: h.Now}, &shard.Directive{Cut: h.Now}
-	returns := make([]*planner.Return, len(reports))
-	for i, r := range reports {
-		returns[i], d.Stirs, d.Flows = &r.Plans, append(d.Stirs, r.Stirs...), d.Flows+r.Flows
+	for _, r := range reports {
+		d.Stirs, d.Flows = append(d.Stirs, r.Stirs...), d.Flows+r.Flows
 		d.Idle += r.Idle
 		for place, flows := range r.Policed {
 			if place == len(d.Policed) {
@@ -185,39 +188,7 @@ func (h *Hub) direct(reports []*shard.Report) (answer *verdict.Answer, d *shard.
 			answer.SitesBehind = append(answer.SitesBehind, site.Name)
 		}
 	}
-	crash = errors.Join(crash, h.reviewRouters(reports, d))
-	reviews := h.Now/limitsEvery != before/limitsEvery
-	learn = func() {}
-	crash = errors.Join(crash, h.survive(try("planner", func() { learn = h.plan(returns, d, reviews) }), d))
-	if reviews {
-		h.reviewLimits()
-	}
-	h.post(reports, d)
-	return answer, d, learn, crash
-}
-
-// plan steps the centre, and returns what is left to do. That is nothing if its limits are wanted at once.
-func (h *Hub) plan(returns []*planner.Return, d *shard.Directive, atOnce bool) (rest func()) {
-	routers := h.Globals.Routers
-	terms, learn := h.centre.Muster(h.Now, returns)
-	rest = func() {
-		learn(func(addr netip.Addr) netip.Addr { return cmp.Or(routers[addr].Kin, addr) })
-		d.Terms = *terms
-	}
-	if !atOnce {
-		return rest
-	}
-	rest()
-	return func() {}
-}
-
-// survive replaces a centre that has crashed. The shards' planners then start afresh too, and agents keep their plans meanwhile.
-func (h *Hub) survive(crash error, d *shard.Directive) error {
-	if crash != nil {
-		h.centre = planner.NewCentre(planner.CentreState{Clock: h.centre.Clock}, h.lists.Targets, h.lists.Forbidden)
-		d.Terms.Afresh = true
-	}
-	return crash
+	return answer, d, errors.Join(crash, h.reviewRouters(reports, d))
 }
 
 // post passes on what shards have for each other.
@@ -232,18 +203,6 @@ func (h *Hub) post(reports []*shard.Report, d *shard.Directive) {
 			mail := &d.Mail[shard.Of(errand.Site)]
 			mail.Errands = append(mail.Errands, errand)
 		}
-	}
-}
-
-func (h *Hub) reviewLimits() {
-	g := *h.Globals
-	parallel.Beside(func() { g.Listed = h.centre.Limits() }, func() {
-		g.Limits = h.centre.Rations(len(g.Limits))
-		limitGateways(g.Limits, g.Routers)
-	})
-	g.Borrowing = h.Broker.Status()
-	if !slices.Equal(g.Listed, h.Globals.Listed) || !maps.Equal(g.Limits, h.Globals.Limits) || !slices.Equal(g.Borrowing, h.Globals.Borrowing) {
-		h.Globals = &g
 	}
 }
 

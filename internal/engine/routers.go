@@ -21,6 +21,9 @@ const (
 	// Files may span any time with few traces, and no agent waits for their routers. So past smallMap
 	// steps, they are resolved again once the map has changed by a tenth, or after a second for each restingSteps.
 	smallMap, restingSteps = 1500, 100
+	// Between jobs it rests for usualRest times as long. That takes a fifth of a core, which is mostly spent in vain.
+	// So a map of a second or more rests for settledRest, while its size and its routers have each changed by under one part in settledParts.
+	usualRest, settledRest, settledParts = 3, 12, 20
 )
 
 type aliasState struct {
@@ -30,6 +33,8 @@ type aliasState struct {
 	Began clock.Time
 	// Steps is the size of the map then.
 	Steps int
+	// Settled is set if the last job changed few routers, and the operator's lists are as it had them.
+	Settled bool
 	// Job is being worked on, if it is set.
 	Job *aliasJob
 }
@@ -95,12 +100,15 @@ func (h *Hub) reviewRouters(reports []*shard.Report, d *shard.Directive) error {
 		steps += a.Seen[i].Steps
 	}
 	takes := time.Second * time.Duration(steps) / stepsPerSecond
-	rest := max(resolveEvery, 3*takes)
+	rest := max(resolveEvery, usualRest*takes)
+	if takes >= time.Second && a.Settled && settledParts*max(steps-a.Steps, a.Steps-steps) < steps {
+		rest = settledRest * takes
+	}
 	if len(h.centre.Members) == 0 && steps > smallMap && 10*max(steps-a.Steps, a.Steps-steps) < steps && a.Steps > 0 {
 		rest = time.Second * time.Duration(steps) / restingSteps
 	}
 	if a.Job == nil && a.Due && h.Now.Sub(a.Began) >= rest {
-		a.Steps = steps
+		a.Steps, a.Settled = steps, true
 		a.Job = &aliasJob{a.Seen, h.lists.Aliases, h.Now.Add(takes.Truncate(time.Second / 4))}
 		if a.Due, a.Began = false, h.Now; h.solver != nil && len(h.centre.Members) == 0 {
 			a.Job.Ends++ // No agent waits for it, so even on a small map it runs beside this cut.
@@ -118,6 +126,7 @@ func (h *Hub) reviewRouters(reports []*shard.Report, d *shard.Directive) error {
 	r := h.resolving
 	<-r.done
 	a.Job, h.resolving = nil, nil
+	a.Settled = a.Settled && settledParts*len(r.changed) < len(r.Routers)
 	if r.crash != nil {
 		return r.crash
 	}
