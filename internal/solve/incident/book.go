@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
@@ -118,16 +119,27 @@ func (b *Book) observe(cut *seam.Cut, world *World) {
 			news[p.Key] = p
 		}
 	}
-	for _, in := range b.Incidents {
-		for i := 0; in.Open() && len(news) > 0 && i < len(in.Groups); i++ {
-			g := in.Groups[i]
+	b.eachOpen(func(_ int, in *Incident) {
+		for _, g := range in.Groups {
 			for _, w := range g.Members {
 				if p := news[w.key()]; p != nil && g.hear(w, p, world, b.Now) {
 					in.Stale = true
 				}
 			}
 		}
-	}
+	})
+}
+
+// incidentsEach are worth a core.
+const incidentsEach = 8
+
+// eachOpen calls do for the open incidents, side by side if they are many. It must keep to its own, and not ask the world for Cover.
+func (b *Book) eachOpen(do func(i int, in *Incident)) {
+	parallel.Each(min(parallel.Cores(), len(b.Incidents)/incidentsEach), len(b.Incidents), func(_, i int) {
+		if in := b.Incidents[i]; in.Open() {
+			do(i, in)
+		}
+	})
 }
 
 // hear takes the news of one witness, and reports whether its record has changed.

@@ -24,13 +24,14 @@ const (
 )
 
 // Pins returns the orders for all witnesses of the open incidents.
-func (b *Book) Pins(world *World) (pins []seam.Pin) {
-	for _, in := range b.Incidents {
-		for i := 0; in.Open() && i < len(in.Groups); i++ {
-			pins = in.Groups[i].pins(pins, in, world, b.Now)
+func (b *Book) Pins(world *World) []seam.Pin {
+	pins := make([][]seam.Pin, len(b.Incidents))
+	b.eachOpen(func(i int, in *Incident) {
+		for _, g := range in.Groups {
+			pins[i] = g.pins(pins[i], in, world, b.Now)
 		}
-	}
-	return pins
+	})
+	return slices.Concat(pins...)
 }
 
 func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time) []seam.Pin {
