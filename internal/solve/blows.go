@@ -27,7 +27,8 @@ type blow struct {
 	// and hot that at the hottest, which has most evidence of harm.
 	suffers       bool
 	steepest, hot float64
-	hottest       *gauge
+	// hottest is a place in gauges.All, plus 1.
+	hottest int32
 }
 
 // part is the share of a meter's harm that could be this blow's too. A busy link's dead flows excuse no other flow's light loss.
@@ -154,8 +155,7 @@ func (s *Solver) ticker(seconds float64) func(*gauge) {
 func (gs *gauges) compare(b *blow, alarm float64) {
 	heat := 0.0
 	for _, n := range b.on {
-		g := &gs.All[n]
-		m := &g.Meters[b.symptom]
+		m := &gs.All[n].Meters[b.symptom]
 		if m.heat <= alarm {
 			continue
 		}
@@ -166,7 +166,7 @@ func (gs *gauges) compare(b *blow, alarm float64) {
 		}
 		b.steepest = max(b.steepest, part*m.hot)
 		if part*m.heat > heat {
-			b.hottest, b.hot = g, part*m.hot
+			b.hottest, b.hot = n+1, part*m.hot
 			heat = part * m.heat
 		}
 	}
@@ -239,7 +239,7 @@ func (b *blow) weighAt(g *gauge, m *weighing) {
 	case b.steepest > 2*max(b.part(m.meter)*max(m.hot, m.own().rate()), m.usual):
 		anyway = b.steepest
 		m.elsewhere += b.weight
-	case g == b.hottest:
+	case g.index+1 == b.hottest:
 		anyway = 0
 	}
 	m.weigh(b, anyway)
