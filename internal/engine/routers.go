@@ -23,7 +23,7 @@ const (
 	smallMap, restingSteps = 1500, 100
 	// Between jobs it rests for usualRest times as long. That takes a fifth of a core, which is mostly spent in vain.
 	// So a map of a second or more rests for settledRest, while its size and its routers have each changed by under one part in settledParts.
-	usualRest, settledRest, settledParts = 3, 12, 20
+	usualRest, settledRest, settledParts = 3, 8, 10
 )
 
 type aliasState struct {

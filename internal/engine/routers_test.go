@@ -48,7 +48,7 @@ func TestAVeryLargeMapRestsLongerOnlyWhileItsRoutersAreSettled(t *testing.T) {
 		want   time.Duration
 	}{
 		"as it was": {func(*Hub) {}, settledRest * time.Second},
-		"grown":     {func(h *Hub) { h.Aliases.Steps = stepsPerSecond * 9 / 10 }, usualRest * time.Second},
+		"grown":     {func(h *Hub) { h.Aliases.Steps = stepsPerSecond * 8 / 10 }, usualRest * time.Second},
 		"listed":    {func(h *Hub) { h.SetLists(h.lists.WithAliases([][]netip.Addr{{netip.IPv6Loopback()}})) }, usualRest * time.Second},
 	} {
 		h := NewHub(Config{}, new(shard.Lists))
