@@ -109,7 +109,7 @@ func (h *Host) anySnapshot(ctx context.Context, id tier.ID, index uint64) (*snap
 		return s, err
 	}
 	// Without room in the log the shard can get no new host, and without a checkpoint there is no room.
-	if r := h.runner(id); r != nil {
+	if r := h.runner(id); r != nil && r.sound.Load() != nil {
 		return h.ownSnapshot(ctx, id, index)
 	}
 	c, err := h.replayed(ctx, id, newest, index)
