@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"hopscope/internal/model/alias"
+	"hopscope/internal/shard/panel"
 )
 
 // The solver waits for the last shard's report. So a large shard reports first, and leaves what no trial needs for afterwards.
@@ -11,8 +12,8 @@ import (
 // See journal/reporting-first.md.
 
 // largeFrom flows make the chores take several milliseconds. With fewer, the wait for the next report costs more.
-// All shards of a fleet of largeFleet agents count as large, so that their rounds of plans still end in one report.
-const largeFrom, largeFleet = 1 << 15, 1000
+// All shards of a large fleet count as large, so that their rounds of plans still end in one report.
+const largeFrom = 1 << 15
 
 // chore is one of them. Those that can take longest come first.
 type chore uint8
@@ -43,7 +44,7 @@ type Chores struct {
 // listChores follows the counting of a cut.
 func (s *Shard) listChores(elapsed time.Duration, prune bool) {
 	c := &s.Chores
-	large := len(s.topo.Flows) >= largeFrom || s.planner.Fleet >= largeFleet
+	large := len(s.topo.Flows) >= largeFrom || s.planner.Large()
 	*c = Chores{Due: 1<<choreCount - 1, Elapsed: elapsed, Usual: c.Batches, Seen: c.Seen, Later: large && !c.Prompt}
 	if !prune {
 		c.Due &^= 1 << pruning
@@ -71,6 +72,9 @@ func (s *Shard) doDueChores() {
 	}
 }
 
+// renewsLater reports whether standing orders are renewed as a chore, and only as often as they need. A loan's leases must be in each report.
+func (s *Shard) renewsLater() bool { return s.planner.Large() && len(s.planner.Calls) == 0 }
+
 func (s *Shard) finishChores() {
 	for next := range choreCount {
 		s.do(next)
@@ -97,6 +101,9 @@ func (s *Shard) do(c chore) {
 		s.desk.Look()
 	case planning:
 		s.tryPlanner(func() { s.planner.TakeTurns(s.chart) })
+		if s.renewsLater() && s.tally.Now.Sub(s.Renewed) >= panel.RenewEvery {
+			s.grant()
+		}
 	default:
 		s.rollup.Sweep(s.Chores.Elapsed)
 	}

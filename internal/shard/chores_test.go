@@ -60,8 +60,11 @@ func TestALargeShardsChoresReachItsReports(t *testing.T) {
 }
 
 func TestAShardThatIsRestoredAmidItsChoresReportsTheSame(t *testing.T) {
+	restoreAmidChores(t, newLargeFleet(), newLargeFleet())
+}
+
+func restoreAmidChores(t *testing.T, steady, restored *fleet) {
 	const batches = 10
-	steady, restored := newLargeFleet(), newLargeFleet()
 	for cut := range 2 * batches {
 		for _, f := range []*fleet{steady, restored} {
 			f.probe(cut % batches)

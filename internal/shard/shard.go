@@ -37,6 +37,9 @@ const keepSite = 24 * time.Hour
 // viewedPerSecond bounds the flows that a shard sums up for the resolver of aliases.
 const viewedPerSecond = 8000
 
+// A large fleet has found most of its routers after youngFor, and then sums up half as often.
+const youngFor = 2 * time.Minute
+
 // Config sets up a shard.
 type Config struct {
 	// Index is which shard it is, from 0 to Count-1.
@@ -93,6 +96,8 @@ type own struct {
 	Salvaged []clock.Time
 	// Granted is set if a directive has renewed the agents' orders since the last cut.
 	Granted bool
+	// Renewed is when they last were.
+	Renewed clock.Time
 	// Obeyed is the cut that the last directive answered.
 	Obeyed  clock.Time
 	Standby Standby
@@ -158,7 +163,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	s.doIfSmall(planning)
 	r.Seen, s.Chores.Seen = s.Chores.Seen, nil
 	r.Plans = *s.planner.Return()
-	if !s.Granted {
+	if !s.Granted && !s.renewsLater() {
 		s.grant()
 	}
 	r.Crash, s.crash, s.Granted = s.crash, "", false
@@ -209,6 +214,7 @@ func (s *Shard) Obey(d *Directive) {
 }
 
 func (s *Shard) grant() {
+	s.Renewed = s.tally.Now
 	s.tryPlanner(func() { s.planner.Grant(s.chart, append(s.desk.Requests(), s.standbyRequest()), s.desk.Granted) })
 }
 
@@ -216,8 +222,11 @@ func (s *Shard) owns(site string) bool { return Of(site) == s.config.Index }
 
 // view sums up the paths for the resolver of aliases, if that is due: every second, or less often on a large map.
 func (s *Shard) view() {
-	seconds := len(s.topo.Flows) / viewedPerSecond
-	if !s.Traced || s.tally.Now.Sub(s.Viewed) < time.Second*time.Duration(1+seconds) {
+	every := time.Second * time.Duration(1+len(s.topo.Flows)/viewedPerSecond)
+	if s.planner.Large() && s.planner.Age > youngFor {
+		every *= 2
+	}
+	if !s.Traced || s.tally.Now.Sub(s.Viewed) < every {
 		return
 	}
 	s.Viewed, s.Traced = s.tally.Now, false
@@ -248,7 +257,7 @@ func (s *Shard) tryPlanner(do func()) {
 		if cause := recover(); cause != nil {
 			s.crash = cmp.Or(s.crash, fmt.Sprintf("the planner crashed: %v\n%s", cause, debug.Stack()))
 			s.chart = chart.New(s.topo, chart.State{}, s.Routers)
-			s.planner.Restore(planner.State{Clock: s.planner.Clock}, s.lists.Forbidden)
+			s.planner.Reset()
 			s.chart.Refresh()
 		}
 	}()

@@ -157,6 +157,7 @@ func (d *Desk) Report(look func()) seam.Report {
 	d.CatchUp()
 	d.forget(d.Tally.News.Expired)
 	report := seam.Report{Shard: d.Shard, Moves: d.Tally.News.Moves}
+	d.Rates.Calm.Moves += d.Tally.News.Moves
 	d.noteTraces()
 	report.Backlog = d.backlog()
 	look()
@@ -181,7 +182,11 @@ func (d *Desk) Look() {
 	if !d.lookIsDue() {
 		return
 	}
-	d.Rates.Changed = append(slices.Clip(d.Rates.Changed), d.look()...)
+	if d.ratesHold() {
+		d.Rates.Passed = d.Tally.Now
+	} else {
+		d.Rates.Changed = append(slices.Clip(d.Rates.Changed), d.look()...)
+	}
 	d.noteLives()
 	d.police()
 	d.retellPins()

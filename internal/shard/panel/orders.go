@@ -22,6 +22,8 @@ const (
 	ordersStand = 10 * time.Second
 	// An agent may go on with extra probes for so long after they were last granted.
 	overrun = 1500 * time.Millisecond
+	// RenewEvery is how often they must be granted again, at the next cut, so that this never runs out.
+	RenewEvery = overrun / 2
 	// policedShare of what a policer forwards is for steady probes. Traces and trials have the rest.
 	policedShare = 0.7
 )

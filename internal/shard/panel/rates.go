@@ -23,7 +23,9 @@ const (
 
 // Rates is what the solver was last told of each step.
 type Rates struct {
-	Looked clock.Time
+	// Passed is when a look was last left out, since the rates held.
+	Looked, Passed clock.Time
+	Calm           Calm
 	// Flows is how many were being probed, and Fleet how many in all shards.
 	Flows, Fleet int
 	// Idle and FleetIdle are the same for recorded flows that have no rate, and that a census still counts.
@@ -68,7 +70,7 @@ func (d *Desk) lookIsDue() bool {
 	if d.Rates.Looked == 0 {
 		d.Rates.Looked = d.Tally.Now.Add(-lookEvery / turns)
 	}
-	return turn(d.Tally.Now) != turn(d.Rates.Looked)
+	return turn(d.Tally.Now) != turn(max(d.Rates.Looked, d.Rates.Passed))
 }
 
 // steady is the flow's steady rate: as measured, or else as planned.
@@ -80,7 +82,7 @@ func (d *Desk) steady(id topo.FlowID) float32 {
 }
 
 // measure brings a flow's rate up to date. It stands still while a trial adds to the flow.
-func (d *Desk) measure(id topo.FlowID, seconds float32) {
+func (d *Desk) measure(id topo.FlowID, seconds float32, looks uint8) {
 	f, counts := &d.Flows[id], &d.Tally.Flows[id]
 	sent := min(float32(counts.Unrated), d.allowed(id, false)*(seconds+burstSeconds))
 	counts.Unrated = 0
@@ -88,7 +90,7 @@ func (d *Desk) measure(id topo.FlowID, seconds float32) {
 		return
 	}
 	f.Extra = 0
-	f.Looks = min(f.Looks+1, meanLooks)
+	f.Looks = min(f.Looks+1, looks)
 	if f.Rate += (sent/seconds - f.Rate) / float32(f.Looks); f.Rate < idleRate {
 		f.Rate = 0
 	}
@@ -104,6 +106,8 @@ func (d *Desk) stopped(id topo.FlowID) bool {
 func (d *Desk) look() []seam.Rate {
 	m, r := d.Map, &d.Rates
 	seconds := float32(d.Tally.Now.Sub(r.Looked).Seconds())
+	looks := d.looksInMean()
+	d.noteLook(seconds, looks)
 	d.sums, r.Links = topo.Grown(d.sums, len(m.Links)), topo.Grown(r.Links, len(m.Links))
 	clear(d.sums)
 	d.ends.reset(m, r.Ends)
@@ -125,7 +129,7 @@ func (d *Desk) look() []seam.Rate {
 		if id%warmAhead == 0 {
 			d.warmLook(id, min(id+warmAhead, topo.FlowID(len(d.Flows))))
 		}
-		d.measure(id, seconds)
+		d.measure(id, seconds, looks)
 		d.backOff(id)
 		if d.Flows[id].Rate == 0 || !d.shown(id) || d.stopped(id) {
 			// A census counts a recorded flow for some minutes after its last probe, so it is a part of that whole.

@@ -14,7 +14,7 @@ func (d *Desk) Resume() {
 		orders.Pins, d.Pins[i].Replayed = append(orders.Pins, d.Pins[i].Pin), false
 	}
 	d.Obey(&orders)
-	d.Rates.Changed = nil
+	d.Rates.Changed, d.Rates.Passed = nil, 0
 	if d.Retell(); d.Rates.Looked != 0 {
 		d.Rates.Looked = min(d.Rates.Looked, d.Tally.Now.Add(-lookEvery))
 	}
