@@ -1,10 +1,10 @@
 package engine
 
 import (
-	"maps"
 	"net/netip"
 	"regexp"
 	"slices"
+	"strings"
 
 	"hopscope/internal/model/alias"
 	"hopscope/internal/model/seam"
@@ -33,7 +33,11 @@ func partGateways(routers, before map[netip.Addr]seam.Router, views []*alias.Vie
 
 // limitGateways gives such gateways the limit that the planner has found at their address.
 func limitGateways(limits map[netip.Addr]float32, routers map[netip.Addr]seam.Router) {
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(limits)), netip.Addr.IsPrivate) {
+	private := false
+	for addr := range limits {
+		private = private || addr.IsPrivate()
+	}
+	if !private {
 		return
 	}
 	for own := range routers {
@@ -44,6 +48,13 @@ func limitGateways(limits map[netip.Addr]float32, routers map[netip.Addr]seam.Ro
 }
 
 var ownAddr = regexp.MustCompile(`(?:::ffff:)?([0-9a-f:.]+)%[0-9a-f]+`)
+
+func plainText(text string) string {
+	if !strings.Contains(text, "%") {
+		return text
+	}
+	return ownAddr.ReplaceAllString(text, "$1")
+}
 
 // showPlainly takes the sites off a verdict's addresses. It changes nothing that the solver may share.
 func showPlainly(v *verdict.Verdict) {
@@ -72,7 +83,7 @@ func plainFlow(f verdict.FlowEvidence) verdict.FlowEvidence {
 }
 
 func plainRival(r verdict.Rival) verdict.Rival {
-	r.Place, r.What, r.Why = plainPlace(r.Place), ownAddr.ReplaceAllString(r.What, "$1"), ownAddr.ReplaceAllString(r.Why, "$1")
+	r.Place, r.What, r.Why = plainPlace(r.Place), plainText(r.What), plainText(r.Why)
 	if r.Direction != nil {
 		d := *r.Direction
 		plainPair := func(pair [2]verdict.FlowEvidence) [2]verdict.FlowEvidence {

@@ -62,7 +62,7 @@ func (v *view) inBursts(h *hearing) (evidence float64) {
 	var seconds []count
 	for _, a := range h.arms {
 		for _, s := range a.Slots {
-			if i := int((s.At - v.since()) / int64(time.Second/slotLength)); v.active[s.At] && i < 1000 {
+			if i := int((s.At - v.since()) / int64(time.Second/slotLength)); v.wasActive(s.At) && i < 1000 {
 				seconds = append(seconds, make([]count, max(0, i+1-len(seconds)))...)
 				seconds[i].add(s.Both, 1)
 			}
@@ -107,5 +107,5 @@ func (v *view) otherFaults(id netip.Addr) float64 {
 	}
 	// Few ways back are traced, so as many faults again go unnamed, and most links that a map lists are too idle to matter.
 	others := max(len(v.faults)-int(oneIf(slices.ContainsFunc(v.faults, v.is))), v.listed-int(oneIf(v.Finding.placed())))
-	return unknownFault + 4*float64(others)/float64(200+len(v.gauges.lanes))
+	return unknownFault + 4*float64(others)/float64(200+v.gauges.size())
 }

@@ -357,3 +357,26 @@ func TestTheOldWaysLossIsNotHeldAgainstTheNew(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveOutlastsItsEgressReplacingItsFlows(t *testing.T) {
+	for name, then := range map[string]func(*world, *truth){
+		"they come": func(w *world, p *truth) {
+			p.absent = nil
+			w.stays("b", all, 60)
+		},
+		"none comes": func(w *world, _ *truth) { w.reaches("a", 1, 20) },
+		"a black hole meanwhile": func(w *world, p *truth) {
+			w.lose("b", 1, p)
+			w.reaches("a", 1, 3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, onlyToB(), 12)
+			moved(w)
+			p := w.prefixes[0]
+			p.absent, p.past["b"] = []string{"b"}, nil
+			w.stays("b", all, 10)
+			then(w, p)
+		})
+	}
+}
