@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/base/flat"
 	"hopscope/internal/shard/panel"
 	"hopscope/internal/shard/planner"
@@ -110,12 +111,16 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 	if s.space == nil {
 		s.space = new(flat.Space)
 	}
-	m := topo.RestoreIn(s.space, s.Topo)
-	shard := &Shard{own: s.Own, config: config, lists: lists, topo: m, tally: tally.New(m, s.Tally), planner: planner.New(config.Index, s.space)}
+	shard := &Shard{own: s.Own, config: config, lists: lists, planner: planner.New(config.Index, s.space)}
+	parallel.Beside(
+		func() { shard.topo = topo.RestoreIn(s.space, s.Topo) },
+		func() { shard.planner.Restore(s.Planner, lists.Forbidden) },
+	)
+	m := shard.topo
+	shard.tally = tally.New(m, s.Tally)
 	shard.Routers = cloneRouters(s.Own.Routers)
 	shard.countWaitingReplies()
 	shard.chart = chart.New(m, s.Chart, shard.Routers)
-	shard.planner.Restore(s.Planner, lists.Forbidden)
 	prefix := func(dest netip.Addr) netip.Prefix { return shard.lists.Prefix(dest) }
 	listed := func(dest netip.Addr) bool { return shard.lists.listed(dest) }
 	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix, Listed: listed, Routers: shard.Routers}, s.Desk)

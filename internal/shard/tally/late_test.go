@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -104,4 +105,22 @@ func TestEveryProbeIsOnItsPathOrUnplaced(t *testing.T) {
 		}
 	}
 	t.Logf("%d of %d are exact", exact, seeds)
+}
+
+func TestASnapshotsPastsOutlastLateEvidence(t *testing.T) {
+	f := newFork()
+	f.trace(10, 1)
+	f.probe(20, 400)
+	f.probe(200, 400)
+	f.trace(300, 2)
+	f.Cut(second(301))
+	saved := f.Saved()
+	snapshot := saved.Clone()
+	want := fmt.Sprint(snapshot.Pasts)
+	f.trace(100, 3)
+	f.probe(30, 100)
+	f.Cut(second(302))
+	if got := fmt.Sprint(snapshot.Pasts); got != want || got == fmt.Sprint(f.Pasts) {
+		t.Errorf("the snapshot had %v, and now has %v; the tally has %v", want, got, f.Pasts)
+	}
 }

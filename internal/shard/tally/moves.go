@@ -41,7 +41,7 @@ func (t *Tally) tellEntry(id topo.FlowID, i int) {
 	} else {
 		// The move is now this stint's. Should another come between the two, the move off that has yet to be told.
 		t.Recorder.Revised(id, stints)
-		p := t.Pasts[id]
+		p := t.past(id)
 		p.setUntold(i+1, true)
 		t.Pasts[id] = p
 	}
@@ -61,6 +61,7 @@ func (t *Tally) tellReturns(id topo.FlowID) {
 	if t.Recorder == nil || !p.Divided || SecondOf(t.Now)-p.Used < quietAfter {
 		return
 	}
+	p = t.past(id)
 	stints := t.Stints(id)
 	t.Recorder.Revised(id, stints)
 	for i := 1; i < len(stints); i++ {

@@ -90,6 +90,9 @@ const pieceResults = 1 << 17
 
 // Saved returns the state with all the results that wait in one list. It shares the tally's memory.
 func (t *Tally) Saved() State {
+	for id := range t.Pasts {
+		t.lent.Set(uint(id))
+	}
 	s := t.State
 	if len(t.pieces) > 0 {
 		s.Queue.Results = slices.Concat(append(t.pieces, s.Queue.Results)...)

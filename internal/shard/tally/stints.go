@@ -110,11 +110,18 @@ func (p *Past) end(i int) clock.Time {
 }
 
 // past returns what is known of a flow's earlier paths, which may be only since when it has had its present one.
+// Only a past that it has returned may be changed.
 func (t *Tally) past(id topo.FlowID) Past {
-	if p, kept := t.Pasts[id]; kept {
-		return p
+	p, kept := t.Pasts[id]
+	if !kept {
+		return Past{Known: Second(t.Flows[id].PastUntil).Time()}
 	}
-	return Past{Known: Second(t.Flows[id].PastUntil).Time()}
+	if t.lent.Test(uint(id)) {
+		p = p.clone()
+		t.Pasts[id] = p
+		t.lent.Clear(uint(id))
+	}
+	return p
 }
 
 func (t *Tally) keepPast(id topo.FlowID, p Past) {

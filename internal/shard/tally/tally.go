@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"hopscope/internal/base/flat"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard/topo"
@@ -47,15 +49,12 @@ type State struct {
 	Detour time.Duration
 }
 
-// Clone returns a copy that shares nothing.
+// Clone is for a state from Saved. It returns a copy that later changes do not touch.
 func (s *State) Clone() State {
 	c := *s
 	c.Flows, c.Links, c.Queue = slices.Clone(s.Flows), slices.Clone(s.Links), s.Queue.clone()
 	c.Spills, c.FreeSpills = slices.Clone(s.Spills), slices.Clone(s.FreeSpills)
 	c.Pasts, c.Sighted, c.Journals = maps.Clone(s.Pasts), maps.Clone(s.Sighted), slices.Clone(s.Journals)
-	for id, p := range s.Pasts {
-		c.Pasts[id] = p.clone()
-	}
 	c.Withheld, c.Restless = maps.Clone(s.Withheld), maps.Clone(s.Restless)
 	for id, w := range s.Withheld {
 		w.Links, w.Unrecorded = slices.Clone(w.Links), slices.Clone(w.Unrecorded)
@@ -87,6 +86,8 @@ type Tally struct {
 	// begun counts the queued traces and results that the cut under way has started on.
 	begun struct{ traces, results int }
 	vague vague
+	// lent holds the flows whose Pasts a snapshot may share. They are copied before they change, which few do.
+	lent bitset.BitSet
 	// These are scratch space for journals.
 	ring  [4 * mostShares]Share
 	added [2 * Slices]Share

@@ -148,10 +148,12 @@ func (m *Map) indexFlow(id FlowID) {
 		m.owned.Add(ownedHash(f.Agent, f.Tuple), id)
 	}
 	m.agentFlows[f.Agent].Add(uint32(id))
-	if m.sources[f.Tuple.Src] == nil {
-		m.sources[f.Tuple.Src] = map[AgentID]int{}
+	from := m.sources[f.Tuple.Src]
+	if from == nil {
+		from = map[AgentID]int{}
+		m.sources[f.Tuple.Src] = from
 	}
-	m.sources[f.Tuple.Src][f.Agent]++
+	from[f.Agent]++
 	m.relist(id, true)
 }
 

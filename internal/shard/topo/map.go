@@ -7,6 +7,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/base/flat"
 	"hopscope/internal/model/clock"
 )
@@ -108,7 +109,7 @@ func RestoreIn(space *flat.Space, s State) *Map {
 		State: s, Space: space, MostFlows: DefaultMostFlows, sites: map[string]SiteID{}, agents: map[string]AgentID{},
 		sessions: map[sessionKey]*Refs{}, sources: map[IP]map[AgentID]int{},
 	}
-	m.reserve()
+	m.dests.Reserve(len(s.Dests))
 	for id := range s.Sites {
 		m.indexSite(SiteID(id))
 	}
@@ -121,26 +122,31 @@ func RestoreIn(space *flat.Space, s State) *Map {
 	for id := range s.Addrs {
 		m.indexAddr(AddrID(id))
 	}
-	for id := range s.Links {
-		m.indexLink(LinkID(id))
-	}
-	m.Retrace(func() {
-		for id := range s.Flows {
-			if s.Flows[id].Agent != 0 {
-				m.indexFlow(FlowID(id))
-			}
-		}
-	})
-	m.indexPaths()
+	// These fill different indexes.
+	parallel.Beside(m.indexFlows, m.indexLinks, m.indexPaths)
 	m.reviewed = nil
 	return m
 }
 
-// reserve sizes the large indexes before they are filled.
-func (m *Map) reserve() {
-	m.dests.Reserve(len(m.Dests))
-	m.links.Reserve(len(m.Links))
+func (m *Map) indexFlows() {
 	m.tuples.Reserve(len(m.Flows))
+	m.Retrace(func() {
+		for id := range FlowID(len(m.Flows)) {
+			if m.Flows[id].Agent != 0 {
+				m.indexFlow(id)
+			}
+		}
+	})
+}
+
+func (m *Map) indexLinks() {
+	m.links.Reserve(len(m.Links))
+	for id := range LinkID(len(m.Links)) {
+		m.indexLink(id)
+	}
+}
+
+func (m *Map) indexPaths() {
 	byLink := make([]uint32, len(m.Links))
 	for id := range m.Flows {
 		for _, l := range m.Flows[id].Path.Links() {
@@ -148,9 +154,6 @@ func (m *Map) reserve() {
 		}
 	}
 	m.linkFlows.Reserve(byLink)
-}
-
-func (m *Map) indexPaths() {
 	for id := range FlowID(len(m.Flows)) {
 		links := m.Flows[id].Path.Links()
 		for _, l := range links {
@@ -205,7 +208,6 @@ func (m *Map) indexAddr(id AddrID) {
 }
 
 func (m *Map) indexLink(id LinkID) {
-	m.linkFlows.Grow(len(m.Links))
 	l := m.Links[id]
 	if l.Idle.Free() {
 		m.free.Links = append(m.free.Links, id)
@@ -274,6 +276,7 @@ func (m *Map) addLink(l Link) LinkID {
 	id := m.findLink(l.key())
 	if id == 0 {
 		id = claim(&m.Links, &m.free.Links, l, inSpace[Link](m))
+		m.linkFlows.Grow(len(m.Links))
 		m.indexLink(id)
 	}
 	return id
