@@ -74,6 +74,8 @@ type Shard struct {
 	// named is built by nodes.
 	named  *nodeTable
 	inHand inHand
+	// prefixBits runs beside the map's destinations, for prefixOf.
+	prefixBits []uint8
 	// These are scratch space.
 	batch evidence.Batch
 	ids   []topo.FlowID
@@ -114,7 +116,7 @@ func (s *Shard) SetLists(lists *Lists) {
 	if !lists.sameForbidden(s.lists) {
 		s.planner.SetForbidden(lists.Forbidden)
 	}
-	s.lists, s.named = lists, nil
+	s.lists, s.named, s.prefixBits = lists, nil, nil
 	s.rollup.Rename(lists)
 }
 
@@ -240,6 +242,7 @@ func (s *Shard) prune() {
 	gone := s.topo.Prune()
 	s.topo.PruneSites(s.tally.Now.Add(-keepSite))
 	topo.Clear(s.tally.Links, gone.Links)
+	topo.Clear(s.prefixBits, gone.Dests)
 	s.chart.Forget(gone)
 	if len(gone.Addrs)+len(gone.Dests) > 0 {
 		s.rollup.Rename(s.lists)

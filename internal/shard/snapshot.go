@@ -8,8 +8,8 @@ import (
 	"runtime"
 	"slices"
 
-	"hopscope/internal/base/parallel"
 	"hopscope/internal/base/flat"
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/shard/panel"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/planner/chart"
@@ -121,12 +121,11 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 	shard.Routers = cloneRouters(s.Own.Routers)
 	shard.countWaitingReplies()
 	shard.chart = chart.New(m, s.Chart, shard.Routers)
-	prefix := func(dest netip.Addr) netip.Prefix { return shard.lists.Prefix(dest) }
 	listed := func(dest netip.Addr) bool { return shard.lists.listed(dest) }
-	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix, Listed: listed, Routers: shard.Routers}, s.Desk)
+	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: shard.prefixOf, Listed: listed, Routers: shard.Routers}, s.Desk)
 	shard.planner.Steady, shard.tally.Leaving, shard.tally.Awaited = shard.desk.Steady, shard.shelve, shard.awaited
 	shard.tally.Lacks = shard.lacksBatches
-	if shard.rollup = rollup.New(m, shard.tally, s.Rollup, lists); config.Series {
+	if shard.rollup = rollup.New(m, shard.tally, s.Rollup, lists, shard.prefixOf); config.Series {
 		shard.tally.Recorder = shard.rollup
 	}
 	return shard

@@ -101,7 +101,7 @@ type Setting struct {
 	Tally   *tally.Tally
 	Planner *planner.Planner
 	// Prefix returns the watched prefix of a destination.
-	Prefix func(netip.Addr) netip.Prefix
+	Prefix func(topo.DestID) netip.Prefix
 	// Listed reports whether a destination is among the cluster's targets.
 	Listed func(netip.Addr) bool
 	// Routers is the shard's copy of seam.Globals.Routers.

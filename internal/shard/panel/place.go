@@ -202,7 +202,7 @@ func (d *Desk) census(ids []topo.FlowID) *seam.Reach {
 		}
 		sites[d.Map.Sites[f.Site].Name] = true
 		if !d.Tally.Flows[id].Peer {
-			prefix := d.Prefix(f.Tuple.Dst.Addr())
+			prefix := d.Prefix(f.Dest)
 			if _, seen := shares[prefix]; !seen {
 				reach.PrefixCount += d.partOf(f)
 			}

@@ -73,7 +73,6 @@ type Given struct {
 
 // Lists names what is on the map.
 type Lists interface {
-	Prefix(dest netip.Addr) netip.Prefix
 	// ASN is 0 if it is not known.
 	ASN(netip.Addr) uint32
 }
@@ -81,13 +80,16 @@ type Lists interface {
 // Rollup is a tally.Recorder.
 type Rollup struct {
 	State
-	m     *topo.Map
-	t     *tally.Tally
-	lists Lists
+	m      *topo.Map
+	t      *tally.Tally
+	lists  Lists
+	prefix func(topo.DestID) netip.Prefix
 	// These follow from the state, the map and the lists.
 	index flat.Index[rowID]
 	// networks and destNetworks run beside the map's addresses and destinations.
 	networks, destNetworks []network
+	source                 topo.IP
+	sourceASN              uint32
 	// These are scratch space.
 	guessed []rowID
 	due     []topo.FlowID
@@ -95,9 +97,9 @@ type Rollup struct {
 	block series.Block
 }
 
-// New takes over s, which may be empty.
-func New(m *topo.Map, t *tally.Tally, s State, lists Lists) *Rollup {
-	r := &Rollup{State: s, m: m, t: t, lists: lists}
+// New takes over s, which may be empty. Prefix gives a destination's watched one.
+func New(m *topo.Map, t *tally.Tally, s State, lists Lists, prefix func(topo.DestID) netip.Prefix) *Rollup {
+	r := &Rollup{State: s, m: m, t: t, lists: lists, prefix: prefix}
 	// A loaded table may not be cut short and grown again.
 	r.Sums[late] = slices.Clone(s.Sums[late])
 	r.reindex()
@@ -105,7 +107,10 @@ func New(m *topo.Map, t *tally.Tally, s State, lists Lists) *Rollup {
 }
 
 // Rename is called when the lists have changed, or ids of the map have been freed.
-func (r *Rollup) Rename(lists Lists) { r.lists, r.networks, r.destNetworks = lists, nil, nil }
+func (r *Rollup) Rename(lists Lists) {
+	r.lists, r.networks, r.destNetworks = lists, nil, nil
+	r.source, r.sourceASN = topo.IP{}, 0
+}
 
 func (r *Rollup) liveTable(slot series.Slot) int {
 	if r.Wide {
@@ -256,4 +261,4 @@ func (r *Rollup) Resume() {
 }
 
 // Forget drops all that waits. It is for a shard that has gone back in time, and would give it out twice.
-func (r *Rollup) Forget() { *r = Rollup{m: r.m, t: r.t, lists: r.lists} }
+func (r *Rollup) Forget() { *r = Rollup{m: r.m, t: r.t, lists: r.lists, prefix: r.prefix} }

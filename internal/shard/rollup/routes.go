@@ -40,7 +40,7 @@ func (r *Rollup) asPathAlong(flow *topo.Flow, links []topo.LinkID, ending tally.
 		}
 		previous, unseen = asn, 0
 	}
-	if own := r.lists.ASN(flow.Tuple.Src.Addr()); own != 0 {
+	if own := r.sourceNetwork(flow.Tuple.Src); own != 0 {
 		add(own)
 	}
 	for _, l := range links {
@@ -150,7 +150,7 @@ func (r *Rollup) note(id topo.FlowID, m *move) {
 			return
 		}
 	}
-	change := series.RouteChange{Site: r.m.Sites[flow.Site].Name, Egress: egress, Prefix: r.lists.Prefix(flow.Tuple.Dst.Addr())}
+	change := series.RouteChange{Site: r.m.Sites[flow.Site].Name, Egress: egress, Prefix: r.prefix(flow.Dest)}
 	r.list(id, change, r.lastWhole(id, m), m.after, m.at)
 }
 

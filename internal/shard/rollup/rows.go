@@ -133,6 +133,14 @@ func (r *Rollup) destNetwork(dest topo.DestID) uint32 {
 	return r.lookUp(&r.destNetworks, int(dest), &r.m.Dests[dest].IP)
 }
 
+// sourceNetwork remembers only the last, since traces come in runs of one agent.
+func (r *Rollup) sourceNetwork(src topo.IP) uint32 {
+	if src != r.source {
+		r.source, r.sourceASN = src, r.lists.ASN(src.Addr())
+	}
+	return r.sourceASN
+}
+
 func (r *Rollup) lookUp(networks *[]network, id int, ip *topo.IP) uint32 {
 	if id >= len(*networks) {
 		*networks = topo.Grown(*networks, id+1)
@@ -187,7 +195,7 @@ func (r *Rollup) key(row *Row) series.Key {
 		link := &r.m.Links[row.ID]
 		return series.LinkKey(r.m.Addr(link.Near), r.m.Addr(link.Far))
 	case ofDest:
-		return series.PrefixKey(r.lists.Prefix(r.m.Dests[row.ID].IP.Addr()))
+		return series.PrefixKey(r.prefix(topo.DestID(row.ID)))
 	case ofSite:
 		return series.SiteKey(r.m.Sites[row.ID].Name)
 	default:

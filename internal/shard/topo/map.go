@@ -7,8 +7,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"hopscope/internal/base/parallel"
 	"hopscope/internal/base/flat"
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/model/clock"
 )
 
