@@ -83,6 +83,7 @@ These stand.
 - [A site shard's work follows its news](a-shards-work.md)
 - [Missing batches must not cost more than those that come](room-for-gaps.md)
 - [A large shard reports first](reporting-first.md)
+- [What a short beat costs a site shard](a-short-beat-for-shards.md)
 - [Writing the history with less work](history-with-less-work.md)
 
 ## The solver

@@ -12,3 +12,6 @@ It was judged together with [reporting first](../reporting-first.md).
 
 **It was taken back,** and the bug is open. With it, a policer on the usual seed of `TestHabitsInVirtualTime` gets an `undetermined` verdict: 5 seeds of 261 do, against 1 without, which may be chance.
 The cause to mend first is in `Desk.backOff`, which takes what a flow owes its links for all that it has sent. The fix and its test are in 9f23be88.
+
+**It is now mended for clusters.** A start is kept if it was heard in the last 30 s. One that is heard before a shard's first cut has no such time, so runs in virtual time still have the bug, and 24 small ones kept their histories.
+A tape therefore overstates a shard. With the journals and needless paths taken out of one, its heap fell from 229 MB to 162, its objects from 796,000 to 399,000, and its snapshot from 65 MB to 52.

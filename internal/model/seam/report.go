@@ -17,7 +17,7 @@ type Report struct {
 	// Harm lists the flows whose end-to-end probes were lost or slow.
 	Harm []Harm
 	// Rates lists the steps whose rate is new, or off the one last reported by a tenth more than chance explains.
-	// A shard looks about every 2 s. Each entry holds until the next for its step, and 0 ends it.
+	// A shard looks about every 2 s, or in a large fleet every 8 s while its probing holds steady. Each entry holds until the next for its step, and 0 ends it.
 	Rates []Rate
 	// Backlog lists the probes that an import has brought late and all at once. Rates leave them out.
 	Backlog []Backlog
