@@ -77,7 +77,7 @@ func (s *Shard) silentExits(p verdict.Place, link verdict.Link) (ids []topo.Link
 		return nil
 	}
 	for id, l := range s.topo.Links {
-		if l.Hidden > 0 && l.Far != 0 && s.chart.Router(s.topo.Addr(l.Near)) == router && !s.isFilled(&l) {
+		if l.Hidden > 0 && l.Far != 0 && s.kin(l.Near) == router && !s.isFilled(&l) {
 			ids = append(ids, topo.LinkID(id))
 		}
 	}
@@ -94,7 +94,7 @@ func (s *Shard) isFilled(l *topo.Link) bool {
 // follows reports whether some trace shows an address right after a router.
 func (s *Shard) follows(addr topo.AddrID, before netip.Addr) bool {
 	return slices.ContainsFunc(s.topo.In(addr), func(id topo.LinkID) bool {
-		return s.topo.Links[id].Hidden == 0 && s.chart.Router(s.topo.Addr(s.topo.Links[id].Near)) == s.chart.Router(before)
+		return s.topo.Links[id].Hidden == 0 && s.kin(s.topo.Links[id].Near) == s.chart.Router(before)
 	})
 }
 
@@ -112,7 +112,7 @@ func (s *Shard) brinksOf(places []verdict.Place) brinks {
 }
 
 func (s *Shard) leavesBrink(routers brinks, l *topo.Link) bool {
-	return l.Hidden > 0 && l.Near != 0 && l.Far != 0 && routers[s.chart.Router(s.topo.Addr(l.Near))]
+	return l.Hidden > 0 && l.Near != 0 && l.Far != 0 && routers[s.kin(l.Near)]
 }
 
 // intoSilence returns the flows whose next hop is hidden after a router at which one of the places goes into silence.
@@ -120,7 +120,7 @@ func (s *Shard) intoSilence(places []verdict.Place) *roaring.Bitmap {
 	routers, flows := s.brinksOf(places), roaring.New()
 	for id, l := range s.topo.Links {
 		leaves := s.leavesBrink(routers, &l)
-		if l.Far == 0 || !leaves && !routers[s.chart.Router(s.topo.Addr(l.Far))] {
+		if l.Far == 0 || !leaves && !routers[s.kin(l.Far)] {
 			continue
 		}
 		for _, flow := range s.topo.LinkFlows(topo.LinkID(id)) {
@@ -170,7 +170,7 @@ func (s *Shard) crossing(f *Finding, q *Question) {
 			index.visit(&s.topo.Flows[id], func(int) { flows.Add(uint32(id)) })
 		}
 	}
-	for id := range flowsIn(flows) {
+	for id := range s.warmed(flows) {
 		if way := r.egresses.wayOut(&s.topo.Flows[id]); way.bound {
 			f.Found = true
 		} else if s.current(id, q.Since) {
@@ -183,13 +183,14 @@ func (s *Shard) crossing(f *Finding, q *Question) {
 // beside finds the flows that a hash could have sent across the fault.
 func (s *Shard) beside(f *Finding, q *Question) {
 	r, from := s.courses(), origins{numbers: map[[2]string]uint32{}}
-	for id := range flowsIn(r.downstream(q.Vicinity)) {
+	forkOf := q.Vicinity.forks()
+	for id := range s.warmed(r.downstream(q.Vicinity)) {
 		flow := &s.topo.Flows[id]
 		if r.egresses.bound(flow) || !s.current(id, q.Since) {
 			continue
 		}
 		// A branch from the site itself may leave it by another egress than this flow does.
-		if fork := q.Vicinity.Fork(r.of(flow)); fork == 0 {
+		if fork := forkOf(r.of(flow)); fork == 0 {
 			f.Ends = append(f.Ends, r.ends(id, &from, "", q.Since))
 		} else if fork > 0 {
 			f.Ends = append(f.Ends, r.ends(id, &from, r.egresses.wayOut(flow).egress, q.Since))
@@ -226,7 +227,7 @@ func (s *Shard) goalsOf(q *Question) []Goal {
 		dests = append(dests, s.topo.FindDest(dest.Addr()))
 	}
 	if len(q.Lasts) > 0 {
-		for id := range flowsIn(r.endingAt(q.Lasts)) {
+		for id := range s.warmed(r.endingAt(q.Lasts)) {
 			if flow := &s.topo.Flows[id]; s.current(id, q.Since) && !s.toAgent(flow) {
 				dests = append(dests, flow.Dest)
 			}

@@ -92,7 +92,10 @@ func (r *courses) goal(f *topo.Flow) Goal {
 
 // goals finds where the flows to some destinations end.
 func (r *courses) goals(dests []topo.DestID) (goals []Goal) {
-	for _, dest := range dests {
+	for i, dest := range dests {
+		if i%warmAhead == 0 {
+			r.warmDests(dests[i:min(i+warmAhead, len(dests))])
+		}
 		first := len(goals)
 		for _, id := range r.topo.DestFlows(dest) {
 			if g := r.goal(&r.topo.Flows[id]); r.listed(id) && !slices.Contains(goals[first:], g) {
@@ -101,6 +104,17 @@ func (r *courses) goals(dests []topo.DestID) (goals []Goal) {
 		}
 	}
 	return goals
+}
+
+// warmDests fetches the first flow to each, which is often the only one.
+func (r *courses) warmDests(dests []topo.DestID) {
+	ids := make([]topo.FlowID, 0, warmAhead)
+	for _, dest := range dests {
+		if flows := r.topo.DestFlows(dest); len(flows) > 0 {
+			ids = append(ids, flows[0])
+		}
+	}
+	r.warmPaths(ids)
 }
 
 // toAgent reports whether a flow runs between agents.

@@ -3,8 +3,12 @@ package shard
 import (
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
+	"hopscope/internal/base/flat"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard/topo"
 )
@@ -62,7 +66,7 @@ func (r *courses) vicinity(links map[topo.LinkID][]int, since clock.Time) *Vicin
 	}
 	r.spread(v.Before, links, true)
 	r.spread(v.After, links, false)
-	for id := range flowsIn(r.across(links)) {
+	for id := range r.warmed(r.across(links)) {
 		if !r.current(id, since) {
 			continue
 		}
@@ -102,8 +106,14 @@ func (r *courses) mistraced(id topo.LinkID) bool {
 func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, upstream bool) {
 	const farthest = 8
 	var queue []Node
+	// Most links lead to an address that was reached as soon before. This has one more than the hops of that time.
+	reached := make([]uint8, len(r.topo.Addrs))
 	reach := func(addr topo.AddrID, hops uint8) {
-		if addr != 0 && hops <= farthest && lower(distances, r.router(addr), hops) {
+		if addr == 0 || hops > farthest || reached[addr] != 0 && reached[addr] <= hops+1 {
+			return
+		}
+		reached[addr] = hops + 1
+		if lower(distances, r.router(addr), hops) {
 			queue = append(queue, r.router(addr))
 		}
 	}
@@ -118,10 +128,12 @@ func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, 
 		for _, addr := range r.table.addrs[queue[0]] {
 			hops := distances[queue[0]] + 1
 			if upstream {
+				r.topo.WarmLinks(r.topo.In(addr))
 				for _, id := range r.topo.In(addr) {
 					reach(r.topo.Links[id].Near, hops+r.topo.Links[id].Hidden)
 				}
 			} else {
+				r.topo.WarmLinks(r.topo.Out(addr))
 				for _, id := range r.topo.Out(addr) {
 					reach(r.topo.Links[id].Far, hops+r.topo.Links[id].Hidden)
 				}
@@ -161,16 +173,34 @@ func (v *Vicinity) cross(c Course, ttl uint8) {
 // Fork returns the last node of a course from which a way leads across the fault to a later one, or -1.
 // Such a way is one that a flow has taken, or one that just fits where its packets are sprayed.
 func (v *Vicinity) Fork(c Course) int {
+	return v.fork(c, func(b Branch) bool { return v.Branches[b] })
+}
+
+// forks returns Fork for many courses.
+func (v *Vicinity) forks() func(Course) int {
+	hash := func(b Branch) uint32 { return flat.Hash(uint64(b[0]), uint64(b[1]), 0) }
+	// Most pairs of nodes are no branch, which a bit for each hash shows far sooner than the map does.
+	const bitsEach = 32
+	mask := uint32(1)<<bits.Len(uint(bitsEach*len(v.Branches))) - 1
+	hashes := bitset.New(uint(mask) + 1)
+	for b := range v.Branches {
+		hashes.Set(uint(hash(b) & mask))
+	}
+	has := func(b Branch) bool { return hashes.Test(uint(hash(b)&mask)) && v.Branches[b] }
+	return func(c Course) int { return v.fork(c, has) }
+}
+
+func (v *Vicinity) fork(c Course, has func(Branch) bool) int {
 	fork := -1
 	for j := len(c) - 1; j > fork+1; j-- {
 		if c[j].Sprayed && v.fitsSprayed(c[j-1], c[j]) {
 			return j - 1
 		}
-		if !v.endsAt(c[j].Node) {
+		if !has(Branch{anywhere, c[j].Node}) {
 			continue
 		}
 		for i := j - 1; i > fork; i-- {
-			if v.Branches[Branch{c[i].Node, c[j].Node}] {
+			if has(Branch{c[i].Node, c[j].Node}) {
 				fork = i
 			}
 		}

@@ -79,9 +79,9 @@ func (s *Shard) reverseLinks(places []verdict.Place) map[topo.LinkID][]int {
 		}
 	}
 	for near := topo.AddrID(1); len(byRouters) > 0 && int(near) < len(s.topo.Addrs); near++ {
-		if to := byRouters[s.chart.Router(s.topo.Addr(near))]; to != nil {
+		if to := byRouters[s.kin(near)]; to != nil {
 			for _, id := range s.topo.Out(near) {
-				if places := to[s.chart.Router(s.topo.Addr(s.topo.Links[id].Far))]; places != nil {
+				if places := to[s.kin(s.topo.Links[id].Far)]; places != nil {
 					found[id] = append(found[id], places...)
 				}
 			}

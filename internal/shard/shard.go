@@ -180,7 +180,7 @@ func (s *Shard) Obey(d *Directive) {
 	s.tally.Grow()
 	s.desk.CatchUp()
 	for _, a := range d.Aliases {
-		if s.Routers[a.Addr].ID != a.Router.ID {
+		if old := s.Routers[a.Addr]; old.ID != a.Router.ID || old.Kin != a.Router.Kin {
 			s.named = nil
 		}
 		if s.Routers[a.Addr] = a.Router; a.Router == (seam.Router{}) {

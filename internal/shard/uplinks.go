@@ -2,7 +2,6 @@ package shard
 
 import (
 	"net/netip"
-	"runtime"
 	"slices"
 
 	"hopscope/internal/model/api"
@@ -56,17 +55,6 @@ func (s *Shard) uplinks(owners map[netip.Addr]uint32) (all []api.Uplink) {
 		}
 	}
 	return all
-}
-
-// warm fetches some flows, with their counts. In a loop that only reads, the waits for memory overlap.
-func (s *Shard) warm(ids []topo.FlowID) {
-	var sum uint64
-	for _, id := range ids {
-		f, counts := &s.topo.Flows[id], &s.tally.Flows[id]
-		sum += uint64(f.Path.Len) + uint64(f.Path.Link[10]) + uint64(f.Traced) + uint64(f.Tuple.Src[15])
-		sum += uint64(counts.Newest) + uint64(counts.Tried)
-	}
-	runtime.KeepAlive(sum)
 }
 
 func roundTrip(d *tally.Delay) float64 {

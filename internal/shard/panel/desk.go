@@ -118,6 +118,8 @@ type Desk struct {
 	pinned map[topo.FlowID]bool
 	// views holds the flows that have been described since the map last changed.
 	views map[topo.FlowID]*seam.Flow
+	// arrivals is the same for arrivalsAt.
+	arrivals flat.Notes[topo.AddrID, []arrival]
 	// These are scratch space.
 	sums      []Load
 	ends      endSums
@@ -150,6 +152,7 @@ func New(in Setting, s State) *Desk {
 func (d *Desk) CatchUp() {
 	d.Flows = flat.Grow(d.Map.Space, d.Flows, len(d.Map.Flows))
 	clear(d.views)
+	d.arrivals.Clear()
 }
 
 // Report returns the news of the tally's last cut. Call it once for each. It calls look at the point where Look would be in time for it.

@@ -71,7 +71,11 @@ func (d *Desk) draw(t *Trial, order *seam.Draw) {
 	count := min(max(order.Count, 0), mostDrawn)
 	picks := w.gather(count)
 	w.spread(picks)
-	for _, p := range picks[:min(len(picks), count)] {
+	picks = picks[:min(len(picks), count)]
+	for i, p := range picks {
+		if i%warmAhead == 0 {
+			d.warmPicks(picks[i:min(i+warmAhead, len(picks))])
+		}
 		var group uint32
 		if p.kin != 0 {
 			d.Groups++
@@ -83,6 +87,14 @@ func (d *Desk) draw(t *Trial, order *seam.Draw) {
 			}
 		}
 	}
+}
+
+func (d *Desk) warmPicks(picks []pick) {
+	ids := make([]topo.FlowID, 0, 2*warmAhead)
+	for _, p := range picks {
+		ids = append(ids, p.id, p.kin)
+	}
+	d.Map.WarmFlows(ids)
 }
 
 func (w *drawing) gather(count int) (picks []pick) {

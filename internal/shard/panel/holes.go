@@ -13,7 +13,9 @@ const widestHole = 2
 // reach is the census of the flows through the place. Its share takes in those whose traces have a hole there.
 func (p place) reach() *seam.Reach {
 	reach := p.census(p.flows())
-	for _, id := range p.holes() {
+	holes := p.holes()
+	p.Map.WarmLinkFlows(holes)
+	for _, id := range holes {
 		p.addHole(reach, id)
 	}
 	return reach
@@ -114,6 +116,7 @@ func (p place) holes() (holes []topo.LinkID) {
 		var next []topo.AddrID
 		slices.Sort(ends)
 		for _, end := range slices.Compact(ends) {
+			p.Map.WarmLinks(p.Map.In(end))
 			for _, id := range p.Map.In(end) {
 				if spans(&p.Map.Links[id]) {
 					holes = append(holes, id)
@@ -122,6 +125,7 @@ func (p place) holes() (holes []topo.LinkID) {
 			if ahead == widestHole {
 				continue
 			}
+			p.Map.WarmLinks(p.Map.Out(end))
 			for _, id := range p.Map.Out(end) {
 				next = append(next, p.Map.Links[id].Far)
 			}
@@ -150,27 +154,68 @@ func (w *filling) waysBack(from topo.AddrID, hops int) (through, all float64) {
 		return 0, 1
 	}
 	// Most ways end nowhere near, which one look-up shows.
-	if hops <= 0 || hops == 1 && w.Map.FindLink(w.to, from, 0) == 0 {
+	if hops <= 0 || hops == 1 && !w.adjoins(w.to, from) {
 		return 0, 0
 	}
 	arrivals := 0.0
-	for _, id := range w.Map.In(from) {
-		l, flows := &w.Map.Links[id], w.Map.LinkFlows(id)
-		if id == w.hole || len(flows) == 0 {
+	for _, in := range w.arrivalsAt(from) {
+		if in.link == w.hole {
 			continue
 		}
-		w.bySite = w.bySite || l.Near == 0
-		if l.Near == 0 && w.Map.Flows[flows[0]].Site != w.flow.Site {
+		w.bySite = w.bySite || in.near == 0
+		if in.near == 0 && in.site != w.flow.Site {
 			continue
 		}
-		crossing, some := w.waysBack(l.Near, hops-int(l.Hidden)-1)
-		if some > 0 && slices.ContainsFunc(w.matches, func(m match) bool { return m.fits(w.flow, l) }) {
+		crossing, some := w.waysBack(in.near, hops-int(in.hidden)-1)
+		if some > 0 && slices.ContainsFunc(w.matches, func(m match) bool { return m.fits(w.flow, &w.Map.Links[in.link]) }) {
 			crossing = some
 		}
-		n := float64(len(flows))
+		n := float64(in.flows)
 		through, all, arrivals = through+n*crossing, all+n*some, arrivals+n
 	}
 	return through / max(arrivals, 1), all / max(arrivals, 1)
+}
+
+// adjoins reports whether a link with no hole leads from one address to another.
+func (d *Desk) adjoins(near, far topo.AddrID) bool {
+	if near == 0 {
+		return d.Map.FindLink(0, far, 0) != 0
+	}
+	_, found := slices.BinarySearch(d.Map.Prev(far), near)
+	return found
+}
+
+// An arrival is a link that some flows take into an address. Site is that of the first, if it comes from an agent.
+type arrival struct {
+	link   topo.LinkID
+	near   topo.AddrID
+	site   topo.SiteID
+	flows  uint32
+	hidden uint8
+}
+
+// arrivalsAt keeps its answer until the next CatchUp, since many holes end at the same few addresses.
+func (d *Desk) arrivalsAt(addr topo.AddrID) []arrival {
+	list, known := d.arrivals.Get(addr)
+	if known {
+		return list
+	}
+	links := d.Map.In(addr)
+	list = make([]arrival, 0, len(links))
+	d.Map.WarmLinkFlows(links)
+	for _, id := range links {
+		l, flows := &d.Map.Links[id], d.Map.LinkFlows(id)
+		if len(flows) == 0 {
+			continue
+		}
+		in := arrival{link: id, near: l.Near, flows: uint32(len(flows)), hidden: l.Hidden}
+		if l.Near == 0 {
+			in.site = d.Map.Flows[flows[0]].Site
+		}
+		list = append(list, in)
+	}
+	d.arrivals.Set(addr, list)
+	return list
 }
 
 // silentBefore reports whether all the hidden hops of a path's link were asked in vain. They are then other routers than those that answer.

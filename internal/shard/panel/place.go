@@ -102,6 +102,7 @@ func (p place) eachList(give func(list []topo.FlowID, sure bool)) {
 	for i := range p.matches {
 		m := &p.matches[i]
 		add := func(links []topo.LinkID) {
+			p.Map.WarmLinkFlows(links)
 			for _, id := range links {
 				if l := &p.Map.Links[id]; m.mayFit(l) {
 					give(p.Map.LinkFlows(id), l.Near != 0)

@@ -39,3 +39,21 @@ func (m *Map) WarmHops(hops []evidence.Hop) {
 	}
 	runtime.KeepAlive(sum)
 }
+
+// WarmLinks fetches some links.
+func (m *Map) WarmLinks(ids []LinkID) {
+	var sum AddrID
+	for _, id := range ids {
+		sum += m.Links[id].Far
+	}
+	runtime.KeepAlive(sum)
+}
+
+// WarmLinkFlows also fetches where their lists of flows lie.
+func (m *Map) WarmLinkFlows(ids []LinkID) {
+	sum := 0
+	for _, id := range ids {
+		sum += int(m.Links[id].Far) + len(m.LinkFlows(id))
+	}
+	runtime.KeepAlive(sum)
+}
