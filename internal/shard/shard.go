@@ -37,6 +37,9 @@ const keepSite = 24 * time.Hour
 // viewedPerSecond bounds the flows that a shard sums up for the resolver of aliases.
 const viewedPerSecond = 8000
 
+// A large fleet has found most of its routers after youngFor, and then sums up half as often.
+const youngFor = 2 * time.Minute
+
 // Config sets up a shard.
 type Config struct {
 	// Index is which shard it is, from 0 to Count-1.
@@ -71,6 +74,8 @@ type Shard struct {
 	// named is built by nodes.
 	named  *nodeTable
 	inHand inHand
+	// prefixBits runs beside the map's destinations, for prefixOf.
+	prefixBits []uint8
 	// These are scratch space.
 	batch evidence.Batch
 	ids   []topo.FlowID
@@ -93,6 +98,8 @@ type own struct {
 	Salvaged []clock.Time
 	// Granted is set if a directive has renewed the agents' orders since the last cut.
 	Granted bool
+	// Renewed is when they last were.
+	Renewed clock.Time
 	// Obeyed is the cut that the last directive answered.
 	Obeyed  clock.Time
 	Standby Standby
@@ -109,7 +116,7 @@ func (s *Shard) SetLists(lists *Lists) {
 	if !lists.sameForbidden(s.lists) {
 		s.planner.SetForbidden(lists.Forbidden)
 	}
-	s.lists, s.named = lists, nil
+	s.lists, s.named, s.prefixBits = lists, nil, nil
 	s.rollup.Rename(lists)
 }
 
@@ -158,7 +165,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	s.doIfSmall(planning)
 	r.Seen, s.Chores.Seen = s.Chores.Seen, nil
 	r.Plans = *s.planner.Return()
-	if !s.Granted {
+	if !s.Granted && !s.renewsLater() {
 		s.grant()
 	}
 	r.Crash, s.crash, s.Granted = s.crash, "", false
@@ -173,7 +180,7 @@ func (s *Shard) Obey(d *Directive) {
 	s.tally.Grow()
 	s.desk.CatchUp()
 	for _, a := range d.Aliases {
-		if s.Routers[a.Addr].ID != a.Router.ID {
+		if old := s.Routers[a.Addr]; old.ID != a.Router.ID || old.Kin != a.Router.Kin {
 			s.named = nil
 		}
 		if s.Routers[a.Addr] = a.Router; a.Router == (seam.Router{}) {
@@ -209,6 +216,7 @@ func (s *Shard) Obey(d *Directive) {
 }
 
 func (s *Shard) grant() {
+	s.Renewed = s.tally.Now
 	s.tryPlanner(func() { s.planner.Grant(s.chart, append(s.desk.Requests(), s.standbyRequest()), s.desk.Granted) })
 }
 
@@ -216,8 +224,11 @@ func (s *Shard) owns(site string) bool { return Of(site) == s.config.Index }
 
 // view sums up the paths for the resolver of aliases, if that is due: every second, or less often on a large map.
 func (s *Shard) view() {
-	seconds := len(s.topo.Flows) / viewedPerSecond
-	if !s.Traced || s.tally.Now.Sub(s.Viewed) < time.Second*time.Duration(1+seconds) {
+	every := time.Second * time.Duration(1+len(s.topo.Flows)/viewedPerSecond)
+	if s.planner.Large() && s.planner.Age > youngFor {
+		every *= 2
+	}
+	if !s.Traced || s.tally.Now.Sub(s.Viewed) < every {
 		return
 	}
 	s.Viewed, s.Traced = s.tally.Now, false
@@ -231,6 +242,7 @@ func (s *Shard) prune() {
 	gone := s.topo.Prune()
 	s.topo.PruneSites(s.tally.Now.Add(-keepSite))
 	topo.Clear(s.tally.Links, gone.Links)
+	topo.Clear(s.prefixBits, gone.Dests)
 	s.chart.Forget(gone)
 	if len(gone.Addrs)+len(gone.Dests) > 0 {
 		s.rollup.Rename(s.lists)
@@ -248,7 +260,7 @@ func (s *Shard) tryPlanner(do func()) {
 		if cause := recover(); cause != nil {
 			s.crash = cmp.Or(s.crash, fmt.Sprintf("the planner crashed: %v\n%s", cause, debug.Stack()))
 			s.chart = chart.New(s.topo, chart.State{}, s.Routers)
-			s.planner.Restore(planner.State{Clock: s.planner.Clock}, s.lists.Forbidden)
+			s.planner.Reset()
 			s.chart.Refresh()
 		}
 	}()

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"hopscope/internal/base/flat"
+	"hopscope/internal/base/parallel"
 	"hopscope/internal/shard/panel"
 	"hopscope/internal/shard/planner"
 	"hopscope/internal/shard/planner/chart"
@@ -110,18 +111,21 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 	if s.space == nil {
 		s.space = new(flat.Space)
 	}
-	m := topo.RestoreIn(s.space, s.Topo)
-	shard := &Shard{own: s.Own, config: config, lists: lists, topo: m, tally: tally.New(m, s.Tally), planner: planner.New(config.Index, s.space)}
+	shard := &Shard{own: s.Own, config: config, lists: lists, planner: planner.New(config.Index, s.space)}
+	parallel.Beside(
+		func() { shard.topo = topo.RestoreIn(s.space, s.Topo) },
+		func() { shard.planner.Restore(s.Planner, lists.Forbidden) },
+	)
+	m := shard.topo
+	shard.tally = tally.New(m, s.Tally)
 	shard.Routers = cloneRouters(s.Own.Routers)
 	shard.countWaitingReplies()
 	shard.chart = chart.New(m, s.Chart, shard.Routers)
-	shard.planner.Restore(s.Planner, lists.Forbidden)
-	prefix := func(dest netip.Addr) netip.Prefix { return shard.lists.Prefix(dest) }
 	listed := func(dest netip.Addr) bool { return shard.lists.listed(dest) }
-	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: prefix, Listed: listed, Routers: shard.Routers}, s.Desk)
+	shard.desk = panel.New(panel.Setting{Shard: config.Index, Map: m, Tally: shard.tally, Planner: shard.planner, Prefix: shard.prefixOf, Listed: listed, Routers: shard.Routers}, s.Desk)
 	shard.planner.Steady, shard.tally.Leaving, shard.tally.Awaited = shard.desk.Steady, shard.shelve, shard.awaited
 	shard.tally.Lacks = shard.lacksBatches
-	if shard.rollup = rollup.New(m, shard.tally, s.Rollup, lists); config.Series {
+	if shard.rollup = rollup.New(m, shard.tally, s.Rollup, lists, shard.prefixOf); config.Series {
 		shard.tally.Recorder = shard.rollup
 	}
 	return shard

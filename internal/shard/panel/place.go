@@ -102,6 +102,7 @@ func (p place) eachList(give func(list []topo.FlowID, sure bool)) {
 	for i := range p.matches {
 		m := &p.matches[i]
 		add := func(links []topo.LinkID) {
+			p.Map.WarmLinkFlows(links)
 			for _, id := range links {
 				if l := &p.Map.Links[id]; m.mayFit(l) {
 					give(p.Map.LinkFlows(id), l.Near != 0)
@@ -202,7 +203,7 @@ func (d *Desk) census(ids []topo.FlowID) *seam.Reach {
 		}
 		sites[d.Map.Sites[f.Site].Name] = true
 		if !d.Tally.Flows[id].Peer {
-			prefix := d.Prefix(f.Tuple.Dst.Addr())
+			prefix := d.Prefix(f.Dest)
 			if _, seen := shares[prefix]; !seen {
 				reach.PrefixCount += d.partOf(f)
 			}
