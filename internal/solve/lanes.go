@@ -362,8 +362,31 @@ func (m *laneMap) across(d seam.Draw) (lanes []*lane) {
 	return lanes
 }
 
-// withHidden adds the lanes whose flows may cross the same links behind a hole. Thousands may meet at one router, so it reads each one's list once.
+// withHidden adds the lanes whose flows may cross the same links behind a hole.
 func (m *laneMap) withHidden(lanes []*lane) []*lane {
+	all := slices.Clone(lanes)
+	m.eachHidden(lanes, func(l *lane) bool {
+		all = append(all, l)
+		return true
+	})
+	return all
+}
+
+// hiddenRate returns the steady probes a second on some lanes and on those. It stops counting once they are over most.
+func (m *laneMap) hiddenRate(lanes []*lane, most float64) float64 {
+	var sum int64
+	for _, l := range lanes {
+		sum += l.rate
+	}
+	m.eachHidden(lanes, func(l *lane) bool {
+		sum += l.rate
+		return float64(sum)/1e6 <= most
+	})
+	return float64(sum) / 1e6
+}
+
+// eachHidden yields the lanes that withHidden adds. Thousands may meet at one router, so it reads each one's list once.
+func (m *laneMap) eachHidden(lanes []*lane, yield func(*lane) bool) {
 	// A list is read for its lanes over holes, or else for all.
 	const holesInto, allInto, holesFrom, allFrom = 1, 2, 4, 8
 	var read table.Table[uint8]
@@ -379,7 +402,6 @@ func (m *laneMap) withHidden(lanes []*lane) []*lane {
 		lists &= read.Get(uint64(far))&(holesInto|allInto) | read.Get(uint64(near))&(holesFrom|allFrom)
 		return lists != 0 || listed.Get(stepKey(near, far, gap))
 	}
-	all := slices.Clone(lanes)
 	for _, l := range lanes {
 		from, into := uint8(holesFrom), uint8(holesInto)
 		if l.gap > 0 {
@@ -387,22 +409,21 @@ func (m *laneMap) withHidden(lanes []*lane) []*lane {
 		}
 		if read.Get(uint64(l.near))&(from|allFrom) == 0 {
 			for _, a := range m.ends[l.near].from {
-				if (l.gap > 0 || a.gap > 0) && !taken(l.near, a.other, a.gap) {
-					all = append(all, &m.lanes[a.lane])
+				if (l.gap > 0 || a.gap > 0) && !taken(l.near, a.other, a.gap) && !yield(&m.lanes[a.lane]) {
+					return
 				}
 			}
 			*read.At(uint64(l.near)) |= from
 		}
 		if l.far != 0 && read.Get(uint64(l.far))&(into|allInto) == 0 {
 			for _, a := range m.ends[l.far].into {
-				if (l.gap > 0 || a.gap > 0) && !taken(a.other, l.far, a.gap) {
-					all = append(all, &m.lanes[a.lane])
+				if (l.gap > 0 || a.gap > 0) && !taken(a.other, l.far, a.gap) && !yield(&m.lanes[a.lane]) {
+					return
 				}
 			}
 			*read.At(uint64(l.far)) |= into
 		}
 	}
-	return all
 }
 
 // steadyRate returns the steady probes a second on some steps.
