@@ -126,6 +126,7 @@ These stand.
 - [What erases the signs of a drain](what-erases-a-drain.md)
 - [A cheaper solver, with the same outputs](a-cheaper-solver.md)
 - [Dense lanes, and a step in parallel](dense-lanes.md)
+- [Cheaper looks, and what stands in the way of trial shards](cheaper-looks.md)
 - [A budget for looks](a-budget-for-looks.md)
 - [A verdict cleared while harm that it held went on](room-for-new-harm.md)
 
