@@ -100,7 +100,8 @@ func (v *view) shortOfReplies(target netip.Addr) bool {
 // by themselves, so no swing can raise its load, and the test would never end.
 func (v *view) provedBySilence(end *rival) bool {
 	const enough = 20
-	all, lasted := counted(v.panel), v.Heard.Sub(slotTime(v.began))
+	// The panel's counts leave out a calm at the end, so its time must not count either.
+	all, lasted := counted(v.panel), slotTime(v.ended).Sub(slotTime(v.began))
 	proved := v.Live && end.Kind == target && end.drawable() == v.Suspect && all.K == all.N && all.N >= enough && lasted >= 3*v.Patience
 	v.Dosed = v.Dosed || proved
 	return proved
