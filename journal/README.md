@@ -128,6 +128,7 @@ These stand.
 - [Dense lanes, and a step in parallel](dense-lanes.md)
 - [Cheaper looks, and what stands in the way of trial shards](cheaper-looks.md)
 - [A budget for looks](a-budget-for-looks.md)
+- [Which look goes first](which-look-first.md)
 - [A verdict cleared while harm that it held went on](room-for-new-harm.md)
 
 ## Pages, alerts and files

@@ -2,6 +2,7 @@ package solve
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,25 +17,30 @@ const (
 	rivalsCost = 3
 	// lookCredit is how much unused budget is kept, so that a small fleet has every look while a fault and its echoes are young.
 	lookCredit = 5 * time.Second
+	// stepLooks is the most budget that one step may use. A slow solver has long steps, which would earn it more looks, and so grow longer still.
+	stepLooks = 750 * time.Millisecond
 )
 
 // afford returns those of the due trials that the budget allows in a step that began at before.
 // The most overdue go first, so every trial's rest is stretched alike and none starves.
 func (s *Solver) afford(c *court, due []*trial, before clock.Time) []*trial {
-	overdue := func(t *trial) float64 { return s.Now.Sub(max(t.Looked, t.Opened)).Seconds() / t.rest(c).Seconds() }
+	overdue := func(t *trial) float64 { return s.Now.Sub(max(t.Looked, t.Opened)).Seconds() / t.rest(c) }
 	slices.SortStableFunc(due, func(a, b *trial) int { return cmp.Compare(overdue(b), overdue(a)) })
 	s.Spent = max(s.Spent, before.Add(-lookCredit))
-	afforded := due[:0]
+	afforded, most := due[:0], s.Spent.Add(stepLooks)
 	for _, t := range due {
 		switch {
 		case !t.Live:
 			// A recording has no time to keep up with.
-		case s.Spent >= s.Now && !t.mustLook(c):
+		case s.Spent >= min(s.Now, most) && !t.mustLook(c):
 			continue
 		default:
 			s.Spent = s.Spent.Add(time.Duration(t.lookCost() / s.params.Looks * float64(time.Second)))
 		}
 		afforded = append(afforded, t)
+	}
+	if len(afforded) < len(due) {
+		s.Spent = max(s.Spent, s.Now) // What a long step could not use is not kept for the next.
 	}
 	return afforded
 }
@@ -52,25 +58,57 @@ func (t *trial) lookCost() float64 {
 	return rivalsCost * float64(len(t.Members))
 }
 
-// rest is how long a trial can go without a look and lose little. Only a young trial of harm on a way out has much to gain from the next slot.
-func (t *trial) rest(c *court) time.Duration {
-	age := c.inForce(t.Aimed)
-	swings := len(t.Swing.Turns) > 0 && !t.Dosed
+// rest is how long a trial should go without a look, against others. Names come soonest, for a given budget,
+// if each rests for the root of its look's cost over its promise. See journal/which-look-first.md.
+func (t *trial) rest(c *court) float64 { return math.Sqrt((1 + t.lookCost()) / t.promise(c)) }
+
+// These are about how often a second a trial's probes let it name a fault, move, or first lean to a way out, as counted in a large fleet.
+const (
+	promiseLeaningYoung, promiseLeaning, promiseLeaningStuck = 0.3, 0.13, 0.02
+	// Most harm is an echo or a sick host's.
+	promiseHopeful, promiseHopefulStuck = 0.025, 0.005
+	// A fault that the first probes do not show seldom shows later.
+	promiseUnheard, promiseCalm = 0.05, 0.002
+	// A finding may yet narrow, or else only end or move, or else is no news.
+	promiseNarrowing, promiseNamed, promiseQuiet = 0.005, 0.002, 0.0002
+	// Harm at an end is seldom news, so it has only this part of each.
+	promiseOfEnds = 0.2
+	// firstProbes is how long a panel must be probed to show a loss of a few percent.
+	firstProbes = time.Second
+)
+
+// promise is how much there is to gain from looking at the trial.
+func (t *trial) promise(c *court) float64 {
 	switch {
-	case t.Looked <= t.Aimed:
-		return slotLength // Its first look orders its probes.
-	case t.holding(c.now) && t.Problem == "" && t.Suspect.Kind == target:
-		return 24 * slotLength // It is no news, and hides only one host's flows.
+	case t.holding(c.now) && t.Problem == "":
+		return promiseQuiet
 	case t.holding(c.now):
-		return 8 * slotLength
-	case t.Finding.placed() && !swings:
-		return 4 * slotLength
+		return promiseNamed
+	case t.Finding.placed():
+		return promiseNarrowing
 	case t.Suspect.isEnd():
-		return 4 * slotLength
-	case t.Leaning && age < 2*c.Patience, t.Hopeful && age < c.Patience/2:
-		return slotLength
-	case swings, t.Leaning, age < c.Patience/2:
-		return 2 * slotLength
+		return promiseOfEnds * t.promiseOfTest(c)
 	}
-	return 4 * slotLength
+	return t.promiseOfTest(c)
+}
+
+func (t *trial) promiseOfTest(c *court) float64 {
+	// A trial that keeps moving must not stay young.
+	age := max(c.inForce(t.Aimed), c.inForce(t.Opened)/2)
+	young, stuck := age < c.Patience, age >= 2*c.Patience
+	switch {
+	case t.Leaning && young:
+		return promiseLeaningYoung
+	case t.Leaning && !stuck:
+		return promiseLeaning
+	case t.Leaning:
+		return promiseLeaningStuck
+	case young && t.Heard < t.Aimed.Add(c.late+firstProbes):
+		return promiseUnheard
+	case t.Hopeful && !stuck:
+		return promiseHopeful
+	case t.Hopeful:
+		return promiseHopefulStuck
+	}
+	return promiseCalm
 }

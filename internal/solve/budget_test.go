@@ -44,9 +44,9 @@ func lookFor(s *Solver, span, step time.Duration) (looks map[*trial]int, cost fl
 	return looks, cost
 }
 
-func TestLooksUseTheirBudgetWhateverAStepCovers(t *testing.T) {
+func TestLooksUseTheirBudgetInStepsOfUsualLength(t *testing.T) {
 	const span = time.Minute
-	for _, step := range []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second} {
+	for _, step := range []time.Duration{100 * time.Millisecond, slotLength, stepLooks} {
 		s := crowdOfTrials(150)
 		looks, cost := lookFor(s, span, step)
 		if share := cost / (span + lookCredit).Seconds() / s.params.Looks; share < 0.9 || share > 1.05 {
@@ -58,6 +58,38 @@ func TestLooksUseTheirBudgetWhateverAStepCovers(t *testing.T) {
 	}
 }
 
+func TestLongStepsEarnNoMoreLooksAndStarveNoTrial(t *testing.T) {
+	const steps = 40
+	for _, step := range []time.Duration{time.Second, 3 * time.Second} {
+		s := crowdOfTrials(150)
+		for _, trial := range s.Trials {
+			trial.Problem = "" // A verdict's is looked at on credit.
+		}
+		looks, cost := lookFor(s, steps*step, step)
+		if share := cost / (steps * stepLooks).Seconds() / s.params.Looks; share < 0.9 || share > 1.05 {
+			t.Errorf("steps of %v: looks took %.2f of what a step may", step, share)
+		}
+		if len(looks) < len(s.Trials) {
+			t.Errorf("steps of %v: %d trials were never looked at", step, len(s.Trials)-len(looks))
+		}
+		const short = 100 * time.Millisecond
+		if _, cost := lookFor(s, short, short); cost > 2*short.Seconds()*s.params.Looks {
+			t.Errorf("after steps of %v, a short one had %.0f saved up", step, cost)
+		}
+	}
+}
+
+func TestAnAlarmIsLookedAtOftenUntilItsFirstProbesAreIn(t *testing.T) {
+	s := crowdOfTrials(150)
+	s.Spent = s.Now
+	unheard, calm := s.Trials[0], s.Trials[3]
+	unheard.Leaning, calm.Leaning, calm.Heard = false, false, s.Now.Add(firstProbes)
+	looks, _ := lookFor(s, s.params.Patience, slotLength/2)
+	if looks[unheard] < 3*max(1, looks[calm]) {
+		t.Errorf("it had %d looks, and one whose probes have shown no harm %d", looks[unheard], looks[calm])
+	}
+}
+
 func TestAShortBudgetGoesFirstToTrialsThatMayNameAFault(t *testing.T) {
 	s := crowdOfTrials(90)
 	s.Spent = s.Now
@@ -65,6 +97,20 @@ func TestAShortBudgetGoesFirstToTrialsThatMayNameAFault(t *testing.T) {
 	leaning, named, quiet := looks[s.Trials[0]], looks[s.Trials[1]], looks[s.Trials[2]]
 	if leaning < 4*named || named <= quiet {
 		t.Errorf("a leaning trial had %d looks, a named one %d and a quiet one %d", leaning, named, quiet)
+	}
+}
+
+func TestAShortBudgetGoesToYoungTrialsBeforeThoseThatAreStuck(t *testing.T) {
+	s := crowdOfTrials(150)
+	s.Spent = s.Now
+	young, stuck, moving := s.Trials[0], s.Trials[3], s.Trials[6]
+	for _, old := range []*trial{stuck, moving} {
+		old.Problem, old.Opened = "v-2", s.Now.Add(-40*time.Second)
+	}
+	stuck.Aimed = stuck.Opened
+	looks, _ := lookFor(s, s.params.Patience, slotLength/2)
+	if looks[young] < 2*looks[moving] || looks[young] <= 2*looks[stuck] || looks[stuck] == 0 {
+		t.Errorf("a young trial had %d looks, an old one that has just moved %d, and one that is stuck %d", looks[young], looks[moving], looks[stuck])
 	}
 }
 
