@@ -137,9 +137,13 @@ func TestSteerMovesALossyTransitsPrefixesAwayAndBack(t *testing.T) {
 		t.Errorf("some routes lack the community, NO_EXPORT or the preference:\n%s", routes)
 	}
 	f.stays(all, 40*time.Second, "only the egress crosses the fault")
+	// Replies come home by a, so b is rightly not called clear of a claim that lists both directions.
+	namedOneWay := func(v verdict.Verdict) bool {
+		return v.State == verdict.Named && len(v.Links) > 0 && v.Links[0].Near != v.Links[len(v.Links)-1].Far
+	}
 	var named string
 	f.await(namedIn, func(a verdict.Answer) bool {
-		if at := slices.IndexFunc(a.Verdicts, func(v verdict.Verdict) bool { return v.State == verdict.Named }); at >= 0 {
+		if at := slices.IndexFunc(a.Verdicts, namedOneWay); at >= 0 {
 			named = a.Verdicts[at].ID
 		}
 		return named != ""
