@@ -8,6 +8,28 @@ import (
 	"hopscope/internal/model/api"
 )
 
+func churn(b *Book, members []Node, dead *[5]bool, random *rand.Rand) {
+	i := random.IntN(len(members))
+	n, said := &members[i], b.Nodes[members[i].Addr]
+	switch random.IntN(12) {
+	case 0:
+		n.Absent = true
+	case 1, 2:
+		dead[i] = n.Absent
+	case 3, 4:
+		dead[i], n.Absent = false, false
+	case 5:
+		said.Draining, said.Strained = random.IntN(4) == 0, random.IntN(4) == 0
+	case 6:
+		_, _ = b.move(&Move{ID(random.IntN(Count)), api.Move{To: n.Addr}}, epoch-2*epoch/3)
+	default:
+		if !n.Absent {
+			said.Ready, said.Version, said.Standby = everyShard, b.Version, b.Standbys(n.Addr)
+		}
+	}
+	b.Nodes[n.Addr] = said
+}
+
 // Nodes blink, die, return, drain and strain at random, while copies take their time to load and an operator moves them.
 func TestNoPlacementDropsTheLastRunningCopyAndEveryTwinComesBack(t *testing.T) {
 	for seed := range uint64(60) {
@@ -19,25 +41,7 @@ func TestNoPlacementDropsTheLastRunningCopyAndEveryTwinComesBack(t *testing.T) {
 			return b.Ready(id, h) && !dead[i] && !members[i].Absent
 		}
 		for step := range 150 {
-			i := random.IntN(len(members))
-			n, said := &members[i], b.Nodes[members[i].Addr]
-			switch random.IntN(12) {
-			case 0:
-				n.Absent = true
-			case 1, 2:
-				dead[i] = n.Absent
-			case 3, 4:
-				dead[i], n.Absent = false, false
-			case 5:
-				said.Draining, said.Strained = random.IntN(4) == 0, random.IntN(4) == 0
-			case 6:
-				_, _ = b.move(&Move{ID(random.IntN(Count)), api.Move{To: n.Addr}}, epoch-2*epoch/3)
-			default:
-				if !n.Absent {
-					said.Ready, said.Version, said.Standby = everyShard, b.Version, b.Standbys(n.Addr)
-				}
-			}
-			b.Nodes[n.Addr] = said
+			churn(b, members, &dead, random)
 			var up []Node
 			for i, n := range members {
 				if !dead[i] {
