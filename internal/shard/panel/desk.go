@@ -101,7 +101,7 @@ type Setting struct {
 	Tally   *tally.Tally
 	Planner *planner.Planner
 	// Prefix returns the watched prefix of a destination.
-	Prefix func(netip.Addr) netip.Prefix
+	Prefix func(topo.DestID) netip.Prefix
 	// Listed reports whether a destination is among the cluster's targets.
 	Listed func(netip.Addr) bool
 	// Routers is the shard's copy of seam.Globals.Routers.
@@ -118,6 +118,8 @@ type Desk struct {
 	pinned map[topo.FlowID]bool
 	// views holds the flows that have been described since the map last changed.
 	views map[topo.FlowID]*seam.Flow
+	// arrivals is the same for arrivalsAt.
+	arrivals flat.Notes[topo.AddrID, []arrival]
 	// These are scratch space.
 	sums      []Load
 	ends      endSums
@@ -150,6 +152,7 @@ func New(in Setting, s State) *Desk {
 func (d *Desk) CatchUp() {
 	d.Flows = flat.Grow(d.Map.Space, d.Flows, len(d.Map.Flows))
 	clear(d.views)
+	d.arrivals.Clear()
 }
 
 // Report returns the news of the tally's last cut. Call it once for each. It calls look at the point where Look would be in time for it.
@@ -157,6 +160,7 @@ func (d *Desk) Report(look func()) seam.Report {
 	d.CatchUp()
 	d.forget(d.Tally.News.Expired)
 	report := seam.Report{Shard: d.Shard, Moves: d.Tally.News.Moves}
+	d.Rates.Calm.Moves += d.Tally.News.Moves
 	d.noteTraces()
 	report.Backlog = d.backlog()
 	look()
@@ -181,7 +185,11 @@ func (d *Desk) Look() {
 	if !d.lookIsDue() {
 		return
 	}
-	d.Rates.Changed = append(slices.Clip(d.Rates.Changed), d.look()...)
+	if d.ratesHold() {
+		d.Rates.Passed = d.Tally.Now
+	} else {
+		d.Rates.Changed = append(slices.Clip(d.Rates.Changed), d.look()...)
+	}
 	d.noteLives()
 	d.police()
 	d.retellPins()
