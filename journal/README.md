@@ -32,6 +32,7 @@ These stand.
 - [Shedding load must shed work](shedding-work.md)
 - [What a batch costs](cost-of-a-batch.md)
 - [Timers that wait for the collector](timers-and-the-collector.md)
+- [Getting a lost shard back](lost-shards.md)
 - [Saves that stream, and come seldom](saves-that-stream.md)
 - [One limit on all of a node's memory](a-limit-on-memory.md)
 
