@@ -1,7 +1,7 @@
 # What a short beat costs a site shard
 
 **The problem.** With cuts 2 s apart, the 32 copies of the site shards took 5 of a cluster's 13 cores. Cuts were to come every 250 to 500 ms, and three nodes were to carry everything after a loss.
-The aim was half of a shard's CPU. **It fell by 22% to 29%.**
+The aim was half of a shard's CPU. **It fell by 22% to 29%,** of which about 7 points were later taken back.
 
 **How it was measured.** Two shards of about 96,000 flows, 187 agents and 250 trials were replayed from a tape of the wide Kestrel network, seconds 165 to 190, with series on and orders at every cut.
 The journals of [a bug of virtual time](bugs/first-batch-taken-for-missing.md) were taken out first. Times are CPU ms for one cut of 250 ms.
@@ -43,14 +43,9 @@ These bite from 1,000 agents, so smaller fleets' histories are the same. Gains a
 
 | change | before | now | what it costs |
 | --- | --- | --- | --- |
-| Agents take turns at one cut in each 500 ms. | 7.4 | 4.4 | At 3,000 agents a round of plans lasts 15 s, and not 7.5. With cuts 2 s apart it was 60 s, and still is. |
 | Rates are measured every 8 s, unless the shard's probes are off by 5%, or a fiftieth of its flows are new, or a thousandth have moved. | 4.6 | about 1.5 | A smaller change reaches the solver up to 6 s later. |
 | After two minutes, the view for aliases is made half as often. | 1.1 | 0.6 | A new router is resolved up to 12 s later. |
 | A cut that follows no orders does not grant them again. A chore does, every 750 ms. | 3 before such a report | 0 | Siblings that are found meanwhile wait for that, or for the next orders. |
-| The sweep of reply counts follows the report. | 1.2 before a report | 0 | Targets' counts reach the centre a cut later. |
-
-A round counts half-second steps, and has no fixed length, so that it still slows down when the cuts do.
-The sweep keeps the centre's pace of four cuts. At half of that, the centre would see no probes of a target in one second and twice as many in the next.
 
 **Accuracy.** Both builds were made to count every fleet as large, with rounds of 30 turns, and run with `lab bench --loop --size small --faults 8 --gap 3 --hold 45 --runs 60 --seed 88120457`, as far as time allowed.
 
@@ -65,6 +60,8 @@ So many faults cannot tell a loss of 2.5 points from chance. A small shard's pro
 
 ## What failed, or was not built
 
+- **Turns at one cut in each 500 ms, and the sweep of reply counts after the report.** They saved 3 ms a cut, and 1.2 before a report, and the figures above include them. Both were taken back.
+  With them, 3,000 agents from a cold start flooded one router for over 30 s on 3 throws of 5, and once passed a target's cap (`TestFleetSettlesBelowOneRoutersLimit`). With only the later sweep, the usual throw still failed. The code is in e9ec8e90.
 - **A true prefetch,** in assembly, eight results ahead. Counting fell from 5.5 ms to 4.6, which is 2% of a shard. That does not pay for assembly on each processor.
 - **Each count once.** A cut has about 4,700 items, most of them on followed flows, and its report 4,700 counts. So few are repeats. Of a report's 178 KB, counts are 63, harm 47, routers' counts 25, the view 16 and loads 12. The last two are now sent half as often.
 - **A much quicker snapshot.** Saving takes 0.4 s of CPU and loading 0.3, mostly in S2, for 51 MB. Replaying a minute of the log takes 7 s. So the age of the save decides how soon a shard is back.

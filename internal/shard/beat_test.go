@@ -24,23 +24,6 @@ func newPartOfKestrel() *fleet {
 	return f
 }
 
-func TestAShortBeatBringsALargeFleetNoMoreRoundsOfPlans(t *testing.T) {
-	for _, beat := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 330 * time.Millisecond, 500 * time.Millisecond} {
-		f, rounds := newPartOfKestrel(), 0
-		for end := f.now.Add(time.Minute); f.now < end; f.now = f.now.Add(beat) {
-			for agent := range ownAgents {
-				f.send(agent, evidence.Batch{})
-			}
-			if f.Cut(f.now).Plans.Loads != nil {
-				rounds++
-			}
-		}
-		if turns := f.planner.Agents[0].Turns; rounds != 4 || turns < 4 || turns > 5 {
-			t.Errorf("with cuts %v apart, a minute has %d rounds, and an agent has had %d turns", beat, rounds, turns)
-		}
-	}
-}
-
 // looksIn has some agents probe each flow once a second, and returns how long after the start each look came.
 func (f *fleet) looksIn(span time.Duration, agents int) (looks []time.Duration) {
 	for start, last := f.now, f.desk.Rates.Looked; f.now.Sub(start) < span; f.cut() {

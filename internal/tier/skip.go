@@ -8,8 +8,8 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// longestReplay is the most work that a lost solver repeats. A busy one replays hardly faster than the log grows.
-const longestReplay = 5 * time.Second
+// longestReplay is the most work that a lost solver repeats. A busy one replays hardly faster than the log grows, but a skip takes 8 s itself.
+const longestReplay = 10 * time.Second
 
 // MaySkip reports whether a shard can be too costly to replay. Only the solver may skip: the others hold the counts.
 func (b *Book) MaySkip(id ID) bool { return id == Solver && b.Inertia() > 0 }

@@ -231,17 +231,13 @@ func (bs *buckets) warm(ids []bucketID) {
 	runtime.KeepAlive(sum)
 }
 
-// sweep looks at some of the buckets.
+// sweep looks at some of the buckets, and returns what the centre must know of all.
 func (bs *buckets) sweep(r *Return, c Clock) {
 	for start := c.Cuts % sweepCuts * sweepBlock; start < len(bs.All); start += sweepCuts * sweepBlock {
 		for id := start; id < min(start+sweepBlock, len(bs.All)); id++ {
 			bs.visit(r, bucketID(id), c.Age)
 		}
 	}
-}
-
-// tell returns what the centre must know of the routers.
-func (bs *buckets) tell(r *Return) {
 	r.Tallies = slices.Grow(r.Tallies, len(bs.Asked))
 	bs.warm(bs.Asked)
 	for _, id := range bs.Asked {

@@ -63,10 +63,8 @@ const (
 	delivery = 700 * time.Millisecond
 	// outage is the silence of the whole fleet that stops the planner's clock.
 	outage = 5 * time.Second
-	// A fleet of LargeFleet agents takes turns at no more than one cut in each turnEvery, so that a short beat does not multiply the work.
-	// Its round then lasts 5 to 16 s. See journal/a-short-beat-for-shards.md.
+	// The shards of a fleet of LargeFleet agents do less at each cut. See journal/a-short-beat-for-shards.md.
 	LargeFleet = 1000
-	turnEvery  = 500 * time.Millisecond
 )
 
 // Planner plans for the agents of one shard, on the centre's terms. It is a deterministic core.
@@ -95,9 +93,8 @@ type State struct {
 	Begun bool
 	// Fleet and Busy are as in Terms.
 	Fleet, Busy int
-	// Round counts the rounds, and Rested the cuts at which no agent had a turn. The last was one of those if Resting.
-	Round, Rested int
-	Resting       bool
+	// Round counts the rounds.
+	Round int
 	// Loans and Calls are as in the terms that came at LoansAt. They are replaced, never changed.
 	Loans   []Loan
 	Calls   []LoanCall
@@ -156,34 +153,20 @@ func (p *Planner) Observe(b *evidence.Batch, offset time.Duration) {
 
 // Tick follows a cut. Return must follow it, and TakeTurns before the next.
 func (p *Planner) Tick(now clock.Time) {
-	p.Resting = p.Large() && now/clock.Time(turnEvery) == p.LastCut/clock.Time(turnEvery)
-	if p.Resting {
-		p.Rested++
-	}
 	p.tick(now)
 	if p.Age >= p.FormerUntil {
 		p.Former = nil
 	}
-	if !p.Large() {
-		p.Buckets.sweep(&p.News, p.Clock)
-	}
-	// Telling before the turns gives a shrunken lease a cut to reach its agent, before others get what it held.
-	p.Buckets.tell(&p.News)
+	// Sweeping first gives a shrunken lease a cut to reach its agent, before others get what it held.
+	p.Buckets.sweep(&p.News, p.Clock)
 }
 
 // Large reports whether the fleet is.
 func (p *Planner) Large() bool { return p.Fleet >= LargeFleet }
 
-// TakeTurns plans the agents whose turn it is. A large fleet's sweep waits until now, so that it holds up no report.
+// TakeTurns plans the agents whose turn it is.
 func (p *Planner) TakeTurns(m Map) {
-	if p.Large() {
-		p.Buckets.sweep(&p.News, p.Clock)
-	}
-	if p.Resting {
-		return
-	}
-	turns := Clock{Cuts: p.Cuts - p.Rested}
-	from, to, last := turns.turn(len(p.Agents), p.Fleet, p.shard)
+	from, to, last := p.turn(len(p.Agents), p.Fleet, p.shard)
 	for _, a := range p.Agents[from:to] {
 		if a.Turns > 0 && p.Age-a.Planned >= delivery {
 			p.replan(a, m)
@@ -229,7 +212,7 @@ func (p *Planner) Take(t *Terms, m Map) {
 }
 
 // Reset forgets all but the time, by which the shards end their rounds together.
-func (p *Planner) Reset() { p.Restore(State{Clock: p.Clock, Rested: p.Rested}, p.bans().prefixes) }
+func (p *Planner) Reset() { p.Restore(State{Clock: p.Clock}, p.bans().prefixes) }
 
 func (p *Planner) takeDeal(d *Deal) {
 	a := p.byName[d.Agent]

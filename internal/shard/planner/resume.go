@@ -11,7 +11,7 @@ import (
 // Resume starts the planner again for a centre that may have missed some of its returns.
 // Its next return lists all of its agents, so that they keep their targets.
 func (p *Planner) Resume() {
-	s := State{Clock: p.Clock, Rested: p.Rested, Begun: true, Departed: p.Departed}
+	s := State{Clock: p.Clock, Begun: true, Departed: p.Departed}
 	// A host that a search found is counted again only as its agents are planned, and the first must not stand for all of its traffic.
 	s.Former, s.FormerUntil = map[[16]byte]int32{}, p.Age+agentTimeout
 	maps.Copy(s.Former, p.Former)

@@ -24,7 +24,6 @@ func (s *State) Clone() State {
 	c.Buckets.Unused = slices.Clone(c.Buckets.Unused)
 	c.Buckets.Asked, c.Buckets.Limited = slices.Clone(c.Buckets.Asked), slices.Clone(c.Buckets.Limited)
 	c.News.Members, c.News.Loans = slices.Clone(c.News.Members), slices.Clone(c.News.Loans)
-	c.News.Tallies, c.News.Holds = slices.Clone(c.News.Tallies), slices.Clone(c.News.Holds)
 	c.Buckets.Hearings, c.Buckets.index, c.Buckets.guessed = maps.Clone(c.Buckets.Hearings), flat.Index[bucketID]{}, nil
 	c.Departed, c.Strained = maps.Clone(c.Departed), maps.Clone(c.Strained)
 	c.Links.Summing = slices.Clone(c.Links.Summing)
