@@ -83,6 +83,7 @@ These stand.
 - [A site shard's work follows its news](a-shards-work.md)
 - [Missing batches must not cost more than those that come](room-for-gaps.md)
 - [A large shard reports first](reporting-first.md)
+- [What a short beat costs a site shard](a-short-beat-for-shards.md)
 - [Writing the history with less work](history-with-less-work.md)
 
 ## The solver
@@ -94,6 +95,8 @@ These stand.
 - [Switching solvers](switching-solvers.md)
 - [When a link may be named in both directions](both-directions.md)
 - [One fault, one id](one-fault-one-id.md)
+- [One fault, one verdict, in a crowd](one-fault-one-verdict.md)
+- [False blame at full size](false-blame-at-full-size.md)
 - [Claims that name no link, and delay that is no fault](ends-and-ways-back.md)
 - [Telling a policer from a fault](policers.md)
 - [Naming a branch when routers ration their replies](rationed-routers.md)
@@ -126,7 +129,9 @@ These stand.
 - [What erases the signs of a drain](what-erases-a-drain.md)
 - [A cheaper solver, with the same outputs](a-cheaper-solver.md)
 - [Dense lanes, and a step in parallel](dense-lanes.md)
+- [Cheaper looks, and what stands in the way of trial shards](cheaper-looks.md)
 - [A budget for looks](a-budget-for-looks.md)
+- [Which look goes first](which-look-first.md)
 - [A verdict cleared while harm that it held went on](room-for-new-harm.md)
 
 ## Pages, alerts and files
@@ -209,6 +214,7 @@ These are records, and decide nothing.
 - [An outside check of the promises and the upgrade, at a08e91ca](promises-with-weights-and-revocations.md)
 - [Five rules were switched off, and none went](rules-that-stayed.md)
 - [Which tests fail by chance](tests-that-fail-by-chance.md)
+- [How often CI's fresh seeds fail](how-often-fresh-seeds-fail.md)
 - [What may fail by chance on Linux routers](chance-on-linux-routers.md)
 - [An outside check of the promises and the upgrade, at 240534c6](promises-with-pauses-and-first-batches.md)
 - [Accuracy and cost before and after the fixes, at 7ffd4380](before-and-after-7ffd4380.md)
