@@ -213,6 +213,7 @@ These are records, and decide nothing.
 - [A finding is listed, or gets an id of its own](listed-or-apart.md)
 - [An outside check of the promises and the upgrade, at a08e91ca](promises-with-weights-and-revocations.md)
 - [Five rules were switched off, and none went](rules-that-stayed.md)
+- [Checking standbys and the solver that skips](checking-lost-shards.md)
 - [Which tests fail by chance](tests-that-fail-by-chance.md)
 - [How often CI's fresh seeds fail](how-often-fresh-seeds-fail.md)
 - [What may fail by chance on Linux routers](chance-on-linux-routers.md)
