@@ -1,6 +1,6 @@
 # Checking standbys and the solver that skips
 
-Standbys, a solver that skips the log, twins that come back one at a time and a leader that yields act only on a busy cluster. The fault tests in CI are too light to reach them.
+[Standbys](lost-shards.md), a solver that skips the log, twins that come back one at a time and a leader that yields act only on a busy cluster. The fault tests in CI are too light to reach them.
 So someone who had not written them read the code, and ran the fault checks on a build with lower thresholds:
 
 - `Inertia` was at least 2 s.
@@ -14,14 +14,14 @@ That build was not kept. Nothing here ran at full size, or across an upgrade.
 | fault | found by | now |
 | --- | --- | --- |
 | After any handover a busy solver had no time yet, so it seemed years behind and skipped again, for good. | Reading | `TestASolverThatHasJustHandedOverDoesNotSkipAgain` |
-| With full disks on three voters, both solvers skipped. An unsound copy gave no checkpoint, so there was no room for the handover. It was still stuck after 130 s. | Reading, then real nodes | Such a node replays for its checkpoint, and was back in under 20 s. No test in CI does this. |
+| With full disks on three voters, both solvers skipped. An unsound copy gave no checkpoint, so there was no room for the handover. It was still stuck after 130 s. | Reading, then real nodes | It replays for its checkpoint, and was back in under 20 s. `TestAShortDiskGetsItsCheckpointWhileTheSolverWaitsForAHandover` |
 | The solver never got its twin back on 2-core nodes, on a slightly slow one, or while a node was down. Nor did site shards on a cluster that is 60% busy. | Reading | `TestANodeThatComesBackRestoresEveryTwin` |
 | Placement dropped the only running copy, beside one that seemed down. | Random faults, 5 seeds of 60 | `TestNoPlacementDropsTheLastRunningCopyAndEveryTwinComesBack` |
 | A shard with one copy could not be moved. | Reading | `TestAShardWithNoTwinCanBeMoved` |
 | The lead could go every 16 s to a node that cannot keep it, or to one that is being drained. | Reading | `TestALeadThatKeepsComingBackIsHandedOverEverMoreSeldom` |
 | Losing one node dealt the standbys again: of 11 shards that were left with one copy, none kept its own. | Counting | Such a shard keeps it. |
 
-The fault runs found none of these. They restart nodes within seconds, and the first fault had been mended in the build that they ran.
+The fault runs found none of these. They restart nodes within seconds, and none ran a build that had the first fault.
 
 ## What held
 
@@ -29,6 +29,7 @@ The fault runs found none of these. They restart nodes within seconds, and the f
 | --- | --- | --- | --- |
 | `lab chaos`, two clusters of five voters at 20,000 results/s, 134 rounds | 320 | 17 | No violation. |
 | The same after the first fixes, with `bridge` and `full-disk-all`, 141 rounds | 212 | 30 | Two waits were too long. See below. |
+| The same after all of them, without `bridge`, 96 rounds | 171 | 13 | No violation. |
 | An outside recorder of every kind of request, five voters, 16 faults | 40 | 5 | Two waits were too long. All else held. |
 | The lab's agents on four workers, with moves, kills and closed verdicts, then `audit` | 44 | 6 | No copy differed, no verdict vanished, and the counts agreed. |
 
