@@ -54,14 +54,14 @@ The sweep keeps the centre's pace of four cuts. At half of that, the centre woul
 
 **Accuracy.** Both builds were made to count every fleet as large, with rounds of 30 turns, and run with `lab bench --loop --size small --faults 8 --gap 3 --hold 45 --runs 60 --seed 88120457`, as far as time allowed.
 
-| of 160 faults | before | now |
+| of 216 faults | before | now |
 | --- | --- | --- |
-| named in 90 s | 136 | 132 |
-| p50, s | 8.5 | 8.6 |
+| named in 90 s | 181 | 181 |
+| p50, s | 8.5 | 8.8 |
 | false blame; false all-clear | 2; 0 | 2; 0 |
-| vague; renamed; second ids | 5; 2; 3 | 3; 5; 4 |
+| vague; renamed; second ids | 7; 4; 6 | 6; 6; 5 |
 
-So many faults cannot tell a loss of 2.5 points from chance. A small shard's probing wavers more, so these runs likely left out fewer looks than a large one does. Nothing was judged in virtual time at Kestrel size.
+After the first 160 it stood at 136 against 132, so a few points either way are chance. A small shard's probing wavers more, so these runs likely left out fewer looks than a large one does. Nothing was judged in virtual time at Kestrel size.
 
 ## What failed, or was not built
 
