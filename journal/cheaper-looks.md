@@ -19,6 +19,7 @@ CPU ms a cut, from profiles of 68 cuts. The two builds ran at the same time on t
 | A rival's parts are summed after all flows have joined, and the flows outside the panel only if it is weighed | 4 MB of garbage, 65 MB live | 2 MB, 31 MB |
 | A flow's past is summed in a list by time | 2 | 1 |
 | **All looks,** with the dense lanes' part | **172** | **100** |
+| Later: the load behind holes is summed only up to its cap | 6 | 1 |
 | Counts look their member up once, and fetch only the arm that they need | 23 | 17 |
 | Losses at rest have an index, and a filter of hashes stands before other scans of hops | 26, serial | 3 |
 | Flows that have moved and died are found side by side, and a flow's first answer ends its scan | 8, serial | 2 |

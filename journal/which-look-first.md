@@ -45,8 +45,17 @@ Both budgets were cut to a quarter, which stretches rests about as much as Kestr
 Of the 129 faults that both named, 81 were named sooner and 48 later. The median gain is 1.0 s, and the mean 0.6 ± 0.6. The ranking and the larger budget were not run apart.
 The cap on a step does not bite in steps of 250 ms, so only a unit test has tried it.
 
-**Second ids rose from none to 8,** and 6 of those were in three networks. Most are two verdicts for one link next to a silent router, or an `undetermined` one beside a name. The cause was not found.
-With no budget at all, those three networks had 2 second ids, and 25 names against 29. So chance moves these counts a good deal.
+**Second ids rose from none to 8.** None was traced to a look that came late, and none is mended here, since a change to identity would bite in fleets of every size.
+
+| second ids | what the verdicts show |
+| --- | --- |
+| 3 | Two findings of one link beside a silent router, by different addresses. Two of these were run with no budget at all, and had a second id there too. |
+| 1 | Two findings among a router's parallel links. The old rests named neither. |
+| 1 | Another fault's finding took over an `undetermined` verdict, and its own harm got a new id. The old rests never named that fault. |
+| 2 | An `undetermined` verdict listed a fault that another verdict had too. |
+| 1 | The false name of the next section. |
+
+So prompt looks seem to reach findings that slow ones missed, and identity does not join them all. Three networks with no budget named 25 faults, against 29 with either, so chance moves these counts a good deal.
 
 ## A false blame that this showed
 
