@@ -61,7 +61,7 @@ After the first 160 it stood at 136 against 132, so a few points either way are 
 ## What failed, or was not built
 
 - **Turns at one cut in each 500 ms, and the sweep of reply counts after the report.** They saved 3 ms a cut, and 1.2 before a report, and the figures above include them. Both were taken back.
-  With them, 3,000 agents from a cold start flooded one router for over 30 s on 3 throws of 5, and once passed a target's cap (`TestFleetSettlesBelowOneRoutersLimit`). With only the later sweep, the usual throw still failed. The code is in e9ec8e90.
+  With them, 3,000 agents from a cold start flooded one router for over 30 s on 3 throws of 5, and once passed a target's cap (`TestFleetSettlesBelowOneRoutersLimit`). With only the later sweep, the usual throw still failed. Without either, throws 1 and 7 of 8 miss, by the same figures as before all of these changes. The code is in e9ec8e90.
 - **A true prefetch,** in assembly, eight results ahead. Counting fell from 5.5 ms to 4.6, which is 2% of a shard. That does not pay for assembly on each processor.
 - **Each count once.** A cut has about 4,700 items, most of them on followed flows, and its report 4,700 counts. So few are repeats. Of a report's 178 KB, counts are 63, harm 47, routers' counts 25, the view 16 and loads 12. The last two are now sent half as often.
 - **A much quicker snapshot.** Saving takes 0.4 s of CPU and loading 0.3, mostly in S2, for 51 MB. Replaying a minute of the log takes 7 s. So the age of the save decides how soon a shard is back.

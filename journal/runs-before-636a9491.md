@@ -87,3 +87,19 @@ The commits ran in turn on an idle 32-core machine. All six runs carried 2.0M re
 | watermark's median age when warm, s | 1.61, 1.30, 1.32 | 2.45, 2.42, 2.15 |
 | acknowledgement, p99, ms | 181, 181, 287 | 287, 256, 256 |
 | largest node, GiB | 5.80, 5.17, 5.68 | 6.03, 6.52, 6.00 |
+
+## Failures at Kestrel load
+
+The [promised times](../docs/guarantees.md#times) were **missed**. Names outlast their repairs while the watermark stands. No watermark or count went backward.
+
+| | nodes and build | longest wait for acknowledgements | until the watermark passed the failure |
+| --- | --- | --- | --- |
+| The leader and one more killed, four runs | 4 cores, [variants of c561b6df](a-throttled-cluster-did-not-recover.md) | 3 to 17 s | 25 to 100 s |
+| The leader and one more cut off from the rest | 8 cores, e407942f | 3 s | 7 s |
+| Voters 40 to 150 ms apart, and the leader's region cut off | 4 cores, a08e91ca | 41 s | 65 s |
+
+In the last run the three other nodes **died** within 100 s, at 18 to 19 of their 20 GiB, and the cluster did not recover.
+
+### A power loss on every node
+
+Five 8-core nodes of e407942f served reads 10 s after their restart, and the watermark passed it after **37 s**. The cluster in three regions took 102 s. Processes were killed and caches emptied, but unsynced writes were not dropped.

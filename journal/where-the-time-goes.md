@@ -65,7 +65,7 @@ The rows are cut a little differently from the study's, and E made twice as many
 
 ## Fifteen minutes are harder than five
 
-The [manual](../docs/performance.md#against-the-goals) has four runs of 300 faults. **E had said that the collapse was over, and twice it was not.**
+**E had said that the collapse was over, and twice it was not.** Seed 264418 named 252 of 300, 15 of them in 15 s, at a median of 28 s. Seed 58211 named 164, 11 in 15 s, at 36 s, with 3 false blames.
 
 | | seed 264418 | seed 730915, first | again, on the same machines | seed 905377 |
 | --- | --- | --- | --- | --- |
@@ -117,3 +117,48 @@ Both runs slowed to a crawl at the 27 GiB that I gave each, and were stopped bef
 | the same, to second 275 | 53 | 30 | 20 | 10.2 |
 
 **So on this network the inference itself names only about six faults in ten,** and the budget costs a name about 3 s.
+
+## A beat of half a second
+
+The question was the same, for a [cheaper solver](dense-lanes.md), [cheaper looks](cheaper-looks.md) and [shards](a-short-beat-for-shards.md), and [the kernel's timers](timers-and-the-collector.md). All columns have seed 730915, each on its own machines.
+
+- **F** is the build of the long runs above. **G** adds those four changes, and standbys. Both are from second 115 to 295.
+- **H** adds [a verdict for each fault](one-fault-one-verdict.md), and keeps three cores for the solver. **I** adds [the order of looks](which-look-first.md), a cap on one step's, and rarer resolving of aliases. Both are whole runs.
+
+| | F | G | H | I | limit |
+| --- | --- | --- | --- | --- | --- |
+| named in 90 s; in 15 s, of 300 | 121; 0, in an earlier run | | 166; 39 | 174; 84 | |
+| median time of those named, s | 43, likewise | | 20.5 | 15.5 | 2.6 |
+| false blames | 9, likewise | | 7 | 5 | |
+| watermark's age: p50; p99, s | 3.7; 7.9 | 1.1; 3.3 | 1.6; 4.5 | 1.3; 3.2 | 0.2 |
+| between cuts, p50, s | 1.97 | 0.55 | 0.73 | 0.57 | 0.1 |
+| cut to half of the site shards; 90%; the last, p50, s | 0.21; 0.36; 0.43 | 0.09; 0.15; 0.18 | 0.11; 0.20; 0.24 | 0.09; 0.16; 0.19 | 0.04 |
+| the solver's step: p50; p99, s | 1.5; 4.3 | 0.38; 1.1 | 0.54; 1.9 | 0.40; 1.2 | 0.08 |
+| cut to ruling: p50; p99, s | 2.2; 5.4 | 0.65; 1.8 | 0.90; 2.7 | 0.73; 1.9 | 0.12 |
+| the nodes' cores | 13.8 | 14.3 | 13.8 | 13.9 | 0.6 |
+| most cores that a host took from a node | 0.2 | 0.5 | 1.1 | 0.3 | |
+
+G's history was lost: `lab watch` wrote none when it was interrupted, which is mended. I fetched nothing from the watcher of one more run of G, since its files were too large.
+The quicker twin now speaks after one commit, in place of 0.2 s. From the last shard's report to all in the log took 0.16 s in F and 0.08 in G, which has the other changes too.
+
+**In I, machines still compute or wait for a core.** A shard up to the 90% spent 29 ms on the cut's way, 7 behind its earlier work, 18 waiting for a core and 54 working. Disks were 8% to 10% busy, and the leader sent 111 MB/s.
+The tail from 90% to the last is 0.03 s. On seed 1043440 the last shard waited for a core at 42% of cuts, had more work at 35%, and was behind at 16%. Half of the acknowledgements took under 50 to 100 ms, and 99% under 250 to 500.
+
+**The nodes' cores did not fall.** Cuts come as fast as the solver can take them, so what was saved went to four times as many, and to standbys.
+
+| cores in G | |
+| --- | --- |
+| site shards, both copies | 4.5 |
+| the solver, both copies | about 3 |
+| agents' and peers' HTTP and TLS, with the snapshots that are served | 2.5 |
+| packing standbys and moves, partly within the row above | about 1.2 |
+| surveys' questions | 0.6 |
+| applying the log; history; the collector | 0.5 each |
+
+### What stands in the way
+
+**The cluster's lag is no longer most of a verdict.** H had a watermark of 1.6 s and a median of 20.5. I cut the watermark by 0.3 s and the median by 5, so that gain is most likely the looks'. The usual network has 8.4 s with the same cluster.
+
+- **Faults that get no name:** 10% on the usual network, and 23% and 42% where routers limit replies. Of those, 37% to 50% are now placed.
+- **False blames,** 1 to 7 a run. [Their causes](false-blame-at-full-size.md) are several. On the usual network there were 3 in the earlier run and 7 now, from four verdicts. One run each cannot say whether that is a rise.
+- **The solver is one shard.** It is busy for about 0.7 of the time, and when its node is crowded the beat drifts to 3 s and stays there. There are no trial shards.
