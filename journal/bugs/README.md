@@ -558,6 +558,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [IPv6 prefixes were moved on an IPv4 link's list](ipv6-moved-on-an-ipv4-list.md)
 - [A segment's list went wrong once its traffic had been moved](moved-traffic-left-a-list.md)
 - [Steering IPv4 held up the name of the same link in IPv6](other-versions-move-held-up-a-name.md)
+- [Replies that a router had lost to its own limit held up a name](old-lost-replies-held-up-a-name.md)
 - [A first name erased what an unnamed spell had hurt](first-name-erased-an-unnamed-spell.md)
 - [A firewall passed for the host once its way back changed](firewall-with-a-new-way-back.md)
 - [Two agents under one name took the plan from each other](two-agents-under-one-name.md)
