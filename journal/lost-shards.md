@@ -31,7 +31,7 @@ The scorer charged about ten names that were read a minute or more after their r
 Two lost nodes leave either a copy or the standby. It is called as soon as both hosts seem down, where a busy cluster otherwise waits 5 s more. It loaded in 0.4 to 2.9 s.
 
 **Standbys slow the main job.** On the same machines, with nothing else changed, the last shard's report took 0.71 s in place of 0.43, and the nodes 14.2 cores in place of 13.8. The two windows had different faults open.
-That is why they are refreshed half as often as at first. The runs below that have standbys were made before that change, but for the last.
+That is why they are refreshed half as often as at first. The first two runs below that have standbys were made before that change, and so was the first with the skip.
 
 ## The solver
 
@@ -75,7 +75,9 @@ For the solver, 6.4 s go to the wait for its nodes, 4 to 8 to loading, and 8 to 
 | A solver's node is held to one core for 90 s | It lost its site shards and agents. The watermark was 5.5 s old at p50 and 9.2 at p99, where the goal is 2. The other solver was on a slow machine too. |
 | All five are killed, and start again with cold caches | **No ruling in the 55 s that were watched,** so reads were refused as stale. Stashes were up to 80 s old, and a node applies the log since its checkpoint before anything. |
 
-In the second and third, the solver rested for half of each step so that a slower twin could catch up, and it never did. It no longer waits for such a twin. That, and the skip after a restart, were not measured.
+In the second and third, the solver rested for half of each step so that a slower twin could catch up, and it never did. It no longer waits for such a twin. A running solver that is far behind now skips too, once no twin rules.
+
+The [manual](../docs/performance.md#failures-at-kestrel-load) has one more run with all of that, on other machines. The slow node's watermark fell from 5.5 s to 2.8 at p50, and the restart of all five took 42 s.
 For a power loss the next step is to keep each standby's snapshot as its packer's stash, and to save the replicated state as often.
 
 ## Wrong guesses

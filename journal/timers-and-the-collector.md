@@ -18,7 +18,8 @@ That is read from the runtime's source, and fits the cure. I did not catch a sta
 | The same, with standbys | | 57 in 660 s |
 | The kernel's | 0 in 220 s | 0 in 325 s |
 
-The last run was on other machines, and its markings were longer: up to 2.5 s.
+The last run was on other machines, and its markings were longer: up to 2.5 s. The next four whole runs had no stall.
+Then one had two, of 0.6 and 0.8 s, with the collector stopping the world, and one with failures had five of up to 0.6 s. None of those is of this kind.
 
 **A benchmark did not show it.** With 8 threads on two crowded cores and 16 busy goroutines, a sleep of 10 ms once took 6.1 s by Go's timer. With a smaller heap the worst were 148 ms by Go's and 238 by the kernel's. With 4 busy goroutines or none, neither passed 50 ms.
 So no test fails without this change. Look at the count of stalls in a run at full size.
