@@ -40,8 +40,11 @@ func (s *sockets) dial(ctx context.Context, network, addr string, closeIdle func
 		release()
 		return nil, err
 	}
-	return &countedConn{conn, release}, nil
+	return Counted(conn, release), nil
 }
+
+// Counted returns a connection that calls release each time that it is closed.
+func Counted(conn net.Conn, release func()) net.Conn { return &countedConn{conn, release} }
 
 type countedConn struct {
 	net.Conn

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
+	"hopscope/internal/client"
 	"hopscope/internal/ledger"
 	"hopscope/internal/model/api"
 	"hopscope/internal/tier/host"
@@ -19,14 +21,15 @@ import (
 const (
 	maxConnections = 65_536
 	// spareFiles are left for the ledger, which stops if it cannot open a file.
-	spareFiles = 256
+	spareFiles  = 256
+	dialTimeout = 3 * time.Second
 )
 
 // uninterrupted are the paths of other nodes' streams, and of orders that take long.
 var uninterrupted = []string{ledger.PathPrefix, host.PathPrefix, api.PathNodes, api.PathShards, api.PathDrain, api.PathRecover}
 
-// connections bounds the open connections. At the limit it closes the one that has waited
-// longest for a request, or the oldest request if those are more. So neither silent
+// connections bounds the open connections, those to other nodes too. At the limit it closes the one
+// that has waited longest for a request, or the oldest request if those are more. So neither silent
 // clients nor ones that watch, or stall, can shut out the rest.
 type connections struct {
 	limit int
@@ -35,6 +38,8 @@ type connections struct {
 	// open holds each connection's place in idle or in busy, or nil if it may not be closed.
 	open       map[net.Conn]*list.Element
 	idle, busy list.List
+	// dialed counts the connections to other nodes, which pile up when those are slow.
+	dialed int
 }
 
 func newConnections() *connections {
@@ -82,19 +87,20 @@ func (c *connections) delist(conn net.Conn) {
 }
 
 func (c *connections) track(conn net.Conn, state http.ConnState) {
-	evicted := c.note(conn, state)
-	// Closing the TLS layer would wait to say goodbye.
-	if secure, ok := evicted.(*tls.Conn); ok {
-		evicted = secure.NetConn()
-	}
-	if evicted != nil {
-		evicted.Close()
+	c.note(conn, state)
+	if state == http.StateNew {
+		c.makeRoom()
 	}
 }
 
-func (c *connections) note(conn net.Conn, state http.ConnState) (evicted net.Conn) {
+func (c *connections) note(conn net.Conn, state http.ConnState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	_, known := c.open[conn]
+	if !known && state != http.StateNew {
+		// It has made way, and its request has yet to notice.
+		return
+	}
 	c.delist(conn)
 	switch state {
 	case http.StateNew, http.StateIdle:
@@ -104,13 +110,50 @@ func (c *connections) note(conn net.Conn, state http.ConnState) (evicted net.Con
 	default:
 		delete(c.open, conn)
 	}
-	if state == http.StateNew && len(c.open) > c.limit {
-		crowd := &c.idle
-		if c.busy.Len() >= c.idle.Len() {
-			crowd = &c.busy
-		}
-		evicted = crowd.Remove(crowd.Front()).(net.Conn)
-		delete(c.open, evicted)
+}
+
+// makeRoom closes a client's connection if one too many are open.
+func (c *connections) makeRoom() {
+	evicted := c.evict()
+	// Closing the TLS layer would wait to say goodbye.
+	if secure, ok := evicted.(*tls.Conn); ok {
+		evicted = secure.NetConn()
 	}
+	if evicted != nil {
+		evicted.Close()
+	}
+}
+
+func (c *connections) evict() net.Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	crowd := &c.idle
+	if c.busy.Len() >= c.idle.Len() {
+		crowd = &c.busy
+	}
+	if len(c.open)+c.dialed <= c.limit || crowd.Len() == 0 {
+		return nil
+	}
+	evicted := crowd.Remove(crowd.Front()).(net.Conn)
+	delete(c.open, evicted)
 	return evicted
+}
+
+// dial connects to another node, in the place of a client if need be.
+func (c *connections) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	c.countDialed(1)
+	release := sync.OnceFunc(func() { c.countDialed(-1) })
+	c.makeRoom()
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, addr)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return client.Counted(conn, release), nil
+}
+
+func (c *connections) countDialed(change int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dialed += change
 }

@@ -78,3 +78,65 @@ func TestWatchersMakeWayAtTheLimitAndADrainDoesNot(t *testing.T) {
 		}
 	}
 }
+
+// closable is a connection that knows whether it was closed.
+type closable struct {
+	net.Conn
+	closed bool
+}
+
+func (c *closable) Close() error {
+	c.closed = true
+	return nil
+}
+
+func accepted(tracker *connections, count int) (clients []*closable) {
+	for range count {
+		clients = append(clients, new(closable))
+		tracker.track(clients[len(clients)-1], http.StateNew)
+	}
+	return clients
+}
+
+func stillOpen(clients []*closable) (count int) {
+	for _, c := range clients {
+		if !c.closed {
+			count++
+		}
+	}
+	return count
+}
+
+func TestConnectionsToOtherNodesCountTowardsTheLimit(t *testing.T) {
+	tracker := newConnections()
+	tracker.limit = 8
+	peer := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer peer.Close()
+	clients := accepted(tracker, tracker.limit)
+	var dialed []net.Conn
+	for range 3 {
+		dialed = append(dialed, must(tracker.dial(t.Context(), "tcp", peer.Addr().String())))
+	}
+	if open := stillOpen(clients); open != 5 {
+		t.Errorf("%d clients are open beside 3 nodes", open)
+	}
+	for _, conn := range dialed {
+		conn.Close()
+	}
+	clients = append(clients, accepted(tracker, tracker.limit)...)
+	if open := stillOpen(clients); open != tracker.limit {
+		t.Errorf("%d clients are open once the nodes have gone", open)
+	}
+}
+
+func TestAConnectionThatMadeWayMakesWayNoSecondTime(t *testing.T) {
+	tracker := newConnections()
+	tracker.limit = 8
+	clients := accepted(tracker, tracker.limit+1)
+	// Its last request ends only now.
+	tracker.track(clients[0], http.StateIdle)
+	clients = append(clients, accepted(tracker, 2*tracker.limit)...)
+	if open := stillOpen(clients); open != tracker.limit {
+		t.Errorf("%d clients are open", open)
+	}
+}

@@ -135,9 +135,10 @@ func Open(config Config) (*Node, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
+	connections := newConnections()
 	n := &Node{
 		config: config, log: config.Log, mux: http.NewServeMux(),
-		peers: &http.Transport{DialContext: (&net.Dialer{Timeout: 3 * time.Second}).DialContext, TLSHandshakeTimeout: 3 * time.Second, WriteBufferSize: ledger.WriteBuffer, MaxIdleConnsPerHost: 8},
+		peers: &http.Transport{DialContext: connections.dial, TLSHandshakeTimeout: dialTimeout, WriteBufferSize: ledger.WriteBuffer, MaxIdleConnsPerHost: 8},
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
@@ -167,6 +168,7 @@ func Open(config Config) (*Node, error) {
 		listener = tls.NewListener(listener, serverTLS)
 	}
 	n.web = n.newWebServer()
+	connections.bound(n.web)
 	n.serving.Go(func() { n.fail(rounds.Serve(n.web, listener)) })
 	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers, serverTLS != nil, n.log
 	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.lapsed, state.Revokes

@@ -18,15 +18,13 @@ var errOpening = api.Errorf(api.NoQuorum, "this node is still opening its data")
 type arrivalKey struct{}
 
 func (n *Node) newWebServer() *http.Server {
-	web := &http.Server{
+	return &http.Server{
 		Handler:     http.HandlerFunc(n.serveOnceOpen),
 		ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, IdleTimeout: 2 * time.Minute,
 		MaxHeaderBytes: smallBody,
 		// It would otherwise log every stranger's failed handshake.
 		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 	}
-	newConnections().bound(web)
-	return web
 }
 
 func (n *Node) serveOnceOpen(w http.ResponseWriter, r *http.Request) {
