@@ -15,13 +15,14 @@ import (
 
 type labGenCommand struct {
 	Family string `default:"internet" help:"Layout: internet, mesh, clos, chain or scatter; or demo, which brings its own size and fault."`
-	Size   string `default:"small" help:"tiny (6 agents), small (48), medium (240), kestrel (3,000), or kestrel-wide (3,000, and 11,000 routers)."`
+	Size   string `default:"small" help:"tiny (6 agents), small (48), medium (240), kestrel (3,000), kestrel-wide (3,000, and 11,000 routers), kestrel-spread (3,000 in 1,000 sites), or huge (10,000 in 1,000 uneven sites)."`
 	quirksFlag
 	Seed     *uint64 `help:"Equal seeds give equal scenarios. Default: a fresh one."`
 	Class    string  `xor:"events" help:"Add a fault of this class, as listed by lab bench."`
 	Faults   uint    `xor:"events" help:"Add this many staggered plain faults."`
 	Gap      float64 `default:"0.5" help:"Least seconds between the starts of staggered faults."`
 	Hold     float64 `default:"40" help:"Seconds that each staggered fault lasts."`
+	Until    float64 `placeholder:"SECONDS" help:"Leave out the staggered faults whose turn would make the run longer than this."`
 	Warm     float64 `default:"100" help:"Seconds of calm before any fault."`
 	Decoys   uint    `default:"3" help:"Harmless events to start along with a fault."`
 	Rate     float64 `default:"667" help:"Probes a second from each agent. 0 sets no limit."`
@@ -51,8 +52,8 @@ func (f *quirksFlag) AfterApply() error {
 }
 
 func (c *labGenCommand) Validate() error {
-	if c.Gap < 0 || c.Warm < 0 || !(c.Rate >= 0) || c.Hold <= 0 || c.LinkRate <= 0 {
-		return errors.New("--hold and --link-rate must be above 0, and --gap, --warm and --rate at least 0")
+	if c.Gap < 0 || c.Warm < 0 || c.Until < 0 || !(c.Rate >= 0) || c.Hold <= 0 || c.LinkRate <= 0 {
+		return errors.New("--hold and --link-rate must be above 0, and --gap, --until, --warm and --rate at least 0")
 	}
 	return nil
 }
@@ -114,7 +115,7 @@ func (c *labGenCommand) generate(seed uint64) (*scenario.Scenario, error) {
 	}
 	switch {
 	case c.Faults > 0:
-		err = gen.Schedule{Faults: int(c.Faults), GapS: c.Gap, HoldS: c.Hold}.Stage(net, opts)
+		err = gen.Schedule{Faults: int(c.Faults), GapS: c.Gap, HoldS: c.Hold, UntilS: c.Until}.Stage(net, opts)
 	case c.Class != "":
 		var class gen.Class
 		if class, err = gen.ClassNamed(c.Class); err == nil {

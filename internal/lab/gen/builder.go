@@ -104,7 +104,7 @@ func (b *builder) addSites(edges []int, size Size) {
 			Router:  b.edgeRouter(asn, pick(b.dice, 1, 2, 2, 3), func() int { return pick(b.dice, edges...) }),
 			Gateway: take(&b.siteAddr),
 		}
-		for n := i; n < size.Agents; n += size.Sites {
+		for range size.agentsAt(i) {
 			site.Agents = append(site.Agents, take(&b.siteAddr))
 		}
 		b.net.Sites = append(b.net.Sites, site)

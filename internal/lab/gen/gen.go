@@ -4,6 +4,7 @@ package gen
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ type Size struct {
 	Stubs int
 	// Providers is the number of regional networks, or their equivalent in routers.
 	Providers int
+	// Uneven sites differ widely in their number of agents.
+	Uneven bool
 }
 
 // Sizes lists the sizes, smallest first.
@@ -31,6 +34,23 @@ var Sizes = []Size{
 	{Name: "kestrel", Sites: 240, Agents: 3000, Prefixes: 400_000, Stubs: 3000, Providers: 250},
 	// About 11,000 routers, where kestrel has 9,000.
 	{Name: "kestrel-wide", Sites: 240, Agents: 3000, Prefixes: 400_000, Stubs: 3000, Providers: 305},
+	// A site for each of a thousand small machines.
+	{Name: "kestrel-spread", Sites: 1000, Agents: 3000, Prefixes: 400_000, Stubs: 3000, Providers: 250},
+	{Name: "huge", Sites: 1000, Agents: 10_000, Prefixes: 1_000_000, Stubs: 5000, Providers: 400, Uneven: true},
+}
+
+// unevenFrom is the first uneven site's rank in a law of 1/rank. From rank 1, one site of the huge network would need three machines.
+const unevenFrom = 10
+
+func (s Size) agentsAt(site int) int {
+	if !s.Uneven {
+		return (s.Agents - site + s.Sites - 1) / s.Sites
+	}
+	before := func(site int) int {
+		share := math.Log1p(float64(site)/unevenFrom) / math.Log1p(float64(s.Sites)/unevenFrom)
+		return int(math.Round(share * float64(s.Agents)))
+	}
+	return before(site+1) - before(site)
 }
 
 // Family is one way to lay out a network.

@@ -18,6 +18,8 @@ type Schedule struct {
 	Faults int
 	// GapS is the least time between onsets, and HoldS how long each fault lasts.
 	GapS, HoldS float64
+	// UntilS, if set, leaves out the faults whose turn would make the run longer. Those are mostly on busy links.
+	UntilS float64
 }
 
 // booking is a fault, and the share of its flows that meets other faults.
@@ -40,8 +42,11 @@ func (plan Schedule) Stage(net *Network, opts Options) error {
 	first, last := s.onset, s.onset
 	for i := range plan.Faults {
 		next := booking{link: pick(s.dice, links...), atS: first + float64(i)*plan.GapS}
-		for !plan.admit(s.survey, booked, &next) {
+		for !plan.tooLate(next) && !plan.admit(s.survey, booked, &next) {
 			next.atS += max(plan.GapS, 1)
+		}
+		if plan.tooLate(next) {
+			continue
 		}
 		booked = append(booked, next)
 		s.onset, last = round(next.atS, 2), max(last, next.atS)
@@ -53,6 +58,10 @@ func (plan Schedule) Stage(net *Network, opts Options) error {
 	slices.SortStableFunc(net.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	net.DurationS = float64(int(last + plan.HoldS + afterS))
 	return nil
+}
+
+func (plan Schedule) tooLate(b booking) bool {
+	return plan.UntilS > 0 && b.atS+plan.HoldS+afterS > plan.UntilS
 }
 
 // admit reports whether a fault can run at its time, and if so charges its overlaps.
