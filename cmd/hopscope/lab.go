@@ -9,6 +9,7 @@ const (
 type labCommands struct {
 	Run      labRunCommand      `cmd:"" help:"Run routers, agents and a cluster through a scenario."`
 	Agents   labAgentsCommand   `cmd:"" help:"Run a share of a scenario's agents on the wall clock."`
+	Keeper   labKeeperCommand   `cmd:"" help:"Keep shared limits, and pass packets on, for many shares of the agents."`
 	Headline labHeadlineCommand `cmd:"" help:"Time the naming of 300 plain faults at Kestrel load, on the wall clock."`
 	Watch    labWatchCommand    `cmd:"" help:"Give a cluster a scenario's targets, then follow and score its verdicts."`
 	Sample   labSampleCommand   `cmd:"" help:"Note each second how nodes and machines spend their time."`

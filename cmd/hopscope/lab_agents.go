@@ -27,6 +27,7 @@ type labAgentsCommand struct {
 	clusterFlags
 	Routers    []string        `xor:"carrier" placeholder:"HOST:PORT" help:"Every router process, in the order that they were given. Without any, this process carries the packets."`
 	Peers      []string        `xor:"carrier" placeholder:"HOST:PORT" help:"The TCP address of each share's process, in order. They share limits and pass packets between their agents."`
+	Keepers    []string        `xor:"carrier" placeholder:"HOST:PORT" help:"Every lab keeper, in the order that they were given. Use them in place of --peers for more than about ten shares."`
 	RoundTrips []time.Duration `placeholder:"TIME" help:"Put these round trips between the sites, in turn, and the nodes."`
 	Start      time.Time       `required:"" placeholder:"RFC3339" help:"The scenario's second 0, the same for every process."`
 	Share      fleet.Share     `default:"1/1" placeholder:"I/N" help:"Run the I'th of N equal parts of the agents."`
@@ -52,10 +53,10 @@ func (c *labAgentsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	agents := lab.Agents{
-		Scenario: sc, Share: c.Share, Routers: routers, Peers: c.Peers, RoundTrips: c.RoundTrips, Start: clock.From(c.Start),
+		Scenario: sc, Share: c.Share, Routers: routers, Peers: c.Peers, Keepers: c.Keepers, RoundTrips: c.RoundTrips, Start: clock.From(c.Start),
 		Cluster: fleet.Cluster{Servers: c.Server, Credential: credential, Dir: c.Data},
 	}
-	if len(routers) == 0 && c.Share.Parts == 1 {
+	if len(routers)+len(c.Keepers) == 0 && c.Share.Parts == 1 {
 		agents.Revised = rereadOnHangUp(c.Scenario)
 	}
 	return recordTo(c.Record, &agents.Tap, func() error {

@@ -26,14 +26,16 @@ type Agents struct {
 	Share    fleet.Share
 	// Routers are the router processes. With none, this process walks its agents' packets.
 	Routers []netip.AddrPort
-	// Peers has the address of each share's process, where there are several and no Routers.
+	// Peers has the address of each share's process, where each is its own keeper.
 	Peers []string
+	// Keepers has the address of each Keeper. Only one of Routers, Peers and Keepers may be set.
+	Keepers []string
 	// RoundTrips to the nodes are dealt to the sites in turn.
 	RoundTrips []time.Duration
 	Cluster    fleet.Cluster
 	// Start is the scenario's second 0.
 	Start clock.Time
-	// Revised, if set, gives the scenario anew when its events have changed. It goes with neither Routers nor other shares.
+	// Revised, if set, gives the scenario anew when its events have changed. It goes with no Routers, Keepers or other shares.
 	Revised <-chan *scenario.Scenario
 	// Tap, if set, sees each batch before it is spooled. It is called concurrently.
 	Tap func(*evidence.Batch) error
@@ -51,7 +53,7 @@ type FleetStats struct {
 	Probes agent.Account `json:"probes"`
 	// LateInCalm counts those of Tunnel.Late that came before the first event, where no router process is used.
 	LateInCalm uint64 `json:"late_in_calm"`
-	// PeerBytes were sent to Agents.Peers.
+	// PeerBytes were sent to Agents.Peers or Keepers.
 	PeerBytes uint64 `json:"peer_bytes"`
 	// Idled is the time, from the first event on and summed over agents, in which they were not run and so sent nothing.
 	Idled time.Duration `json:"idled_ns"`

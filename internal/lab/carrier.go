@@ -3,7 +3,7 @@ package lab
 import (
 	"context"
 	"errors"
-	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,8 +29,8 @@ func (a Agents) attach(ctx context.Context) (carrier, error) {
 	switch {
 	case len(a.Routers) > 0:
 		return a.attachToRouters(ctx)
-	case max(a.Share.Parts, 1) != max(len(a.Peers), 1):
-		return carrier{}, errors.New("a share of the agents needs one peer address for each share, or router processes")
+	case len(a.Keepers) == 0 && max(a.Share.Parts, 1) != max(len(a.Peers), 1):
+		return carrier{}, errors.New("a share of the agents needs one peer address for each share, or keepers, or router processes")
 	}
 	return a.attachDirectly(ctx)
 }
@@ -52,15 +52,15 @@ func (a Agents) attachToRouters(ctx context.Context) (carrier, error) {
 func (a Agents) attachDirectly(ctx context.Context) (carrier, error) {
 	network := emu.New(a.Scenario, a.Start)
 	network.Warm()
-	mesh := direct.Mesh{Addrs: a.Peers, Index: max(a.Share.Part, 1) - 1, Bounds: siteBounds(a.Scenario, max(a.Share.Parts, 1))}
-	fleet, err := a.join(ctx, network, mesh)
+	part, bounds := max(a.Share.Part, 1)-1, siteBounds(a.Scenario, max(a.Share.Parts, 1))
+	fleet, keeper, err := a.join(ctx, network, part)
 	if err != nil {
 		return carrier{}, err
 	}
 	var lateInCalm atomic.Uint64
 	calm := time.AfterFunc(a.Start.Add(firstEvent(a.Scenario)).Sub(clock.Now()), func() { lateInCalm.Store(fleet.Late()) })
 	return carrier{
-		from: mesh.Bounds[mesh.Index], to: mesh.Bounds[mesh.Index+1],
+		from: bounds[part], to: bounds[part+1],
 		settle: func(ctx context.Context, lane int) error {
 			select {
 			case sc := <-a.Revised:
@@ -73,23 +73,30 @@ func (a Agents) attachDirectly(ctx context.Context) (carrier, error) {
 		detach: func() FleetStats {
 			calm.Stop()
 			fleet.Close()
-			return FleetStats{Tunnel: fleet.Stats(), LateInCalm: lateInCalm.Load(), PeerBytes: fleet.SentBytes()}
+			stats := FleetStats{Tunnel: fleet.Stats(), LateInCalm: lateInCalm.Load(), PeerBytes: fleet.SentBytes()}
+			if keeper != nil {
+				stats.PeerBytes += keeper.Close().SentBytes
+			}
+			return stats
 		},
 	}, nil
 }
 
-func (a Agents) join(ctx context.Context, network *emu.Network, mesh direct.Mesh) (_ *direct.Fleet, err error) {
-	if len(a.Peers) < 2 {
-		return direct.Attach(network, mesh.Bounds[1], agentsPerLane, clock.Now), nil
+// join returns a keeper too if the part is its own.
+func (a Agents) join(ctx context.Context, network *emu.Network, part int) (fleet *direct.Fleet, keeper *direct.Keeper, err error) {
+	keepers := slices.Concat(a.Keepers, a.Peers)
+	if len(a.Keepers) == 0 && len(a.Peers) < 2 {
+		return direct.Attach(network, len(a.Scenario.Agents()), agentsPerLane, clock.Now), nil, nil
 	}
-	if mesh.Fingerprint, err = tunnel.Fingerprint(a.Scenario, len(a.Peers)); err != nil {
-		return nil, err
+	mesh, err := meshOf(a.Scenario, keepers, max(a.Share.Parts, 1), a.Start)
+	if err == nil && len(a.Peers) > 0 {
+		keeper, err = keep(ctx, network, mesh, part)
 	}
-	mesh.Fingerprint ^= uint64(a.Start)
-	if mesh.Listener, err = net.Listen("tcp", a.Peers[mesh.Index]); err != nil {
-		return nil, err
+	if err != nil {
+		return nil, nil, err
 	}
-	return direct.Join(ctx, network, mesh, agentsPerLane, clock.Now)
+	fleet, err = direct.Join(ctx, network, mesh, part, keeper, agentsPerLane, clock.Now)
+	return fleet, keeper, err
 }
 
 // siteBounds divides the agents into parts that are as equal as whole sites allow.

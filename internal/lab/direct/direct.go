@@ -26,7 +26,8 @@ type Clock = func() clock.Time
 
 // Fleet attaches a range of a network's agents.
 type Fleet struct {
-	meshed
+	// member is nil outside a mesh.
+	member  *membership
 	network *emu.Network
 	now     Clock
 	// next, if set, is the network that each lane moves to between two steps.
@@ -35,7 +36,7 @@ type Fleet struct {
 	first int
 	conns []*Conn
 	lanes []*lane
-	// alarms rises with each late packet, and tells all agents to set their probes aside.
+	// alarms rises with each late packet from another lane, and tells all agents of this process to set their probes aside.
 	late, alarms atomic.Uint64
 }
 
@@ -51,9 +52,9 @@ type lane struct {
 	// doubts counts the times that it found another lane stalled. It last looked at lookedAt, and Dropped has been dropped since.
 	doubts, dropped uint64
 	lookedAt        clock.Time
-	// errands has one for each process of a mesh.
-	errands []errand
-	granted []bool
+	conns           []*Conn
+	// visits has the time of each one's last packet. It is nil outside a mesh.
+	visits map[visit]clock.Time
 }
 
 // Attach connects a network's agents, in runs of perLane. Only one goroutine
@@ -71,7 +72,8 @@ func attach(network *emu.Network, from, to, perLane int, now Clock) *Fleet {
 			l.walker.CachePaths(min(perLane, to-agent))
 			f.lanes = append(f.lanes, l)
 		}
-		f.conns = append(f.conns, &Conn{lane: f.lanes[len(f.lanes)-1], agent: int32(agent)})
+		c := &Conn{lane: f.lanes[len(f.lanes)-1], agent: int32(agent)}
+		f.conns, c.lane.conns = append(f.conns, c), append(c.lane.conns, c)
 	}
 	return f
 }
@@ -115,6 +117,8 @@ type Conn struct {
 	lane  *lane
 	agent int32
 	inbox emu.Inbox
+	// doubts counts the times that another part kept its packets waiting.
+	doubts uint64
 
 	// mail is from other lanes, and handovers from other processes.
 	hasMail   atomic.Bool
@@ -163,7 +167,8 @@ func (c *Conn) collect(now clock.Time) {
 		if !l.walker.TakeOver(h) {
 			l.invalid++
 		} else if h.At < overdue {
-			late++
+			l.fleet.late.Add(1)
+			c.doubts++
 		}
 	}
 	if l.walker.Flush(); late > 0 {
@@ -179,19 +184,13 @@ func (c *Conn) Dropped() uint64 {
 	l, f := c.lane, c.lane.fleet
 	now := f.now()
 	if now.Sub(l.lookedAt) < lookEvery {
-		return l.dropped
+		return l.dropped + c.doubts
 	}
-	oldest, alarms := f.oldestStep(l, now), f.alarms.Load()
-	for _, p := range f.peers {
-		if p != nil {
-			oldest, alarms = earlier(oldest, &p.stepped), alarms+p.alarms.Load()
-		}
-	}
-	if now.Sub(oldest) > lateAfter-lookEvery {
+	if now.Sub(f.oldestStep(l, now)) > lateAfter-lookEvery {
 		l.doubts++
 	}
-	l.lookedAt, l.dropped = now, l.doubts+alarms
-	return l.dropped
+	l.lookedAt, l.dropped = now, l.doubts+f.alarms.Load()
+	return l.dropped + c.doubts
 }
 
 // oldestStep returns when this process's slowest lane was last stepped. It passes over one lane, which may be nil.

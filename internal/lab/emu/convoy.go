@@ -67,7 +67,7 @@ func (w *Walker) newTrip(ipPacket []byte) *trip {
 		return nil
 	}
 	w.spare = w.spare[:len(w.spare)-1]
-	t.arc, t.agent, t.own, t.isReply, t.probe = none, none, false, false, nil
+	t.arc, t.agent, t.sender, t.own, t.isReply, t.probe = none, none, none, false, false, nil
 	t.first, t.riding, t.policed, t.borrowed = none, false, false, false
 	return t
 }

@@ -39,12 +39,13 @@ type TokenRequest struct {
 type Handover struct {
 	// Agent is of the site that the packet has come to, or whose address it bears.
 	Agent int32
-	// Arrived is set if it has crossed its last link. Otherwise By has just sent it.
+	// Arrived is set if it has crossed its last link. Otherwise it has just been sent.
 	Arrived bool
-	By      Sender
-	At      clock.Time
-	Dice    uint64
-	Packet  []byte
+	// By has no agent if the network made the packet.
+	By     Sender
+	At     clock.Time
+	Dice   uint64
+	Packet []byte
 }
 
 // part is what a walker needs if its process has only some sites.
@@ -129,7 +130,7 @@ func (w *Walker) handsOverBorrowed(t *trip, by Sender) bool {
 
 // handsOverArrived reports whether a packet has come to another process's site.
 func (w *Walker) handsOverArrived(t *trip) bool {
-	return w.part != nil && t.to.siteAgent() != none && w.handsOver(t, Handover{Agent: t.to.siteAgent(), Arrived: true, Dice: uint64(t.dice)})
+	return w.part != nil && t.to.siteAgent() != none && w.handsOver(t, Handover{Agent: t.to.siteAgent(), Arrived: true, By: Sender{Agent: t.sender}, Dice: uint64(t.dice)})
 }
 
 func (w *Walker) handsOver(t *trip, h Handover) bool {

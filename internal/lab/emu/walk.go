@@ -89,6 +89,8 @@ type trip struct {
 	// none. It leaves by next, which comes from entry.
 	router, arc, agent, next int32
 	entry                    entry
+	// sender is the agent that sent it, or none.
+	sender int32
 	// ttl runs ahead of the bytes, which are mended only when someone sees them.
 	ttl uint8
 	// own says that the router made the packet, and so is not forwarding it.

@@ -30,7 +30,7 @@ func (n *Network) embark(t *trip, by Sender) bool {
 	if int(by.Egress) > len(a.egresses) {
 		return false
 	}
-	t.router, t.agent, t.first = a.router, by.Agent, none
+	t.router, t.agent, t.sender, t.first = a.router, by.Agent, by.Agent, none
 	if by.Egress > 0 {
 		t.first = a.egresses[by.Egress-1]
 	}
