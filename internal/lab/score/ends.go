@@ -100,9 +100,13 @@ func (j *Judge) traced(atS float64) func(survey.Link) bool {
 
 // routedSince returns when the routes in force at a time began.
 func (j *Judge) routedSince(atS float64) (since float64) {
-	for _, e := range j.view.Scenario.Events {
-		for _, change := range []float64{e.AtS, end(&e)} {
-			if e.Kind == scenario.LinkCost && change <= atS {
+	for i := range j.view.Scenario.Events {
+		e := &j.view.Scenario.Events[i]
+		if e.Kind != scenario.LinkCost {
+			continue
+		}
+		for _, change := range []float64{e.AtS, end(e)} {
+			if change <= atS {
 				since = max(since, change)
 			}
 		}

@@ -21,7 +21,7 @@ func (pl *place) addLink(link verdict.Link, hosts *hosts) (found bool) {
 			switch {
 			case steps == 0 && near == far:
 				// A host's own cable is no link, so only a silent router on it is named.
-				if found = true; link.HiddenHops > 0 && pl.silent[near] {
+				if found = true; link.HiddenHops > 0 && pl.silent(near) {
 					pl.touched[near] = true
 				}
 			case steps > 0 && steps <= 64:
@@ -38,10 +38,15 @@ func (pl *place) addLink(link verdict.Link, hosts *hosts) (found bool) {
 }
 
 func (pl *place) addWays(link verdict.Link, near, far, steps int) bool {
-	all := pl.ways(near, far, steps, nil)
-	last := slices.DeleteFunc(slices.Clone(all), func(l survey.Link) bool { return pl.receiver(l) != far })
-	if picked := pl.pick(link, near, far, last); len(picked) < len(last) {
-		all = pl.ways(near, far, steps, func(l survey.Link) bool { return !slices.Contains(picked, l) })
+	key := way{link.Near, link.Far, near, far, steps}
+	all, known := pl.knownWays[key]
+	if !known {
+		all = pl.ways(near, far, steps, nil)
+		last := slices.DeleteFunc(slices.Clone(all), func(l survey.Link) bool { return pl.receiver(l) != far })
+		if picked := pl.pick(link, near, far, last); len(picked) < len(last) {
+			all = pl.ways(near, far, steps, func(l survey.Link) bool { return !slices.Contains(picked, l) })
+		}
+		pl.knownWays[key] = all
 	}
 	for _, l := range all {
 		pl.links[l], pl.touched[pl.receiver(l)], pl.touched[pl.receiver(l.Reverse())] = true, true, true
@@ -102,7 +107,7 @@ func (pl *place) ways(near, far, steps int, barredLast func(survey.Link) bool) (
 			case !routers[to].Transit:
 			case tunnel:
 				ok = visit(state{to, at.steps, sprayed})
-			case at.steps > 1 && (sprayed || pl.silent[to]):
+			case at.steps > 1 && (sprayed || pl.silent(to)):
 				ok = visit(state{to, at.steps - 1, sprayed})
 			}
 			if leads[at] = leads[at] || ok; ok && !slices.Contains(links, l) {

@@ -19,14 +19,11 @@ const maxRouters = 4
 type place struct {
 	*verdict.Place
 	graph *survey.Graph
-	// routes reports whether a link led toward a router around the time of the claim.
-	routes func(l survey.Link, dest int) bool
+	*setting
 	// links are all those that the verdict's links may stand for.
 	links map[survey.Link]bool
 	// touched holds the routers on those links, and named those that the verdict lists.
 	touched, named map[int]bool
-	// silent holds the routers that were silent around the time of the claim.
-	silent map[int]bool
 	// strays are the links and addresses that stand for nothing. They cover no
 	// fault, but the routers at their ends, in accused, widen the blame.
 	strays  []string
@@ -42,10 +39,7 @@ func (j *Judge) resolve(p *verdict.Place, during span) *place {
 	pl := &place{
 		Place: p, graph: j.view.Graph,
 		links: map[survey.Link]bool{}, touched: map[int]bool{}, named: map[int]bool{}, accused: map[int]bool{},
-		silent: silentDuring(j.view.Graph, during),
-		routes: func(l survey.Link, dest int) bool {
-			return j.view.Routes(l, dest, during.from) || j.view.Routes(l, dest, min(during.from+graceS, during.to))
-		},
+		setting: j.settingOf(during),
 	}
 	for _, addr := range p.Routers {
 		speakers := j.hosts.speakers(addr)
@@ -62,22 +56,6 @@ func (j *Judge) resolve(p *verdict.Place, during span) *place {
 		}
 	}
 	return pl
-}
-
-// silentDuring returns the routers that were silent at some moment of a span, and those that no trace shows.
-func silentDuring(g *survey.Graph, during span) map[int]bool {
-	silent := map[int]bool{}
-	for i := range g.Scenario.Routers {
-		if r := &g.Scenario.Routers[i]; r.Silent || takesNoStep(r) {
-			silent[i] = true
-		}
-	}
-	for _, e := range g.Scenario.Events {
-		if e.Kind == scenario.ICMPLimit && e.Silent && during.meets(span{e.AtS, end(&e)}) {
-			silent[g.Router(e.Router)] = true
-		}
-	}
-	return silent
 }
 
 // cover judges a place with links or routers against one event.
@@ -101,8 +79,8 @@ func (pl *place) cover(e *scenario.Event) (Outcome, string) {
 
 func (pl *place) aroundOneSilentRegion(routers map[int]bool) bool {
 	visited := map[int]bool{}
-	for start := range pl.silent {
-		if visited[start] {
+	for start := range pl.graph.Scenario.Routers {
+		if visited[start] || !pl.silent(start) {
 			continue
 		}
 		visited[start] = true
@@ -112,7 +90,7 @@ func (pl *place) aroundOneSilentRegion(routers map[int]bool) bool {
 			for _, l := range pl.graph.Out(queue[0]) {
 				_, next := pl.graph.Ends(l)
 				delete(outside, next)
-				if pl.silent[next] && !visited[next] {
+				if pl.silent(next) && !visited[next] {
 					visited[next], queue = true, append(queue, next)
 				}
 			}

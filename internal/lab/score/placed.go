@@ -55,7 +55,7 @@ func (t *tracker) placedBy(v *version) *episode {
 	}
 	var listed []*episode
 	for _, ep := range t.episodes {
-		covers := func(p verdict.Place) bool { return t.fit(&p, ep) == fits }
+		covers := func(p verdict.Place) bool { return t.gauge(&p)(ep) == fits }
 		if ep.isFault() && symptom(ep.Event) == v.Symptom && v.read.meets(span{ep.AtS, ep.end()}) && slices.ContainsFunc(v.Candidates, covers) {
 			listed = append(listed, ep)
 		}

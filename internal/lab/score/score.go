@@ -103,16 +103,17 @@ type Judge struct {
 	Watched bool
 	Outages []Outage
 
-	view    *survey.Map
-	surveys map[float64]*survey.Survey
-	hosts   *hosts
-	crossed crossedLinks
+	view     *survey.Map
+	surveys  map[float64]*survey.Survey
+	hosts    *hosts
+	crossed  crossedLinks
+	settings map[string]*setting
 }
 
 // NewJudge prepares to score a scenario.
 func NewJudge(sc *scenario.Scenario) *Judge {
 	view := survey.NewMap(sc)
-	return &Judge{view: view, surveys: map[float64]*survey.Survey{}, hosts: newHosts(view.Graph), crossed: crossedLinks{}}
+	return &Judge{view: view, surveys: map[float64]*survey.Survey{}, hosts: newHosts(view.Graph), crossed: crossedLinks{}, settings: map[string]*setting{}}
 }
 
 // Restage moves the judge to a scenario that differs from its first only in duration, and in events that change no route.

@@ -59,7 +59,7 @@ type tracker struct {
 	tracks   []*track
 	byID     map[string]*track
 	// covering remembers what each place covers.
-	covering map[cover]fit
+	covering map[string]map[*episode]fit
 }
 
 // A fit is how well a place covers an episode.
@@ -72,13 +72,8 @@ const (
 	fits
 )
 
-type cover struct {
-	place   string
-	episode *episode
-}
-
 func (j *Judge) track(history []verdict.Line) *tracker {
-	t := &tracker{Judge: j, episodes: episodesOf(j.view.Scenario.Events), byID: map[string]*track{}, covering: map[cover]fit{}}
+	t := &tracker{Judge: j, episodes: episodesOf(j.view.Scenario.Events), byID: map[string]*track{}, covering: map[string]map[*episode]fit{}}
 	for n := range history {
 		line, read := &history[n], span{history[n].AtS, history[min(n+1, len(history)-1)].AtS}
 		listed := map[*track]*verdict.Verdict{}
@@ -122,7 +117,10 @@ func (t *tracker) tieUp(v *version) {
 		places, strength = []verdict.Place{v.LastNamed.Place}, byName
 	}
 	var around, covered, agents []*episode
-	best := byEnds
+	best, gauges := byEnds, make([]func(*episode) fit, len(places))
+	for i := range places {
+		gauges[i] = t.gauge(&places[i])
+	}
 	for _, ep := range t.episodes {
 		if !ep.mayCause(v.Symptom, v.read) {
 			continue
@@ -132,8 +130,8 @@ func (t *tracker) tieUp(v *version) {
 			continue
 		}
 		fit := misfit
-		for i := range places {
-			fit = max(fit, t.fit(&places[i], ep))
+		for _, gauge := range gauges {
+			fit = max(fit, gauge(ep))
 		}
 		if fit > best {
 			best, covered = fit, nil
@@ -153,19 +151,29 @@ func (t *tracker) tieUp(v *version) {
 	}
 }
 
-func (t *tracker) fit(p *verdict.Place, ep *episode) fit {
-	key := cover{fmt.Sprint(*p), ep}
-	if _, known := t.covering[key]; !known {
-		switch outcome, _ := t.weigh(t.resolve(p, span{ep.AtS, ep.end()}), ep.Event, ep.AtS); {
-		case p.Scope == "" || outcome == FalseBlame:
-			t.covering[key] = misfit
-		case outcome == Vague && len(p.Links)+len(p.Routers) == 0 && ep.isFault():
-			t.covering[key] = byEnds
-		default:
-			t.covering[key] = fits
-		}
+// gauge returns how well a place covers each episode.
+func (t *tracker) gauge(p *verdict.Place) func(*episode) fit {
+	key := fmt.Sprint(*p)
+	if t.covering[key] == nil {
+		t.covering[key] = map[*episode]fit{}
 	}
-	return t.covering[key]
+	known := t.covering[key]
+	return func(ep *episode) fit {
+		if _, ok := known[ep]; !ok {
+			known[ep] = t.fit(p, ep)
+		}
+		return known[ep]
+	}
+}
+
+func (t *tracker) fit(p *verdict.Place, ep *episode) fit {
+	switch outcome, _ := t.weigh(t.resolve(p, span{ep.AtS, ep.end()}), ep.Event, ep.AtS); {
+	case p.Scope == "" || outcome == FalseBlame:
+		return misfit
+	case outcome == Vague && len(p.Links)+len(p.Routers) == 0 && ep.isFault():
+		return byEnds
+	}
+	return fits
 }
 
 // heir returns the open version that has taken in a merged one, if there is one.
