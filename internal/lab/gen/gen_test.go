@@ -136,3 +136,28 @@ func TestDemoBreaksOneBranchOf16(t *testing.T) {
 		}
 	}
 }
+
+func TestScheduleEndsInTime(t *testing.T) {
+	net := network(t, "internet", "small", 3)
+	plan := Schedule{Faults: 60, GapS: 0.5, HoldS: 30, UntilS: 170}
+	if err := plan.Stage(net, Options{WarmS: 60}); err != nil || net.DurationS > 170 || len(net.Events) < 2 || len(net.Events) == 60 {
+		t.Errorf("%d events in %g s: %v", len(net.Events), net.DurationS, err)
+	}
+	plan.UntilS = 100
+	if plan.Stage(net, Options{WarmS: 60}) == nil {
+		t.Error("a schedule with no room for a fault passed")
+	}
+}
+
+func TestEverySizeHasAllItsAgentsAndNoEmptySite(t *testing.T) {
+	for _, size := range Sizes {
+		var each []int
+		all := 0
+		for site := range size.Sites {
+			each, all = append(each, size.agentsAt(site)), all+size.agentsAt(site)
+		}
+		if least, most := slices.Min(each), slices.Max(each); all != size.Agents || least < 1 || size.Uneven != (most > 50*least) {
+			t.Errorf("%s has %d agents, from %d to %d at a site", size.Name, all, least, most)
+		}
+	}
+}

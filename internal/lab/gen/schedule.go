@@ -3,6 +3,7 @@ package gen
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"hopscope/internal/lab/scenario"
@@ -54,6 +55,9 @@ func (plan Schedule) Stage(net *Network, opts Options) error {
 		if opts.Decoys > 0 && i%4 == 0 {
 			pick(s.dice, harmless...)(s, s.onset)
 		}
+	}
+	if len(booked) == 0 && plan.UntilS > 0 {
+		return fmt.Errorf("no fault fits in %g s: the first needs %.0f", plan.UntilS, math.Ceil(first+plan.HoldS+afterS))
 	}
 	slices.SortStableFunc(net.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	net.DurationS = float64(int(last + plan.HoldS + afterS))
