@@ -36,7 +36,7 @@ Processes on four cores of a very busy machine, one run each: 240 cold agents at
 Both fall, but less than in proportion. A lane calls each other process up to 40 times a second, however few agents it has, and at this small load those headers soon outweigh the tokens.
 At Kestrel load four machines sent 3.8 MB/s each, and five 3.4 MB/s on 3.9 cores each.
 
-Kestrel has 60 lanes, so beyond about 60 machines I expect each one's calls to grow again. A thousand would need tokens gathered through a tree, or router processes.
+Kestrel has 60 lanes, so beyond about 60 machines I expect each one's calls to grow again. A thousand would need tokens gathered through a tree, or router processes. [Keepers](#keepers) are that tree.
 
 ## The question for a hundred machines
 
@@ -54,3 +54,40 @@ The load was 1,200 cold agents at 50 packets a second, on a Kestrel network of 9
 
 Counts were exact in all four. Both costs fall, but only the routers' traffic falls nearly in proportion. With tokens each machine calls 99 others at every step, as feared, so it sends more packets than with ten.
 Neither run of 100 was clean, so **1,000 were not run**. Hosts took up to half of a machine's one core, which may be the cause.
+
+## Keepers
+
+Three things stood in the way of more machines. A part's calls grew with the fleet. Every part owned buckets, so all waited for the slowest. And one stall anywhere made every agent set its probes aside.
+Memory was not among them, though I expected it to be: with the whole scenario and all routes, a thousandth of Kestrel takes 0.42 GB and 8 CPU-seconds to start. So parts still load all of it.
+
+| option | | |
+| --- | --- | --- |
+| Leases of tokens | No call on most steps. | Not built. A limit of 100 a second cannot be divided among 1,000 parts, and the packets would no longer equal one walker's. |
+| Each part calls a few keepers | A part's cost is fixed. | Not built. Each keeper would still hear from every part: 40,000 calls a second, however many keepers share the buckets. |
+| Each part calls one keeper, and keepers relay in batches (**chosen**) | A keeper's calls fall as keepers are added. | A token may cross twice, and a packet waits up to a step for its part to call. |
+
+A keeper never calls a part, so it never waits for one. The old mesh is the case in which each part is its own keeper, and `--peers` now runs that on the same code.
+
+One load on loopback, on four cores of a very busy machine, one run each: 240 agents at 240 sites, 100 probes a second each, for 50 s. No packet was late.
+
+| parts | keepers | cores of a part | kB/s that it sends | cores of a keeper | kB/s that it sends |
+| --- | --- | --- | --- | --- | --- |
+| 10 | the old mesh | 0.090 | 68 | | |
+| 10 | each its own | 0.070 | 64 | | |
+| 10 | 2 | 0.055 | 53 | 0.06 | 410 |
+| 40 | the old mesh | 0.065 | 46 | | |
+| 40 | each its own | 0.065 | 45 | | |
+| 40 | 2 | 0.020 | 14 | 0.09 | 430 |
+| 240 | 4 | 0.008 | 4 | 0.21 | 570 |
+
+A first try with 240 gave them only 12 s to start on those four cores. All came seconds late, and the keepers said so.
+
+### A part that is late
+
+A probe that waits at a stalled reflector would pass for loss after 500 ms. An agent can only set aside all that it has in flight, and excusing one destination would put the lab's needs into the product.
+So keepers list the parts that have not stepped for 425 ms, and only agents that sent one a packet in the last second set probes aside. An agent has 8 peers, so that is at most about 16 agents for each one that is late.
+After 5 s they stop, and the part's sites are simply down. Otherwise one lost machine would blind its callers for the rest of the run.
+
+Of 40 parts, one was paused for 2 s, one for 12 s, and one killed, while seven faults were open or beginning. The keepers named those three, no other part was held up, 1.3% of results were set aside, and nothing was falsely blamed.
+
+A keeper is still a single point of failure. Its buckets could move to the next keeper, but with 8 of them among 1,000 machines that did not seem worth the code.

@@ -177,7 +177,7 @@ func (r *roll) close() Absences {
 			r.giveUp(part)
 		}
 		if e.late > 0 {
-			a.Late[part+1] = e.late.Round(time.Millisecond).Seconds()
+			a.Late[part+1] = float64(e.late.Milliseconds()) / 1000
 		}
 		if e.lost {
 			a.Lost = append(a.Lost, part+1)
