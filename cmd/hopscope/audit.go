@@ -81,6 +81,9 @@ func (c *auditCommand) show(node string, report *api.Audit) (err error) {
 		_, err = fmt.Printf("%s: entries %d to %d. Recounted %d results in %d batches, after %d from a checkpoint. Reproduced %d answers. %d problems.\n",
 			node, report.From+1, report.To, report.Recounted, report.Batches, report.Inherited, report.Reproduced, len(report.Problems))
 	}
+	if report.Unchecked > 0 {
+		fmt.Fprintf(os.Stderr, "%s: could not check %d answers. After an upgrade, or a solver that skipped the log, a replay goes on only from the next checkpoint.\n", node, report.Unchecked)
+	}
 	for _, file := range report.Repaired {
 		fmt.Fprintf(os.Stderr, "%s: repaired %s\n", node, file)
 	}

@@ -43,7 +43,7 @@ func (a *Audit) Apply(index uint64, entry []byte) {
 	a.report.At = index
 }
 
-// Unchecked returns the shards whose outputs it cannot reproduce, as they go back to an earlier release.
+// Unchecked returns the shards whose outputs it cannot reproduce, as they go back to an earlier release, or to a solver that skipped the log.
 func (a *Audit) Unchecked() (set Set) {
 	a.replay.Flush()
 	for _, c := range a.replay.Copies {
@@ -57,6 +57,8 @@ func (a *Audit) Unchecked() (set Set) {
 // Adopt goes on with those shards from a replay of a checkpoint of the last entry applied.
 func (a *Audit) Adopt(later *Replay) {
 	for _, c := range later.Copies {
+		earlier := a.replay.Copies[c.ID]
+		c.Agreed, c.Overheard = earlier.Agreed, earlier.Overheard
 		a.replay.Copies[c.ID] = c
 	}
 	a.replay.Errors = append(a.replay.Errors, later.Errors...)
@@ -68,7 +70,8 @@ func (a *Audit) Finish(live state.Summary) {
 	for _, err := range a.replay.Errors {
 		a.problem("%v", err)
 	}
-	a.report.Reproduced = a.replay.Copies[len(a.replay.Copies)-1].Agreed
+	solver := a.replay.Copies[Solver]
+	a.report.Reproduced, a.report.Unchecked = solver.Agreed, solver.Overheard
 	if total := a.report.Inherited + a.report.Recounted; total != live.Results {
 		a.problem("the records add up to %d results, but the node has counted %d", total, live.Results)
 	}

@@ -56,8 +56,8 @@ type Copy struct {
 	position
 	// Unsound is why the copy must not be believed. Unless it is Listening, it then ignores everything but a birth that starts it afresh.
 	Unsound error
-	// Agreed counts the outputs in the log that it has reproduced.
-	Agreed uint64
+	// Agreed counts the outputs in the log that it has reproduced, and Overheard those that came while it was Listening.
+	Agreed, Overheard uint64
 
 	// disputed is its own output in place of the one that it has not reproduced.
 	disputed *Output
@@ -141,6 +141,9 @@ func (c *Copy) Take(it *Item) (err error) {
 		core.setLists(must(c.shop.Lists(c.Settings)))
 		return nil
 	case c.Listening:
+		if own {
+			c.Overheard++
+		}
 		return core.overhear(it)
 	case own:
 		return c.compare(o)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hopscope/internal/lab/gen"
+	"hopscope/internal/model/api"
 	"hopscope/internal/model/verdict"
 )
 
@@ -30,6 +31,38 @@ func TestASolverThatSkipsARepairDoesNotNameTheFaultAgain(t *testing.T) {
 	s.flyUntil(fly, "answers again", func() bool { return open() || s.State.Latest().Time > lost.Add(15*time.Second) })
 	if open() {
 		t.Errorf("after the repair, the verdicts are %+v", s.State.Latest().Verdicts)
+	}
+}
+
+func TestAnAuditSaysWhichAnswersASkipHidesFromIt(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, 1, 1)
+	s.runFor(2 * time.Second)
+	old := s.load(Solver)
+	s.runFor(10 * time.Second)
+	s.Book.Shards[Solver].Cores = 2
+	if !s.Book.Skip(old) {
+		t.Fatal("a busy solver replays the log")
+	}
+	s.nodes[0].copies[Solver], s.mayStray = old, true
+	beforeSkip := s.Book.Shards[Solver].Seq
+	s.runFor(5 * time.Second)
+	s.save()
+	hidden := s.Book.Shards[Solver].Seq
+	s.runFor(3 * time.Second)
+	afterSave := s.Book.Shards[Solver].Seq - hidden
+
+	var report api.Audit
+	audit := NewAudit(NewReplay(t.Context(), Empty(), ReadAll, s.shop), &report)
+	for i, entry := range s.log {
+		audit.Apply(uint64(i+1), entry)
+		if uint64(i+1) == s.saved {
+			audit.Adopt(NewReplay(t.Context(), must(ReadCheckpoint(bytes.NewReader(s.checkpoint), ReadAll)), audit.Unchecked(), s.shop))
+		}
+	}
+	audit.Finish(s.State.Summary())
+	if len(report.Problems) > 0 || hidden == 0 || report.Unchecked != hidden || report.Reproduced != beforeSkip+afterSave {
+		t.Errorf("of %d answers before the skip, %d up to the checkpoint and %d after it, the audit found %+v", beforeSkip, hidden, afterSave, report)
 	}
 }
 

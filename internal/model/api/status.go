@@ -160,8 +160,11 @@ type Audit struct {
 	// Reproduced counts the committed answers that the replay reached too. Each
 	// holds a checksum of all evidence before it, so nodes that reproduce the same
 	// answers hold the same evidence.
-	Reproduced uint64   `json:"answers_reproduced"`
-	Problems   []string `json:"problems,omitempty"`
+	Reproduced uint64 `json:"answers_reproduced"`
+	// Unchecked counts the answers that no replay can reach: those of an earlier release, and
+	// those between an upgrade, or a solver's skip of the log, and the next checkpoint.
+	Unchecked uint64   `json:"answers_unchecked,omitempty"`
+	Problems  []string `json:"problems,omitempty"`
 	// Checked is the bytes whose checksums were read. The raw log starts at entry RawFrom.
 	Checked int64  `json:"bytes_checked"`
 	RawFrom uint64 `json:"raw_from"`
