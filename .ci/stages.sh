@@ -45,12 +45,28 @@ spare() {
   started+=($!)
 }
 
+# gist LOG prints the first and last lines of each failure in a stage's output, or else that output's end.
+gist() {
+  awk -v ends=4 '
+    function flush(i) { for (i = 1; i <= n; i++) if (i <= ends || i > n - ends) print held[i]; else if (i == ends + 1) print "    ..."; n = 0 }
+    /^ *--- FAIL|^panic:|^fatal error:|^WARNING: DATA RACE/ { flush(); failing = found = 1 }
+    /^(FAIL|ok|PASS)/ { flush(); failing = 0 }
+    failing { held[++n] = substr($0, 1, 400) }
+    /^FAIL\t/ { print }
+    END { flush(); exit !found }' "$1" || tail -n 15 "$1"
+}
+
+# The failures come last, for a reader who has only the end of the output.
 finish() {
   for pid in "${started[@]}"; do
     wait "$pid" || touch "$scratch/failed"
   done
   printf '\nAll stages, in %d s:\n' $SECONDS
   cat "$scratch/times"
+  for name in $(awk '$2 == "FAILED" { print $1 }' "$scratch/times"); do
+    printf '\nWhat failed in %s:\n' "$name"
+    gist "$scratch/$name.log"
+  done
   for name in $wanted; do
     grep -q "^$name " "$scratch/times" || { echo "There is no stage called $name." && return 2; }
   done

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"hopscope/internal/lab/chaos"
@@ -42,17 +43,25 @@ func keptIfFailed(t *testing.T) string {
 }
 
 // run fails the test only if no round was played and nothing was found.
+// The rounds go to a file, or with -v to the log too, so that they do not bury a violation.
 func run(t *testing.T, program string, flags ...string) (result chaos.Result) {
 	t.Helper()
-	cmd := exec.CommandContext(t.Context(), program, append([]string{"lab", "chaos", "--json", "--dir", keptIfFailed(t)}, flags...)...)
+	dir := keptIfFailed(t)
+	cmd := exec.CommandContext(t.Context(), program, append([]string{"lab", "chaos", "--json", "--dir", dir}, flags...)...)
 	var progress bytes.Buffer
 	cmd.Stderr = &progress
 	out, err := cmd.Output()
-	t.Log(&progress)
 	if json.Unmarshal(out, &result) != nil || len(result.Violations) == 0 && (err != nil || len(result.Rounds) == 0) {
-		t.Fatalf("the run failed: %v\n%s", err, out)
+		t.Fatalf("%s\nthe run failed: %v\n%s", &progress, err, out)
 	}
-	t.Log(&result)
+	story := progress.String() + result.String()
+	if err := os.WriteFile(filepath.Join(dir, "rounds.log"), []byte(story), 0o600); err != nil {
+		t.Error(err)
+	}
+	if testing.Verbose() {
+		t.Log(story)
+	}
+	t.Log(regexp.MustCompile(`cluster \d+: seed \d+`).FindAllString(story, -1))
 	return result
 }
 

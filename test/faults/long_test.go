@@ -119,7 +119,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				result = run(t, programs[i], "--rate=2000", "--faults="+bug.faults)
 			}
 			if !slices.ContainsFunc(result.Findings, func(f record.Finding) bool { return f.Promise == bug.breaks }) {
-				t.Errorf("nothing was found against %q", bug.breaks)
+				t.Errorf("nothing was found against %q, only %q", bug.breaks, result.Violations)
 			}
 		})
 	}
