@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"hopscope/internal/agent/branches"
+	"hopscope/internal/agent/packet"
+	"hopscope/internal/lab/emu"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -35,6 +37,25 @@ func TestAListenerLosesNothingAndIsLeftClosed(t *testing.T) {
 	w.runUntil(29.5)
 	if open := w.net.HalfOpen(w.now); open > 0 {
 		t.Errorf("%d connections are half open", open)
+	}
+}
+
+// Only orders have an agent question a backlog, so without them a reset shows that it ran into its own connection.
+func TestWithoutOrdersEverySYNOpensAConnection(t *testing.T) {
+	w := newWorld(t, loadHabit(t, "listeners"))
+	answers := map[uint8]int{}
+	w.tamper = func(at clock.Time, raw []byte, deliver emu.Deliver) {
+		var p packet.Packet
+		if p.Parse(raw) == nil && p.Kind == packet.Segment {
+			answers[p.TCPFlags]++
+		}
+		deliver(at, raw)
+	}
+	a := w.start(0)
+	w.runUntil(39)
+	requireClean(t, w, a)
+	if len(answers) != 1 || answers[packet.SYN|packet.ACK] < 1000 {
+		t.Errorf("the answers, by their TCP flags, were %v", answers)
 	}
 }
 

@@ -63,16 +63,14 @@ func onLinux(t *testing.T, o netns.Options, sc *scenario.Scenario) wire {
 	for _, e := range sc.Events {
 		must(0, lab.SetLinkLoss(t.Context(), e.Link, e.From, e.Loss))
 	}
-	return func(shots []shot) (got []packet.Packet) {
-		const ipv4InNetworkOrder = 0x0008
-		var out, in int
-		must(0, lab.Agent(0).Do(func() error {
-			out = must(unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW))
-			in = must(unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, ipv4InNetworkOrder))
-			return unix.SetsockoptInt(in, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 1<<24)
+	return func(shots []shot) []packet.Packet {
+		var out int
+		must(0, lab.Agent(0).Do(func() (err error) {
+			out, err = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
+			return err
 		}))
 		defer unix.Close(out)
-		defer unix.Close(in)
+		captured := capture(lab.Agent(0), ipv4In)
 		// Each gap runs from the last shot. By a timetable, a stall would bring two together.
 		var last time.Duration
 		for _, s := range shots {
@@ -82,13 +80,7 @@ func onLinux(t *testing.T, o netns.Options, sc *scenario.Scenario) wire {
 		}
 		// A deadline would lose the replies that had come, if this process stood still past it.
 		time.Sleep(quiet)
-		for buffer := make([]byte, 1500); ; {
-			size, err := unix.Read(in, buffer)
-			if err != nil {
-				return got
-			}
-			got = keep(got, buffer[:size])
-		}
+		return captured()
 	}
 }
 
