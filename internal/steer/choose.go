@@ -224,7 +224,8 @@ func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed map
 		if egress == d.from || !c.config.nextHop(egress, d.Prefix).IsValid() || !watched(w) {
 			continue
 		}
-		if f := c.flaps[d.Prefix]; f.failed.to == egress && f.failedLately(now) {
+		// A dead way is worse than one that has just failed, and answers again.
+		if f := c.flaps[d.Prefix]; f.failed.to == egress && f.failedLately(now) && d.loss.rate() < deadLoss {
 			continue
 		}
 		// What review would withdraw is not announced.

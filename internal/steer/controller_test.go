@@ -406,3 +406,29 @@ func TestPrefixesWhoseOwnFaultHasEndedGoBackBeforeTheRest(t *testing.T) {
 		w.stays("a", 4, 60)
 	}
 }
+
+// A router whose session is down leaves the traffic on the old way, so that cannot vouch for the new one.
+func TestAPauseSendsNoTrafficBackToADeadWay(t *testing.T) {
+	w := newWorld(t, 1, onlyToB(), 12)
+	w.lose("a", 1)
+	w.reaches("b", all, 12)
+	w.untraced, w.paused = true, true
+	w.stays("b", all, 20)
+	// A move that nothing has watched for half a minute still ends.
+	w.reaches("a", all, 12)
+}
+
+func TestTrafficOnADeadWayReturnsToOneThatFailedBriefly(t *testing.T) {
+	play(t, onlyToB(), func(w *world) {
+		w.lose("a", 1)
+		w.reaches("b", all, 12)
+		// The only probes of its last 8 s meet a flap of its link.
+		w.paused = true
+		w.run(8)
+		w.paused = false
+		w.lose("b", 1)
+		w.reaches("a", all, 2)
+		w.lose("b", 0)
+		w.reaches("b", all, 12)
+	})
+}

@@ -18,6 +18,9 @@ type way struct {
 	noRoute bool
 }
 
+// paused reports whether a way that had answers has lately been sent no probes.
+func (w *way) paused() bool { return w.pooled.recent().sent == 0 && w.own.whole().answered() }
+
 // destination is one prefix in a reading.
 type destination struct {
 	*api.PrefixWays

@@ -42,7 +42,7 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 		if d.way(m.to).own.recent().answered() {
 			m.newSeen = now
 		}
-		if why := fails(d.way(m.to), d.way(m.from)); why != "" && !m.trafficVouches(now, r, d) {
+		if why := fails(d.way(m.to), d.way(m.from)); why != "" && !m.trafficVouches(now, r, d) && !m.outwaits(d) {
 			// A pause in its probes is no fault of the way's.
 			m.lossy = d.way(m.to).pooled.whole().lost > 0
 			return m.to + " " + why
@@ -64,9 +64,15 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 // An egress that replaces all its flows to a prefix has no counts at all until a new one is answered.
 func (m *move) trafficVouches(now clock.Time, r *reading, d *destination) bool {
 	w, traffic := d.way(m.to), d.traffic.pooled[0]
-	paused := w.pooled.recent().sent == 0 && w.own.whole().answered()
 	renewing := w.own.whole().sent == 0 && now.Sub(m.newSeen) < renewsIn && r.answers(m.to)
-	return !w.noRoute && (paused || renewing) && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss, usualLoss)
+	return !w.noRoute && (w.paused() || renewing) && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss, usualLoss)
+}
+
+// outwaits reports whether the new egress has only paused, while the old way is still dead. To go back would then be sure harm.
+// Traffic cannot vouch while the router has yet to take the route, as after its session was down.
+func (m *move) outwaits(d *destination) bool {
+	w := d.way(m.to)
+	return !w.noRoute && w.paused() && m.loss >= deadLoss && !d.way(m.from).pooled.recent().answered()
 }
 
 // trafficSuffers reports whether traffic loses more than the old way ever did, while the new egress has too few probes to say otherwise.
