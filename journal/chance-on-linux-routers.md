@@ -21,6 +21,25 @@ Sharing them otherwise, or guessing a limit later, would move every run of the s
 
 Checking the move under both verdicts, and not only the first, found one of the bugs in the list. It is not kept, since it meets the second failure above more often.
 
+## `listeners` took the agent's questions for failed SYNs
+
+It allowed a gap of 2 + 0.1% between SYNs and SYN-ACKs in the calm, and failed three runs of CI with gaps of 16 to 36. Pausing the lab's slow links for 150 ms, four times, gave 17.
+
+Our guess was a port that was used again by mistake. A capture showed that every such SYN was meant. The pause is a real delay, so the solver gives orders.
+An agent under orders [tests a listener's backlog](asking-listeners.md) with two SYNs together, and then asks it about each overdue reply. Both draw a reset, which is an answer, so nothing is lost. The tests alone can draw 24, where about 13 were allowed.
+The agent was left as it is. The test now reads the packets and sets those resets aside, and one in virtual time allows no reset at all without orders.
+
+| planted bug | old test | on Linux now | in virtual time |
+| --- | --- | --- | --- |
+| No reset goes ahead of an early SYN | Caught | Missed: its pairs look like tests of the backlog | Caught |
+| That, with sequence numbers outside the window | Caught | Caught | Caught |
+| 1% of SYNs have a second inside the window | Caught | Caught | Caught |
+| The same, outside it | Caught | Caught | Caught |
+| Some SYNs come from an address that resets nothing | Caught | Caught | Not tried |
+
+With four pauses of 0.1 to 1.4 s, of the links alone or of every process, 10 runs of 10 pass, with up to 345 resets. A second reader (a model) checked the change.
+What stalled the links in CI is not known. Real-time throttling is off on that kernel, and a real-time timer beside a load average of 150 was never 20 ms late in three minutes. The host does steal time, which is the likely cause.
+
 ## The other tests
 
 One run at 70457d24, on 7 cores with `-parallel 10`, passed in 252 s. It left out `TestToolsSeeTheSameDiamonds` and `TestHabitsInVirtualTime`. One run says nothing of the tails.
@@ -38,7 +57,6 @@ These were suspected from reading the tests, and then tried on overloaded cores:
 
 | suspect | runs | result |
 | --- | --- | --- |
-| `listeners` allows a gap of 2 + 0.1% between SYNs and SYN-ACKs, and once had 36 in 8,078. | 22, and 3 with paused agents | No gap at all. Pausing the lab's slow links for 0.2 to 1.4 s gave gaps of 24 to 107 in 4 runs of 4, with resets in place of SYN-ACKs. Those links run as real-time processes, so it takes a stall of the machine. |
 | `TestAnEgressWhoseRuleIsLostIsReported` reads the stray egresses once, at 20 s. | 24 | All passed. |
 | `requireBorrowedProof` wants borrowed flows in the proof as soon as the uplink is named. | 48 | All passed. The name took 6 to 31 s, of 60. |
 

@@ -147,7 +147,7 @@ func (c *Controller) witnessed(hurt []candidate) map[pair]bool {
 	}
 	for _, p := range hurt {
 		for egress, w := range p.by {
-			if egress == p.from || p.lossyFor < confirmFor || !lossy(p.traffic.own) || !watched(w) {
+			if egress == p.from || p.lossyFor < confirmFor || !lossy(p.traffic.own) || !watched(w) && !p.cannotWaitFor(w) {
 				continue
 			}
 			key := pair{p.from, egress}
@@ -221,15 +221,16 @@ func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed map
 	var better []string
 	for _, egress := range r.Egresses {
 		w := d.way(egress)
-		if egress == d.from || !c.config.nextHop(egress, d.Prefix).IsValid() || !watched(w) {
+		if egress == d.from || !c.config.nextHop(egress, d.Prefix).IsValid() {
+			continue
+		}
+		// What review would withdraw is not announced.
+		works := watched(w) && fails(w, d.way(d.from)) == "" && !worse(w.pooled, d.loss)
+		if !works && !d.cannotWaitFor(w) {
 			continue
 		}
 		// A dead way is worse than one that has just failed, and answers again.
 		if f := c.flaps[d.Prefix]; f.failed.to == egress && f.failedLately(now) && d.loss.rate() < deadLoss {
-			continue
-		}
-		// What review would withdraw is not announced.
-		if fails(w, d.way(d.from)) != "" || worse(w.pooled, d.loss) {
 			continue
 		}
 		if avoids(r, w, &d.traffic, d.harm) || d.measuresBetter(w, witnessed[pair{d.from, egress}]) {
@@ -248,8 +249,16 @@ func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed map
 
 // watched reports whether a way reaches the prefix itself, and is probed enough to show in time that it no longer does.
 func watched(w *way) bool {
-	own := w.own.whole()
-	return own.sent >= fewestOwn && w.own.recent().answered() && w.pooled.whole().sent >= fewestPooled && w.pooled[0].answered()
+	return probedEnough(w) && w.own.recent().answered() && w.pooled[0].answered()
+}
+
+func probedEnough(w *way) bool {
+	return w.own.whole().sent >= fewestOwn && w.pooled.whole().sent >= fewestPooled
+}
+
+// cannotWaitFor reports whether traffic gets no answers at all, and a way has lost nothing. A pause in that way's probes then holds up no move.
+func (p candidate) cannotWaitFor(w *way) bool {
+	return p.loss.lost > 0 && !p.loss.answered() && probedEnough(w) && w.pooled.whole().lost == 0
 }
 
 // avoids reports whether a way meets no named fault, and has less than half of the harm that the traffic's fault does.

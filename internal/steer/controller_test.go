@@ -418,6 +418,17 @@ func TestAPauseSendsNoTrafficBackToADeadWay(t *testing.T) {
 	w.reaches("a", all, 12)
 }
 
+func TestOnlyDeadTrafficMovesDuringAPause(t *testing.T) {
+	for loss, want := range map[float64]int{1: all, 0.6: 0} {
+		w := newWorld(t, 1, onlyToB(), 12)
+		w.lose("a", loss)
+		w.run(2)
+		w.paused = true
+		w.run(10)
+		w.stays("b", want, 10)
+	}
+}
+
 func TestTrafficOnADeadWayReturnsToOneThatFailedBriefly(t *testing.T) {
 	play(t, onlyToB(), func(w *world) {
 		w.lose("a", 1)
