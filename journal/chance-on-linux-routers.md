@@ -38,7 +38,8 @@ The agent was left as it is. The test now reads the packets and sets those reset
 | Some SYNs come from an address that resets nothing | Caught | Caught | Not tried |
 
 With four pauses of 0.1 to 1.4 s, of the links alone or of every process, 10 runs of 10 pass, with up to 345 resets. A second reader (a model) checked the change.
-What stalled the links in CI is not known. Real-time throttling is off on that kernel, and a real-time timer beside a load average of 150 was never 20 ms late in three minutes. The host does steal time, which is the likely cause.
+The stalls seem to be the stage's own. Real-time throttling is off on that kernel, and real-time timers on three cores were never 20 ms late in five minutes at a load average near 150.
+Then, two minutes into a whole run of the stage, about when its parallel labs are built, they were 20 to 93 ms late 35 times in 7 s, with no time stolen. That points to long work in the kernel, which was not traced. The rig was left as it is.
 
 ## The other tests
 
