@@ -33,6 +33,8 @@ type Config struct {
 	Source func(dst netip.Addr) netip.Addr
 	// MainSource is set for an egress. It is the Source of traffic that is not steered, unless the egress has a route of its own.
 	MainSource func(dst netip.Addr) netip.Addr
+	// Steered says that its traffic may be moved from one provider to another. Vantages sets it.
+	Steered bool
 	// Holds, if set, reports whether the host still has an address.
 	Holds func(netip.Addr) bool
 	// HostAddrs, if set, lists the addresses that the host has now, those that it prefers first.

@@ -25,6 +25,7 @@ func (cfg Config) Vantages(egresses []string, share float64) []Config {
 		return all
 	}
 	all[0].Rate = cfg.Rate * (1 - share)
+	all[0].Steered = true
 	for _, name := range egresses {
 		e := cfg
 		e.Name, e.Rate, e.Incarnation = evidence.Vantage(cfg.Name, name), cfg.Rate*share/float64(len(egresses)), cfg.Incarnation^hashName(name)
@@ -33,6 +34,17 @@ func (cfg Config) Vantages(egresses []string, share float64) []Config {
 		all = append(all, e)
 	}
 	return all
+}
+
+// sharedSpace is RFC 6598's, which lies behind a NAT as private space does.
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// endOldTranslation resets a flow that may be dead only because a NAT still gives it the address of the provider that it has left.
+// Linux takes a sequence number of 0 for any SYN that is unanswered, padded or not. See journal/bugs/move-behind-snat.md.
+func (c *Core) endOldTranslation(f *flow) {
+	if c.cfg.Steered && f.dead() && (f.key.Src.IsPrivate() || sharedSpace.Contains(f.key.Src)) {
+		c.reset(f, 0)
+	}
 }
 
 // withoutSharedPeers drops the peers that an egress would probe from the address that the agent itself does.

@@ -22,6 +22,9 @@ const (
 // buildSYN puts a probe of f in the buffer, and first ends any connection that the last one may have left.
 func (c *Core) buildSYN(f *flow, ttl uint8, id uint16) {
 	seq := seqOf(c.inflight.next, &f.key)
+	if ttl == farTTL {
+		c.endOldTranslation(f)
+	}
 	if t := f.target; t.listens && int(ttl) >= t.length {
 		if f.halfOpen != 0 {
 			c.reset(f, f.halfOpen)
