@@ -2,6 +2,8 @@
 
 One file for each decision, and one for each [bug](bugs/README.md): the problem, the options with their numbers, the failures, and the choice. An entry tells what was known then. The [manual](../README.md#documentation) has today's figures.
 
+Every tester, checker and reviewer in these entries is a model, and not a person.
+
 ## The ledger
 
 These stand.

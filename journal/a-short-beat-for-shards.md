@@ -26,7 +26,7 @@ Reports, plans, series and answers were hashed, and these changes alter none.
 
 | change | gain |
 | --- | --- |
-| Buckets, rows, steps and orders are found by flat indexes, and fetched ahead. Lists of flows lie in one block. | 8% to 13% of the CPU in one session, and 7% in another. 39% of the objects. |
+| Buckets, rows, steps and orders are found by flat indexes, and fetched ahead. Lists of flows lie in one block. | 8% to 13% of the CPU in one set of runs, and 7% in another. 39% of the objects. |
 | A census passes over holes from agents that cannot reach the place. Pins reuse their room. | 0.9 MB of garbage. The time was lost in the noise. |
 | A census keeps each address's arrivals, and each destination keeps its prefix. | About 1 ms of obeying, and 1 of a cut, in one pair of runs. |
 | The walk round a fault skips addresses that it has reached, and each address's router is kept. | Finding the flows across a fault takes 1.05 s for about 200 links, and took 2.2. |

@@ -103,7 +103,7 @@ Gains are estimates.
 
 ## Once more, after the fixes
 
-**Do the false blames at policers stay after this round's fixes, and what do the nodes do at a true 2M results/s?** That takes `--rate 760`. Five machines would then be about as busy as the four that spoilt a run, so the rig gets six.
+**Do the false blames at policers stay after the latest fixes, and what do the nodes do at a true 2M results/s?** That takes `--rate 760`. Five machines would then be about as busy as the four that spoilt a run, so the rig gets six.
 
 **That run, of 6a482824, was spoilt.** Its machines had an older processor, and their hosts came to take three to five cores from two of the rig's. Agents were held up again and again from 150 s on, and I stopped it at 460 s. It was not scored.
 

@@ -41,7 +41,7 @@ Nine shorter runs of later commits had 200 false blames. All but five named a li
 
 ## The last question
 
-**What does the round's last commit do on three fresh seeds, without and with borrowing, beside a0bae613's nodes and agents? And with voters in three regions, one cut off, and then a power loss?** Two commits were in question, with and without backing off from policers. That is thirteen runs side by side, each with seven machines for its rig.
+**What does the last commit do on three fresh seeds, without and with borrowing, beside a0bae613's nodes and agents? And with voters in three regions, one cut off, and then a power loss?** Two commits were in question, with and without backing off from policers. That is thirteen runs side by side, each with seven machines for its rig.
 
 [The manual](runs-before-636a9491.md#on-the-wall-clock) has every run. a0bae613's agents were compiled into today's rig, outside the repository, and all three of its runs were spoilt. It takes less CPU.
 Seven runs were scored only in part, since their machines were closed before I fetched the last scores. I twice compared scores that reached different times. Only the table of the faults that all scored compares like with like. No node logged a copy that differed.

@@ -58,4 +58,4 @@ Five nodes, the routers and all agents do not fit on one 32-core VM. In three 60
 cores, the routers 4 to 8 and each node 1 to 2.2, the host gave about 18 cores in all, and the emulator dropped packets.
 The watermark was 0.3 to 5.4 s old and a node used at most 3.2 GiB, but only about 0.3M results/s were counted.
 
-[The next round](engine-memory-and-cache.md) halved the serial work, and found why huge pages had failed.
+[Later work](engine-memory-and-cache.md) halved the serial work, and found why huge pages had failed.

@@ -82,6 +82,6 @@ For a power loss the next step is to keep each standby's snapshot as its packer'
 
 ## Wrong guesses
 
-- **That room for twins should always be rationed.** A cluster that was 60% busy then never got them all back after a restart. The [check](checking-recovery.md) found that, and twelve more.
+- **That room for twins should always be rationed.** A cluster that was 60% busy then never got them all back after a restart. The [check](checking-lost-shards.md) found that, and twelve more.
 - **That the solver was rescued only when it hung.** One long step, while the map was filling, earned it a third copy that took 21 s to load. A busy one now has over 20 s.
 - **That a running solver could go by its time alone.** It has none after a handover, so it would have skipped again for ever. That was found before it reached any run.

@@ -1,6 +1,6 @@
 # An egress was advised for prefixes that it never reached
 
-**Found by** a tester of this round.
+**Found by** a tester.
 
 **How it showed.** A provider had black-holed some prefixes since before the agents started. `affected` advised moving them there, with no loss.
 

@@ -1,6 +1,6 @@
 # A flow's fourth move hid its hops
 
-**Found by** a tester of this round.
+**Found by** a tester.
 
 **How it showed.** Traffic took a detour twice. The second return was not listed as a route change, and the link that traffic took again lacked most of its probes.
 

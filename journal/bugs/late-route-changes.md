@@ -1,6 +1,6 @@
 # Route changes whose traces came late were never listed
 
-**Found by** a tester of this round.
+**Found by** a tester.
 
 **How it showed.** 32 pairs of site and prefix moved to another network and back while the cluster was down. 14 moves back were missing, so those read as still on the detour.
 

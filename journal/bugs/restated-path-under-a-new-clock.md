@@ -1,6 +1,6 @@
 # A path restated under a new clock took earlier probes
 
-**Found by** a tester of this round. The fix for unproved batches had caused it.
+**Found by** a tester. The fix for unproved batches had caused it.
 
 **How it showed.** A flow left a lossy link. Its agent, 20 s slow, then restarted with the right time. 114 of the 150 losses moved to the healthy link.
 

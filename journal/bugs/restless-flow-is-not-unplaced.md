@@ -1,6 +1,6 @@
 # A restless flow's probes were on no branch, and not unplaced
 
-**Found by** a tester of this round.
+**Found by** a tester.
 
 **How it showed.** A recorded flow changed branch at every trace. The branches showed 300 of 1,000 probes, and none was unplaced.
 

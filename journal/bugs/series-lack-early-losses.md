@@ -1,6 +1,6 @@
 # Series lacked the losses that came before a flow's answers
 
-**Found by** a tester of this round. Withholding those losses had made it worse.
+**Found by** a tester. Withholding those losses had made it worse.
 
 **How it showed.** An hour of outage was imported before the hour of answers. The series had 118 of 720 losses.
 

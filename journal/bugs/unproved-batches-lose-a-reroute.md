@@ -3,7 +3,7 @@
 **Found by** an outside tester, with `restart-in-an-outage-loses-a-reroute.py` and the recorder's `totals.py`.
 
 **How it showed.** Agents restarted while the cluster was away, and a branch went down. Afterwards the dead link read `healthy`, and went on counting probes.
-A tester of this round found the same probes in the series an hour before they were sent.
+A tester found the same probes in the series an hour before they were sent.
 
 **Causes.** There were two.
 
