@@ -2,6 +2,7 @@
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../../docs/known-issues.md).
 
+- [A link's total fell in an upgrade](total-fell-in-an-upgrade.md)
 - [Flows that were open at a move stayed dead behind `snat`](move-behind-snat.md)
 - [`steer` took a few lucky probes for a repair](steer-took-luck-for-a-repair.md)
 - [`steer` withdrew a sound move while its egress replaced its flows](steer-withdrew-while-flows-were-replaced.md)
