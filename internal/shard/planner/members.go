@@ -34,6 +34,8 @@ type member struct {
 	Callers       []memberKey
 	// Reissue says that its last deal is out of date, and Retarget that its targets are.
 	Reissue, Retarget bool
+	// Reshare says that its shard has forgotten its shares of the targets.
+	Reshare bool
 
 	hash uint64
 	site *site
@@ -139,6 +141,10 @@ func (c *Centre) review(a *member, t *Terms) {
 	if a.Turns++; a.Reissue || a.Retarget {
 		t.Parts[a.Shard].Deals = append(t.Parts[a.Shard].Deals, c.dealOf(a))
 		a.Reissue, a.Retarget = false, false
+	}
+	if a.Reshare {
+		c.Reshare = append(c.Reshare, c.pool.addrs(c.targets, a.Targets)...)
+		a.Reshare = false
 	}
 }
 

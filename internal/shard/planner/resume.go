@@ -43,8 +43,9 @@ func (c *Centre) Resume(returns []*Return) {
 		}
 		c.Gauges.forget(shard)
 	}
-	for addr := range c.dealt {
-		c.Reshare = append(c.Reshare, addr)
+	// Shares go with each deal. A shard drops any that come before it.
+	for _, a := range c.Members {
+		a.Reshare = true
 	}
 	clear(c.Undealt)
 }

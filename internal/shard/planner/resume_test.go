@@ -94,3 +94,27 @@ func TestAgentsLostWhileResumingGiveUpTheirShares(t *testing.T) {
 	w.run(agentTimeout+5*time.Second, nil)
 	w.wantShares(t, 1.0/(searchedPrefixes*2), func() { w.run(2*time.Second, nil) })
 }
+
+// A large fleet is dealt again over many cuts, and a shard keeps no share of a target that none of its agents has yet.
+func TestALargeFleetProbesAsMuchAfterResuming(t *testing.T) {
+	w := newWorld(32, 8*newcomersPerCut, 4000)
+	for _, m := range w.agents {
+		m.hello.Rate = 40
+	}
+	offered := func() (sum float64) {
+		for addr, h := range w.hosts {
+			if h.offered > DestinationCap {
+				t.Fatalf("%v is sent %.0f probes a second", addr, h.offered)
+			}
+			sum += h.offered
+		}
+		return sum
+	}
+	w.run(12*time.Second, nil)
+	before := offered()
+	w.resume()
+	w.run(12*time.Second, func() { offered() })
+	if after := offered(); after < 0.98*before {
+		t.Errorf("the fleet sent %.0f probes a second, and now sends %.0f", before, after)
+	}
+}
