@@ -2,6 +2,7 @@
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../../docs/known-issues.md).
 
+- [A sound voter left its leader for one whose disk was full](leader-left-for-a-full-voter.md)
 - [`steer` left traffic on a dead way while the other egress paused](steer-left-traffic-on-a-dead-way.md)
 - [A link's total fell in an upgrade](total-fell-in-an-upgrade.md)
 - [Flows that were open at a move stayed dead behind `snat`](move-behind-snat.md)

@@ -227,7 +227,7 @@ func (c *Core) hello() Hello {
 	h := Hello{
 		Sent: c.now, Wall: c.now.Add(c.skew), Committed: c.committed(),
 		Members: c.known, Leader: c.leader, Term: state.Term, Last: last, Checkpoint: checkpoint.Index,
-		Short: c.store.Disk().Short, Unfit: c.unfit(), Shaky: !c.steadyWithout(nil), Refusing: c.ownRefusal(),
+		Short: c.store.Disk().Short, Unfit: c.unfit(), Shaky: !c.steadyWith(anyPeer), Refusing: c.ownRefusal(),
 		Rejoining: !c.rejoin.admitted, Blank: c.state.Partial || state.Partial, Floor: c.rejoin.floor, Logged: logged.Version,
 		First: c.store.Disk().First, Filling: c.store.Disk().Filling, Cramped: c.store.Disk().Cramped, Salvaging: c.salvaging, Unsalvaged: c.unsalvaged,
 		Forced: c.forced(), Order: c.ownOrder(), Leaving: c.leaving > 0, Peerless: slices.Equal(c.owner.Peers, []string{c.addr}),

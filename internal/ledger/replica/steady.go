@@ -46,20 +46,26 @@ func (c *Core) soundLink(p *peer) bool {
 	return p.hello != nil && c.ticks >= p.shakyBefore && c.ticks-p.helloTick <= helloTicks+2
 }
 
-// steadyWithout reports whether the node has sound links to a majority that leaves out one peer, if any.
-func (c *Core) steadyWithout(left *peer) bool {
+// steadyWith reports whether the node has sound links to a majority, among the peers that count.
+func (c *Core) steadyWith(counts func(*peer) bool) bool {
 	sound := 1
 	for _, p := range c.otherVoters() {
-		if p != left && c.soundLink(p) && !p.hello.Rejoining {
+		if c.soundLink(p) && !p.hello.Rejoining && counts(p) {
 			sound++
 		}
 	}
 	return sound >= c.known.quorum()
 }
 
+func anyPeer(*peer) bool { return true }
+
 // betterWithout reports that a peer is on bad links, and that a majority on good ones is at hand.
+// A voter whose disk is full can save neither a vote nor an entry, so it is no part of one.
 func (c *Core) betterWithout(p *peer) bool {
-	return p != nil && c.known.IsVoter(c.addr) && (!c.soundLink(p) || p.hello.Shaky) && c.steadyWithout(p)
+	if p == nil || !c.known.IsVoter(c.addr) || c.store.Disk().Full || c.soundLink(p) && !p.hello.Shaky {
+		return false
+	}
+	return c.steadyWith(func(other *peer) bool { return other != p && other.hello.Refusing != NoSpace })
 }
 
 // stalled reports that commits have just stopped.
