@@ -215,6 +215,7 @@ These are records, and decide nothing.
 - [An outside check of the promises and the upgrade, at a08e91ca](promises-with-weights-and-revocations.md)
 - [Five rules were switched off, and none went](rules-that-stayed.md)
 - [Checking standbys and the solver that skips](checking-lost-shards.md)
+- [The promises and the upgrade from 636a9491, checked from outside](promises-with-enrolment-and-feeds.md)
 - [Which tests fail by chance](tests-that-fail-by-chance.md)
 - [How often CI's fresh seeds fail](how-often-fresh-seeds-fail.md)
 - [What may fail by chance on Linux routers](chance-on-linux-routers.md)
