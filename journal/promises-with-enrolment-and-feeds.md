@@ -51,7 +51,7 @@ Only one run's controller held a move when reads were refused. It withdrew that 
 
 ## The upgrade
 
-Each cluster of 636a9491 had 3 voters and 2 workers, with five lists, a window, an import and a revocation. It had past, closed and open verdicts, and 48 old agents that went on probing. Each lost power again after the upgrade.
+But for the last row, each cluster of 636a9491 had 3 voters and 2 workers, with five lists, a window, an import and a revocation. It had past, closed and open verdicts, and 48 old agents that went on probing. Each lost power again after the upgrade.
 
 | how | reads were fresh after | outcome |
 | --- | --- | --- |
@@ -62,7 +62,7 @@ Each cluster of 636a9491 had 3 voters and 2 workers, with five lists, a window, 
 
 Whole means that the count equalled all that the agents had made, and that lists, windows, credentials, past changes and series were as before. Every verdict kept its id, and `audit` found nothing.
 
-Names are tested again after an upgrade, and do not all come back at once. A link can be a segment for 40 s. Of the 16 names that were open at four upgrades, three were `undetermined` 40 s later.
+Names are tested again after an upgrade, and do not all come back at once. A link can be a segment for 40 s. Of the 22 names that were open at five upgrades, three were `undetermined` 40 s later.
 After the outage of 48 s, two true names read `refuted` for a second, which advises telling the provider that its link may be sound. That rule is older than 636a9491, and is now a [known issue](../docs/known-issues.md).
 
 ## What was wrong
