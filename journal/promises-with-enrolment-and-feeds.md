@@ -3,7 +3,7 @@
 A tester (a model) that wrote none of the product listed what the brief and the manual promise. It recorded what clients sent and got while nodes failed under load, and checked each record against that list.
 The recorder shares no code with the product. It ran on eight cores of a machine that other work kept busy, at 10,000 to 20,000 results a second. **Nothing here ran at full size.**
 
-**No acknowledged result was lost or counted twice, no watermark went back, nothing stale was served, and no healthy place was named.** The 15 s after an outage was missed where the solver skipped the log.
+**No acknowledged result was lost or counted twice, no watermark went back, nothing stale was served, and no healthy place was named.** One verdict was cleared while its fault went on, and the 15 s after an outage was missed where the solver skipped the log.
 
 ## What is newly promised
 
@@ -46,6 +46,10 @@ Each sentence of that manual which is gone was read beside its nearest successor
 | 5 voters and 3 workers, eager, with enrolment and bad disks | 22, and 5 skips | 65,000 | 63 held. After three losses of the solver in 25 s, reads took 30 s to be fresh. |
 | 3 voters and 2 workers with `--memory-limit 160MiB` | 21 | 46,000 | No node held over 159 MiB, where they had taken 220. `audit` gave up, and said why. The other 63 held. |
 | 48 real agents with a feed and `steer`, eager | 14, and 4 skips | | All 22 held. The count was just what the agents had made. No false blame or all-clear, in 24 faults of the network. |
+| The same on the usual build | 15 | | All 21 held. No false blame in 26 faults, but **one false all-clear.** |
+
+That one followed an outage of 16 s. An `undetermined` verdict, whose own fault had ended, took the name of a new fault, and was cleared 3 s later. The fault went on for 40 s, and was named again under another id after 22 s.
+Perhaps its old witnesses ended it; that was not traced. It is a [known issue](../docs/known-issues.md).
 
 Only one run's controller held a move when reads were refused. It withdrew that after 7 s.
 
