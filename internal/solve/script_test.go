@@ -34,7 +34,7 @@ var (
 )
 
 // scriptsPerFile is how many of each file's scripts are run. The tag long lifts it.
-var scriptsPerFile = 2
+var scriptsPerFile = 1
 
 // TestScripts runs the scripts in testdata, whose README.md describes them.
 func TestScripts(t *testing.T) {
