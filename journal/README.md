@@ -189,6 +189,7 @@ These stand.
 - [A full policer starved the near senders](even-policers.md)
 - [Emulated routers refused the agents of another release](lab-routers-and-other-releases.md)
 - [Many machines share tokens, and not routers](walking-on-many-machines.md)
+- [One limited router on every path](one-limited-router.md)
 - [Where the rig's stalls and cores go](rig-stalls-and-cores.md)
 - [The product times its own trip](timing-the-trip.md)
 - [Judging tests by their rates](pooled-dice.md)

@@ -91,3 +91,24 @@ After 5 s they stop, and the part's sites are simply down. Otherwise one lost ma
 Of 40 parts, one was paused for 2 s, one for 12 s, and one killed, while seven faults were open or beginning. The keepers named those three, no other part was held up, 1.3% of results were set aside, and nothing was falsely blamed.
 
 A keeper is still a single point of failure. Its buckets could move to the next keeper, but with 8 of them among 1,000 machines that did not seem worth the code.
+
+### On real machines
+
+**Does Kestrel's whole load run on 100 one-core machines, and then on 1,000?** One run each, with five nodes. The machines' network is tunnelled and uses their own cores.
+
+| | 100 parts, 2 keepers of 4 cores |
+| --- | --- |
+| results a second | 1.95M, counted exactly |
+| a part's cores, with the kernel | about 0.3 to 0.55 |
+| MB/s that a part sends its keeper | 0.2 |
+| a keeper's cores, and MB/s | 1.5, 19 |
+| agents' time lost after the first fault | 0.6% |
+| results set aside for late parts and packets | 0.15% |
+| late packets | 5,601, beside 606M probes |
+| late parts | one, five times, for 3.2 s in all |
+| faults named | 54 of 67 |
+
+That is over thirty times the load of the earlier 100, on the same kind of machine, but by the rule of no late packet it is not clean.
+There was one false blame, in the cold start: a target that answers 50 pings a second was named for loss while 46 sites probed it. No part was late then.
+
+With 10,000 agents in 24 parts and two keepers, agents lost 6% and 12% of their time in two runs. Hosts took up to two cores of a part's five, and up to one of a keeper's, whose delays reach every part.
