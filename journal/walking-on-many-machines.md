@@ -99,7 +99,7 @@ A keeper is still a single point of failure. Its buckets could move to the next 
 | | 100 parts, 2 keepers of 4 cores |
 | --- | --- |
 | results a second | 1.95M, counted exactly |
-| a part's cores, with the kernel | about 0.3 to 0.55 |
+| a part's cores, with the kernel | 0.40, and at most 0.64 |
 | MB/s that a part sends its keeper | 0.2 |
 | a keeper's cores, and MB/s | 1.5, 19 |
 | agents' time lost after the first fault | 0.6% |
