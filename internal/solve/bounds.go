@@ -34,6 +34,7 @@ func (v *view) shareLostReplies(r, best *rival) {
 	if !r.weighed || r.isEnd() || r.outdone >= v.Witness || r.byHops > 0 || r.cleared >= v.Sure || r.hops >= best.hops {
 		return
 	}
+	v.shareOnwardReplies(r, best)
 	// The link into silence carries replies first, too, if its router answers by the link out. Nothing shows which way that address faces.
 	start, c := slices.Min(best.offsets), r.first()
 	if slices.Max(r.offsets) >= start && (r.Kind != exit || r.offsets[0] != start+1 || c.path[c.ttl-1].Answers != seam.ByLinkOut) {
