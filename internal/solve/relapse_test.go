@@ -1,0 +1,45 @@
+package solve
+
+import (
+	"testing"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+	"hopscope/internal/solve/incident"
+)
+
+var (
+	linkBefore   = verdict.Link{Near: hopAddr('a'), Far: hopAddr('b')}
+	linkRepaired = verdict.Link{Near: hopAddr('b'), Far: hopAddr('c')}
+)
+
+func trialOn(s *Solver, links ...verdict.Link) *trial {
+	f := finding{Kind: inNetwork, Place: verdict.Place{Scope: scopeOf(links), Links: links}, Holds: []place{{Kind: arrival, Far: links[0].Far}}, Rate: 0.03, At: s.Now}
+	return &trial{Live: true, Began: period{s.Now.Add(-time.Second), s.Now, s.Now}, Finding: f}
+}
+
+// afterRepair returns a solver a minute after it named linkRepaired, whose verdict has cleared.
+func afterRepair() (*Solver, *problem) {
+	s := New(Defaults())
+	s.atlas, s.Now = newAtlas(&seam.Globals{}), clock.FromSeconds(100)
+	t := trialOn(s, linkRepaired)
+	p := s.newProblem(loss, t.Began)
+	p.take(t)
+	p.verdict().State, p.verdict().Place, p.life.Phase = verdict.Cleared, t.Finding.Place, incident.Cleared
+	s.Now = s.Now.Add(time.Minute)
+	return s, p
+}
+
+func TestARelapseKeepsItsProviderOnlyIfItsPlaceIsTheLikeliestSuspect(t *testing.T) {
+	for _, suspects := range [][]verdict.Link{{linkRepaired, linkBefore}, {linkBefore, linkRepaired}} {
+		s, p := afterRepair()
+		s.relapse(p, period{At: s.Now})
+		p.Harms = []*harm{{Rate: 0.03, Seen: s.Now, Candidates: []verdict.Place{{Links: suspects[:1]}, {Links: suspects[1:]}}}}
+		p.life.Describe(s.describe(p), s.Now)
+		if v := p.verdict(); v.KeepsPlace() != (suspects[0] == linkRepaired) {
+			t.Errorf("with the suspects %v it is %s", suspects, v.ReasonCode)
+		}
+	}
+}
