@@ -51,6 +51,9 @@ func (s *Solver) reconsider(p *problem) {
 
 // release drops one group of witnesses, whose harm belongs to another problem or is no fault. The problem ends with its last.
 func (s *Solver) release(p *problem, group uint32, by *problem) {
+	if by != nil && !by.open() && p.life.Suffers(group) {
+		return // A fault that has cleared has no echo, and its verdict would show nothing of this harm.
+	}
 	if by != p && !p.placed() && p.life.Keep(func(id uint32, _ bool, _ []*seam.Flow) bool { return id != group }) == 0 {
 		s.end(p, by)
 	}

@@ -43,3 +43,16 @@ func TestARelapseKeepsItsProviderOnlyIfItsPlaceIsTheLikeliestSuspect(t *testing.
 		}
 	}
 }
+
+func TestHarmThatGoesOnIsNotMergedIntoAClearedVerdict(t *testing.T) {
+	for _, phase := range []incident.Phase{incident.Hurt, incident.Cleared} {
+		s, cause := afterRepair()
+		cause.life.Phase = phase
+		echo := s.newProblem(loss, cause.Began)
+		echo.life.Watch(&incident.Panel{ID: 1, Rate: 0.03, Share: 1, Flows: []incident.Candidate{{Flow: new(seam.Flow), Suffered: true}}}, s.Now)
+		s.release(echo, 1, cause)
+		if echo.open() == cause.open() {
+			t.Errorf("beside a cause whose verdict is open: %v, it has the reason %q", cause.open(), echo.verdict().ReasonCode)
+		}
+	}
+}
