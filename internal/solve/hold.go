@@ -102,6 +102,7 @@ func (v *view) review() {
 		v.convict(all, open)
 	}
 	v.narrow(all)
+	v.noteUnlikely(all)
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
 	}

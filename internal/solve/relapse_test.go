@@ -1,6 +1,7 @@
 package solve
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 )
 
 var (
-	linkBefore   = verdict.Link{Near: hopAddr('a'), Far: hopAddr('b')}
-	linkRepaired = verdict.Link{Near: hopAddr('b'), Far: hopAddr('c')}
+	linkBefore   = verdict.Link{Near: hopAddr('a'), Far: hopAddr('k')}
+	linkRepaired = verdict.Link{Near: hopAddr('k'), Far: hopAddr('u')}
 )
 
 func trialOn(s *Solver, links ...verdict.Link) *trial {
@@ -53,6 +54,18 @@ func TestHarmThatGoesOnIsNotMergedIntoAClearedVerdict(t *testing.T) {
 		s.release(echo, 1, cause)
 		if echo.open() == cause.open() {
 			t.Errorf("beside a cause whose verdict is open: %v, it has the reason %q", cause.open(), echo.verdict().ReasonCode)
+		}
+	}
+}
+
+func TestASegmentReopensAClearedLinkUnlessProbesSpeakAgainstThatLink(t *testing.T) {
+	for _, unlikely := range [][]verdict.Link{nil, {linkBefore}, {linkRepaired}} {
+		s, p := afterRepair()
+		wide := trialOn(s, linkBefore, linkRepaired)
+		wide.unlikely = unlikelyLinks{s.Now, unlikely}
+		reopens := s.ownerOf(wide) == p
+		if reopens == slices.Contains(unlikely, linkRepaired) {
+			t.Errorf("with %v unlikely, reopens is %v", unlikely, reopens)
 		}
 	}
 }
