@@ -219,6 +219,7 @@ These are records, and decide nothing.
 - [Checking standbys and the solver that skips](checking-lost-shards.md)
 - [Which tests fail by chance](tests-that-fail-by-chance.md)
 - [How often CI's fresh seeds fail](how-often-fresh-seeds-fail.md)
+- [Wrong verdicts on the fault tests' networks](wrong-verdicts-on-fresh-networks.md)
 - [What may fail by chance on Linux routers](chance-on-linux-routers.md)
 - [An outside check of the promises and the upgrade, at 240534c6](promises-with-pauses-and-first-batches.md)
 - [Accuracy and cost before and after the fixes, at 7ffd4380](before-and-after-7ffd4380.md)

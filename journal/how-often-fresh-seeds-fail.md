@@ -28,7 +28,7 @@ Each of the first two needs a change that deals every test's dice.
 
 Real agents on the fault tests' `tiny` networks blamed falsely in 2 runs of 80, on seeds 25 and 55. CI does not play those.
 
-To play the drones again, stage the network as `chaos.Config.scenario` does, and drive it as `fly` does in `internal/lab/loadgen/loadgen_test.go`, with the roster of `crowd.enlist`.
+[A later sweep](wrong-verdicts-on-fresh-networks.md) is in the repository, and also counts false all-clears.
 
 ## On the wall clock
 
