@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -106,8 +107,9 @@ func mostly(hurt []step, harm func(*witness) float64) (router netip.Addr) {
 	return router
 }
 
-// onSameSteps returns the other flows that take one of the panel's steps. It leaves out those that show another address of the given router, and reports
-// whether any do. They clear nothing: routers whose links meet in a hidden tunnel pass for one, and each has a link of its own into it.
+// onSameSteps returns the other flows that take one of the panel's steps. It leaves out those that show another address of the given router, or of any
+// before a link out, and reports whether any do. They clear nothing: routers whose links meet in a hidden tunnel, or at a router that answers
+// from its links out, pass for one.
 func (v *view) onSameSteps(panel []step, router netip.Addr) (others []step, aliased bool) {
 	taken := zeroed(&v.scratch.taken, len(v.chart.sections.values))
 	for _, s := range panel {
@@ -123,7 +125,7 @@ func (v *view) onSameSteps(panel []step, router netip.Addr) (others []step, alia
 		}
 		s := step{w, i + 1}
 		same := func(o step) bool { return o.section() == s.section() && o.near().number == s.near().number }
-		alias := s.near().Kin == router && !slices.ContainsFunc(panel, same)
+		alias := (s.near().Kin == router || s.far().Answers == seam.ByLinkOut) && !slices.ContainsFunc(panel, same)
 		if !alias || v.isDirect(s) || !v.uses(ruleOwnFlows) {
 			others = append(others, s)
 		} else {
