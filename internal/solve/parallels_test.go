@@ -108,3 +108,18 @@ func TestRoutersThatSufferFromAFaultEarlierInAClaimCountTowardItsWidth(t *testin
 		}
 	}
 }
+
+func TestParallelLinksAreAllListedIfOneHashMayPickTheNearAddressAndTheLink(t *testing.T) {
+	// The flows from a suffer at both addresses of the next router. If a is one of several links out, they may all take the link to n.
+	for answers, want := range map[seam.Answering]int{seam.ByLinkIn: 1, seam.ByLinkOut: 2} {
+		far := seam.Router{ID: hopAddr('m'), Answers: seam.ByLinkOut}
+		v := lossView(map[netip.Addr]seam.Router{hopAddr('a'): {Answers: answers}, hopAddr('m'): far, hopAddr('n'): far})
+		for range 40 {
+			v.addFlow("samyz", count{200, 6}, true)
+			v.addFlow("sanyz", count{200, 6}, true)
+		}
+		if c := v.claimInto(); len(c.Links) != want {
+			t.Errorf("if a answers in way %d, the claim lists %v", answers, c.Links)
+		}
+	}
+}
