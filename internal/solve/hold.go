@@ -69,7 +69,7 @@ func (v *view) review() {
 		return
 	case eased && v.reading.LastHurt.Sub(since) < v.stretched(v.Patience)/2:
 		return
-	case eased || v.fell() || v.thinned():
+	case eased || v.fell() || v.thinned() || v.leftItsFlows():
 		if late := time.Duration(v.reading.Size * float64(time.Millisecond)); eased && v.Symptom == delay && late > 0 {
 			v.Excess = late
 			v.forget(v.now)
