@@ -17,13 +17,3 @@ func (c *court) wayByMate(l verdict.Link) []verdict.Link {
 	}
 	return []verdict.Link{first, {Near: first.Far, Far: l.Far}}
 }
-
-// addWayByMate lists that way. Only in a crowd has it been measured.
-func (v *view) addWayByMate(c *claim, l verdict.Link) {
-	if !v.crowded {
-		return
-	}
-	for _, step := range v.wayByMate(l) {
-		c.list(v.atlas, step)
-	}
-}

@@ -16,7 +16,6 @@ func TestAHoleIsListedWithTheRouterThatHasTheOtherEndOfItsLastLink(t *testing.T)
 		"wd*x": {over},
 	} {
 		v, flows := viewOf(map[string]float64{"a*e": 20, other: 0})
-		v.crowded = true
 		var c claim
 		v.addLink(&c, bounds{flows["a*e"], stretch{1, 3}})
 		if !slices.Equal(c.Links, want) {
