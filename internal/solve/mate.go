@@ -17,3 +17,19 @@ func (c *court) wayByMate(l verdict.Link) []verdict.Link {
 	}
 	return []verdict.Link{first, {Near: first.Far, Far: l.Far}}
 }
+
+// hidesLimitedRouter reports whether a link's holes may be a router that is short of replies, and no trace shows the way through it.
+// Other sites' traces then show that router just before the far address, or at the other end of its link. They count even if they have faded.
+func (v *view) hidesLimitedRouter(l verdict.Link) bool {
+	far := node{Router: v.router(l.Far)}
+	// An address that stands for a whole router says little of the one before it. But two silent routers in a row are rare.
+	if l.HiddenHops == 0 || l.HiddenHops == 1 && !far.oneLink() || !l.Far.IsValid() {
+		return false
+	}
+	mate := v.mate(l.Far)
+	limited := far.oneLink() && !v.gauges.into(mate).empty() && v.hasLimit(mate)
+	for in := range v.gauges.into(l.Far).all {
+		limited = limited || int(in.Step.Gap) < l.HiddenHops && v.hasLimit(in.Step.Near)
+	}
+	return limited && len(v.waysBetween(l))+len(v.wayByMate(l)) == 0
+}
