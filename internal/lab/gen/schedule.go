@@ -3,6 +3,7 @@ package gen
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"hopscope/internal/lab/scenario"
@@ -18,6 +19,8 @@ type Schedule struct {
 	Faults int
 	// GapS is the least time between onsets, and HoldS how long each fault lasts.
 	GapS, HoldS float64
+	// UntilS, if set, leaves out the faults whose turn would make the run longer. Those are mostly on busy links.
+	UntilS float64
 }
 
 // booking is a fault, and the share of its flows that meets other faults.
@@ -40,8 +43,11 @@ func (plan Schedule) Stage(net *Network, opts Options) error {
 	first, last := s.onset, s.onset
 	for i := range plan.Faults {
 		next := booking{link: pick(s.dice, links...), atS: first + float64(i)*plan.GapS}
-		for !plan.admit(s.survey, booked, &next) {
+		for !plan.tooLate(next) && !plan.admit(s.survey, booked, &next) {
 			next.atS += max(plan.GapS, 1)
+		}
+		if plan.tooLate(next) {
+			continue
 		}
 		booked = append(booked, next)
 		s.onset, last = round(next.atS, 2), max(last, next.atS)
@@ -50,9 +56,16 @@ func (plan Schedule) Stage(net *Network, opts Options) error {
 			pick(s.dice, harmless...)(s, s.onset)
 		}
 	}
+	if len(booked) == 0 && plan.UntilS > 0 {
+		return fmt.Errorf("no fault fits in %g s: the first needs %.0f", plan.UntilS, math.Ceil(first+plan.HoldS+afterS))
+	}
 	slices.SortStableFunc(net.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	net.DurationS = float64(int(last + plan.HoldS + afterS))
 	return nil
+}
+
+func (plan Schedule) tooLate(b booking) bool {
+	return plan.UntilS > 0 && b.atS+plan.HoldS+afterS > plan.UntilS
 }
 
 // admit reports whether a fault can run at its time, and if so charges its overlaps.
