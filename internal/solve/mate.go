@@ -1,6 +1,10 @@
 package solve
 
-import "hopscope/internal/model/verdict"
+import (
+	"slices"
+
+	"hopscope/internal/model/verdict"
+)
 
 // A large fleet can take so many of a router's replies that no trace shows it together with the next hop, and it passes for silent.
 // But an address stands for a link, and the other end of that link is on the router before.
@@ -16,6 +20,19 @@ func (c *court) wayByMate(l verdict.Link) []verdict.Link {
 		return nil
 	}
 	return []verdict.Link{first, {Near: first.Far, Far: l.Far}}
+}
+
+func (v *view) addWayByMate(c *claim, l verdict.Link) {
+	for _, step := range v.wayByMate(l) {
+		c.list(v.atlas, step)
+	}
+}
+
+// awaitLimitedRouters holds a claim back, and has its holes asked again, if any of some links may hide such a router.
+func (v *view) awaitLimitedRouters(c *claim, links ...verdict.Link) {
+	if v.Live && slices.ContainsFunc(links, v.hidesLimitedRouter) {
+		c.unfilled, c.askHoles = true, true
+	}
 }
 
 // hidesLimitedRouter reports whether a link's holes may be a router that is short of replies, and no trace shows the way through it.
