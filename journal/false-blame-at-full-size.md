@@ -2,7 +2,30 @@
 
 **Problem.** A run of 300 faults with 3,000 agents has 3 to 9 false blames. Nobody had put them under causes.
 
-**Result.** Nineteen wrong answers were set beside their scenarios' truth. Eight are of one kind: the claim stops just short of the faulty link. Two causes have a fix, and not that one. **The rate is not shown to have fallen.**
+**Result.** Nineteen wrong answers were set beside their scenarios' truth, and later some thirty more. [Six causes](#what-the-logs-showed) were then found and mended. None was bad luck at a threshold.
+
+## What the logs showed
+
+A throwaway build printed, at each name and each narrowing, every flow's path and counts, each rival's score by its parts, and the map around the claim. It also printed each dose test.
+It ran in virtual time with 500 agents, and on the wall clock with 3,000. Some scenarios drew their faults from the links that had gone wrong before.
+
+| wrong name | cause | mend |
+| --- | --- | --- |
+| A policer, at 85% to 96% loss. Most of the false blame on the usual network. | Its own dose tests all failed, by up to 25 nats. But loss over 90% counted as an outage, so the proof of a light fault on the same flows stood for it. | Only loss over 98% is spared a test of its own. |
+| The three links before the fault (seed 61003) | The faulty link's near router answers from its links out, and one of those addresses was joined to another router. That router's flows cleared the rung by 13 nats. Other addresses were distrusted only if nine tenths of the harm came from one router, and here it lay in three pieces. | Before an address of a link out, only a step's own addresses clear a rung. |
+| The same, once that was mended | The rung was 6.2 nats behind, and 5 remove the next link. Its prior gave 2.2, though no other rival stood for that link, and a flooded router's lost replies gave 3.1. | The prior of such a rung does not count. It held back 5 of 275 logged names, and one was this. |
+| One of several parallel links, between routers that both answer from their links out | One hash picks the near address and the link. So all flows at that address suffer, at every far address, which was read as a single link. | All of them are listed. |
+| A stretch that holds the fault, with a flooded router called silent | No trace from the claim's sites showed the router. Other verdicts of those runs did, just before the far address or at the other end of its link. These had no log. | Such a fault is placed until a trace shows the way. |
+| A name that outlasts its repair by a minute | The trial goes on to whichever flows suffer, and in a crowd some always do. Three of four were faults on one of two parallel links. This was read from the verdicts' sizes and the code. | A name is tested again once the flows that it rested on are well. |
+
+**Wrong guesses.**
+
+- *That a step with a hole clears the true link.* In the replay, such flows gave 121 of the rung's 851 probes, and the wrongly joined router gave 489. Many right names rest on steps with holes, so they still count.
+- *That a large fleet's unseen load fools the dose test.* It was right each time. A bound that grows with the fleet was nearly built, and would have slowed every heavy fault.
+- *That no other address should ever clear a rung.* "A link before a fork" then stayed a segment on 10 throws of 10. It was cut down to addresses of links out.
+- A script with a second fault on the way back did not make a name outlast its repair, so that mend has only a test of its rule.
+
+The rest of this entry is the earlier study.
 
 ## The nineteen
 
@@ -25,8 +48,7 @@ In all eight, the faulty link's near router answers 50 or 100 probes a second.
 
 Two trials of one such fault have logs. In both, only a rung stood for the true link. It fitted the panel as well as any rival, and lost 7 and 13 nats to flows that were taken to cross it, and came back.
 
-*Guess:* those flows do not cross it. `onSameSteps` gives a rung every flow that shares a step with any of the panel's, and takes it as sure. Where the near router is flooded, that step starts before a hole, and so also fits the flows on another branch.
-The run that would have shown their paths was cut short. **Try first:** let no step with a hole clear a rung.
+They did not cross it, though [not for the reason that was guessed](#what-the-logs-showed).
 
 To see it, play the network of seed 61003 in [the other entry](one-fault-one-verdict.md#before-and-after) to second 193, with this change. Seed 61006 shows it at second 306, with the rule `crowd` off.
 
@@ -48,7 +70,7 @@ A fault that waits is now [placed](one-fault-one-verdict.md), so the second row 
 ## The fix
 
 A hole before an address is listed with the router that has the other end of that address's link, if traces from the step's start show that router there. It widens a claim, and orders no probes.
-It acts only in a crowd of faults, so that small runs keep their dice. Nothing else speaks for that condition, and it should go with the next change that deals them anyway.
+At first it acted only in a crowd of faults, so that small runs kept their dice. That condition has gone.
 
 ## Names that grow rarer
 
