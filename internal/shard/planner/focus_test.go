@@ -79,6 +79,23 @@ func TestFocusOnAHopStaysBelowItsLimit(t *testing.T) {
 	}
 }
 
+// A fault makes replies go missing, and so starts a test at the few probes a second that the router was getting.
+func TestATestOfALimitDoesNotStarveTheTrialOfItsFault(t *testing.T) {
+	w := newWorld(1, 1, 10)
+	w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }
+	w.run(2*time.Second, nil)
+	g := &w.Gauges.All[w.Gauges.find(hop)]
+	g.Limiter.Trial, g.Limiter.Strained, g.Limiter.Lost = 8, 8.3, 0.03
+	g.Limiter.enter(trying, w.Age)
+	m := w.agents[0]
+	w.requests = []Request{{Probes: []Probe{{Flow: m.flowID(target(0)), TTL: 1, Rate: 80}}}}
+	w.run(5*time.Second, nil)
+	steady, extra := w.host(hop).offered, float64(m.plan.Focus.Orders[0].Rate)
+	if steady > 8 || extra < 30 || steady+extra > 50 {
+		t.Errorf("leases take %.0f/s and focus %.0f/s", steady, extra)
+	}
+}
+
 func TestSteadyLeasesMakeWayAndEveryFlowGetsAPart(t *testing.T) {
 	w := newWorld(4, 4, 10)
 	w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }

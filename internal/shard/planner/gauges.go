@@ -23,6 +23,8 @@ const (
 	evenPart, useFade = 0.15, 0.9
 	// A shard's part of steady leases is sent at most this often.
 	repartEvery = 4 * time.Second
+	// Few routers give fewer replies a second than usualLimit. A trial slows down by itself at one that does.
+	usualLimit = 50
 )
 
 type gaugeID int32
@@ -247,9 +249,18 @@ func (g *gauge) rule() Rule {
 		r.Ease = l.Trial / l.Strained
 	}
 	if r.Allowed > 0 {
-		r.Pressed, r.Room = sum(&g.Pressed), max(fullOfLimit*r.Allowed-sum(&g.Held), 0)
+		r.Pressed, r.Room = sum(&g.Pressed), max(fullOfLimit*g.spendable(r)-sum(&g.Held), 0)
 	}
 	return r
+}
+
+// spendable is the limit that investigations keep to. A test allows only the rate that happened to be asked as replies went missing,
+// as they do behind a fault. That is often a tenth of the router's limit, and the test can outlast the fault's trial.
+func (g *gauge) spendable(r Rule) float32 {
+	if r.Testing && !g.Target {
+		return max(r.Allowed, usualLimit)
+	}
+	return r.Allowed
 }
 
 func sum(parts *[Shards]float32) (total float32) {
