@@ -35,8 +35,7 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	if v.passesForEven(c) {
 		return true, false
 	}
-	// One-way counts may come from another fault on a few flows, if siblings suffer as much as the flows across the claim.
-	out, unblocked := b.outward(), b.without >= min(v.Outward-v.Bracket, b.outward()-0.5) && (b.controls < v.Witness || b.siblings >= v.Bracket)
+	out, unblocked := b.outward(), b.without >= min(v.Outward-v.Bracket, b.outward()-0.5) && !v.siblingsObject(b)
 	out -= v.luck(b)
 	if b.controls >= v.Hurt && b.second()+b.twins/2 < v.Bracket {
 		return true, false // Something hurts the siblings too. A way back that takes more of one than of the other would do all of it.
@@ -67,6 +66,13 @@ func (v *view) orient(best *rival, c *claim, b bearing) (twoWay, ok bool) {
 	// Controls take time to be probed, but a recording has theirs already.
 	settled := v.waited(v.Patience/2) || !v.Live && v.age() >= v.Patience
 	return true, settled && b.outward() > -v.Bracket && b.controls < v.Witness && even > 0 && v.gain >= 2*v.Hurt && everywhere >= 0 && v.onlyWayBack(best, c.ends)
+}
+
+// siblingsObject reports whether one-way counts may come from another fault on a few flows, since siblings suffer as much as the flows across the claim.
+// A busy link's siblings may cross it too, in their holes. So they yield to ample counts that no one rival explains, once hop replies bracket the claim.
+func (v *view) siblingsObject(b bearing) bool {
+	ample := b.oneWay >= 2*v.Hurt && b.without >= v.Hurt && v.bracketed()
+	return b.controls >= v.Witness && b.siblings < v.Bracket && !ample
 }
 
 // passesForEven reports whether a claim is taken to hurt all its flows, though many probes have not shown that.
