@@ -24,7 +24,7 @@ func (v *view) excuse(h *hearing) {
 	}
 	if v.Symptom == loss && rate < 0.98 {
 		limit := limitTrouble
-		if p := v.paceOf(h.router); p != nil && p.From != 0 || v.Limits[h.router] > 0 {
+		if p := v.paceOf(h.router); p != nil && (p.From != 0 || len(p.Overrun) > 0) || v.Limits[h.router] > 0 {
 			h.trouble, limit = limitTrouble, 0.5 // It has been short of replies before.
 		}
 		// A limit loses far fewer at the lower pace, if any.
