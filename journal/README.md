@@ -133,6 +133,7 @@ These stand.
 - [Cheaper looks, and what stands in the way of trial shards](cheaper-looks.md)
 - [A budget for looks](a-budget-for-looks.md)
 - [Which look goes first](which-look-first.md)
+- [Trials got a twentieth of a router's replies](replies-for-trials.md)
 - [A verdict cleared while harm that it held went on](room-for-new-harm.md)
 
 ## Pages, alerts and files

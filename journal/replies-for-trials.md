@@ -1,0 +1,51 @@
+# Trials got a twentieth of a router's replies
+
+**Problem.** With 3,000 agents, and nine routers in ten limited, 122 to 126 of 300 faults got no name in 90 s. The guess was that calm traces flood those routers.
+
+**Result.** Most were not flooded. The planner and the trial had each cut their own questions to a few a second. With that and two needless vetoes mended, RESULT
+
+## How it was found
+
+A throwaway build logged each alarm, look and ending with a few of its flows, and the emulator's routes then told which fault those crossed. Each half second of a fault went to the furthest step that any of its trials had reached.
+In virtual time it also logged what each router was offered, and what the planner granted.
+
+The small networks have 500 agents and about 3,300 routers, as in [a verdict for each fault](one-fault-one-verdict.md#before-and-after), with seeds 61101 and 61102 and `--gap 1`. They ran for 200 s, and faults count if they began by second 170.
+
+A clean router needs about 130 replies to give 4 nats against a loss of 3%. At routers that answer 50 or 100 a second, the median trial counted 3 and 5.
+
+| cause | how it showed | change |
+| --- | --- | --- |
+| **The planner was testing for a limit.** A fault or one burst makes replies go missing. The test then allows the rate that happened to be asked, for up to 90 s. | A quarter of the routers that trials wanted were under test. Those that answer 100 a second were allowed 23 at the median, and a quarter of them under 10. Limits that had been learnt were right: 97. One router with no limit was held to 12 for a whole fault. | Meanwhile trials may take a router to answer 50. Steady leases keep to the test. |
+| **One burst ended a trial's questions.** Its own siblings and the traces of other trials on that fault come in the first seconds. | A router was offered 187 probes a second for 5 s. The trial dropped its counts, and asked 3 a second from then on. | Under light loss only the overrun seconds are left out, and the pace stays at 25 or more unless every second is overrun. A suspected limit no longer caps it for good. |
+| **A doubted hop passed for a sprayed one.** | Right claims at 100 nats and more waited for a minute, at routers that balance by flow. | Flows that suffer and meet one next hop time after time lift the doubt. |
+| **Siblings vetoed one-way counts.** | The two largest faults of one network had up to 190 nats for the way out, and no name. Their siblings suffered too. *Guess:* those cross the link in their holes. | Siblings yield to 28 nats of one-way counts, 14 of them beyond any one rival, with a bracket. |
+
+Lost replies prove no more than before at a router that was overrun: the test for bursts still sees the seconds that were left out. Only its clean replies gain.
+
+## Measured
+
+TABLES
+
+## What is left
+
+These are the 90 misses of the first full-size run, by the step at which each spent most of its time.
+
+| step | misses | |
+| --- | --- | --- |
+| No trial at all; none for most of the time | 17; 17 | See below. |
+| Too many routers, or rivals left | 31 | Most of the ten that were read had several holes in the stretch. |
+| Links cannot be listed | 13 | About half are still the doubt of spraying, where the next hop is a hole or few flows take it. |
+| A vague, wrong or late finding | 6 | |
+| No harm shown, or an end not ruled out | 6 | |
+
+A fault that was named spent on average 3.8 s with no trial, 4.2 s with one that had shown no harm, and 6.3 s too wide.
+
+**All 200 places for trials are taken, all the time.** Four trials in ten show no harm, cross no fault or policer, and are evicted after 9 s. They hold 57 places. No retry was running at 140 of 146 samples.
+While faults keep beginning, new alarms go first, and there are always enough of them. So an alarm that is over 20 s old, or at a gauge that was tried before, is never reached. One rang at 200 nats for a minute.
+The threshold is 15 nats, which a thin or diluted fault may take over 20 s to reach.
+
+RANK
+
+## Wrong guesses
+
+- **That the routers were flooded in calm.** Those at the first 22 faults of one network were mostly offered a tenth to a half of their limit. Floods came with the fault's own trials.
