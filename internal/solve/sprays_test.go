@@ -1,6 +1,9 @@
 package solve
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestRepeatedAnswersLiftTheDoubtThatARouterSprays(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -21,6 +24,25 @@ func TestRepeatedAnswersLiftTheDoubtThatARouterSprays(t *testing.T) {
 			v.panel = append(v.panel, doubted, asked)
 		}
 		if got := v.sprays(bounds{flows["abcx"], stretch{1, 2}}); got != c.sprays {
+			t.Errorf("if %s, it sprays: %v", name, got)
+		}
+	}
+}
+
+func TestDoubtFromAnEarlierBalancerSaysNothingOfARouter(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstSprayed, steady int
+		sprays               bool
+	}{
+		"the doubt began earlier":    {1, 30, false},
+		"it begins at the router":    {3, 30, true},
+		"few flows came another way": {1, 10, true},
+	} {
+		v, flows := viewOf(map[string]float64{"awbcx": 20, "a*b*x": 20})
+		doubted := flows["a*b*x"]
+		doubted.Flow.Hops[c.firstSprayed].Sprayed, doubted.Flow.Hops[3].Sprayed = true, true
+		v.panel = slices.Concat(slices.Repeat([]*witness{doubted}, 8), slices.Repeat([]*witness{flows["awbcx"]}, c.steady))
+		if got := v.sprays(bounds{flows["awbcx"], stretch{3, 4}}); got != c.sprays {
 			t.Errorf("if %s, it sprays: %v", name, got)
 		}
 	}
