@@ -2,7 +2,7 @@
 
 **Problem.** With 3,000 agents, and nine routers in ten limited, 122 to 126 of 300 faults got no name in 90 s. The guess was that calm traces flood those routers.
 
-**Result.** Most were not flooded. The planner and the trial had each cut their own questions to a few a second. With that and two needless vetoes mended, RESULT
+**Result.** Most were not flooded. The planner and the trial had each cut their own questions to a few a second. With that and some needless vetoes mended, **two runs named 210 and 215, against 174 and 178.** False blames were 7 and 4, against 5 and 9. Names are not shown to come sooner.
 
 ## How it was found
 
@@ -18,17 +18,40 @@ A clean router needs about 130 replies to give 4 nats against a loss of 3%. At r
 | **The planner was testing for a limit.** A fault or one burst makes replies go missing. The test then allows the rate that happened to be asked, for up to 90 s. | A quarter of the routers that trials wanted were under test. Those that answer 100 a second were allowed 23 at the median, and a quarter of them under 10. Limits that had been learnt were right: 97. One router with no limit was held to 12 for a whole fault. | Meanwhile trials may take a router to answer 50. Steady leases keep to the test. |
 | **One burst ended a trial's questions.** Its own siblings and the traces of other trials on that fault come in the first seconds. | A router was offered 187 probes a second for 5 s. The trial dropped its counts, and asked 3 a second from then on. | Under light loss only the overrun seconds are left out, and the pace stays at 25 or more unless every second is overrun. A suspected limit no longer caps it for good. |
 | **A doubted hop passed for a sprayed one.** | Right claims at 100 nats and more waited for a minute, at routers that balance by flow. | Flows that suffer and meet one next hop time after time lift the doubt. |
+| **That doubt came from an earlier balancer.** Agents doubt every hop after a sprayed one. | At full size it still held about seven faults, at routers with no such balancer near. In four small panels, 64 of the 70 doubted flows had an earlier sprayed hop. | Such flows do not count, if 24 others pass the router. |
 | **Siblings vetoed one-way counts.** | The two largest faults of one network had up to 190 nats for the way out, and no name. Their siblings suffered too. *Guess:* those cross the link in their holes. | Siblings yield to 28 nats of one-way counts, 14 of them beyond any one rival, with a bracket. |
 
 Lost replies prove no more than before at a router that was overrun: the test for bursts still sees the seconds that were left out. Only its clean replies gain.
 
 ## Measured
 
-TABLES
+Seed 730915 of `kestrel-wide`, on the wall clock, each run on its own machines. The new builds also wrote the log. Neither had the change for an earlier balancer.
+
+| of 300 faults | before | before | with a fix to agents' false reroutes, alone | these changes and that fix | these changes, and two patches against retraces |
+| --- | --- | --- | --- | --- | --- |
+| named in 90 s | 174 | 178 | 174 | **215** | **210** |
+| in 30 s; in 15 s | 137; 84 | 126; 52 | 119; 34 | 155; 83 | 165; 94 |
+| as one link | 92 | 89 | 96 | 118 | 123 |
+| placed | 54 | 56 | 54 | 24 | 27 |
+| false blames; false all-clears | 5; 0 | 9; 0 | 3; 0 | 4; 0 | 7; 0 |
+| vague | 8 | 5 | 5 | 5 | 8 |
+| the solver's step, p50, s | 0.40 | 0.71 | | 0.53 | 0.53 |
+
+The two patches took a withdrawn hop for no move, and traced a sample before the whole panel. They were left out, since the agents' fix ends the same retraces at their source.
+
+| of 96 faults, with 500 agents | named | in 30 s | in 15 s | as one link | vague | false blames; false all-clears |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 72 | 66 | 58 | 37 | 2 | 0; 0 |
+| the changes, but for the earlier balancer | 77 | 70 | 60 | 44 | 6 | 1; 0 |
+| those, and the two patches | 81 | 75 | 64 | 51 | 7 | 0; 0 |
+| the same, without repeated answers | 80 | 68 | 59 | 46 | 7 | 0; 1 |
+
+The changes were written from these two networks, and chance moves a row by about three names. The median replies at routers that answer 50 and 100 a second rose to 6 and 16.
+The false blame named a link near a fault, after a router in a tunnel. It has no log.
 
 ## What is left
 
-These are the 90 misses of the first full-size run, by the step at which each spent most of its time.
+These are the 90 misses of the run with the two patches, by the step at which each spent most of its time.
 
 | step | misses | |
 | --- | --- | --- |
@@ -43,8 +66,6 @@ A fault that was named spent on average 3.8 s with no trial, 4.2 s with one that
 **All 200 places for trials are taken, all the time.** Four trials in ten show no harm, cross no fault or policer, and are evicted after 9 s. They hold 57 places. No retry was running at 140 of 146 samples.
 While faults keep beginning, new alarms go first, and there are always enough of them. So an alarm that is over 20 s old, or at a gauge that was tried before, is never reached. One rang at 200 nats for a minute.
 The threshold is 15 nats, which a thin or diluted fault may take over 20 s to reach.
-
-RANK
 
 ## Wrong guesses
 
