@@ -18,7 +18,7 @@ A clean router needs about 130 replies to give 4 nats against a loss of 3%. At r
 | **The planner was testing for a limit.** A fault or one burst makes replies go missing. The test then allows the rate that happened to be asked, for up to 90 s. | A quarter of the routers that trials wanted were under test. Those that answer 100 a second were allowed 23 at the median, and a quarter of them under 10. Limits that had been learnt were right: 97. One router with no limit was held to 12 for a whole fault. | Meanwhile trials may take a router to answer 50. Steady leases keep to the test. |
 | **One burst ended a trial's questions.** Its own siblings and the traces of other trials on that fault come in the first seconds. | A router was offered 187 probes a second for 5 s. The trial dropped its counts, and asked 3 a second from then on. | Under light loss only the overrun seconds are left out, and the pace stays at 25 or more unless every second is overrun. A suspected limit no longer caps it for good. |
 | **A doubted hop passed for a sprayed one.** | Right claims at 100 nats and more waited for a minute, at routers that balance by flow. | Flows that suffer and meet one next hop time after time lift the doubt. |
-| **That doubt came from an earlier balancer.** Agents doubt every hop after a sprayed one. | At full size it still held about seven faults, at routers with no such balancer near. In four small panels, 64 of the 70 doubted flows had an earlier sprayed hop. | Such flows do not count, if 24 others pass the router. |
+| **That doubt came from an earlier balancer.** Agents doubt every hop after a sprayed one. | At full size it still held about seven faults, at routers with no such balancer near. In three panels with 500 agents, 39 of the 45 doubted flows had an earlier sprayed hop. | Such flows do not count, if 24 others pass the router. |
 | **Siblings vetoed one-way counts.** | The two largest faults of one network had up to 190 nats for the way out, and no name. Their siblings suffered too. *Guess:* those cross the link in their holes. | Siblings yield to 28 nats of one-way counts, 14 of them beyond any one rival, with a bracket. |
 
 Lost replies prove no more than before at a router that was overrun: the test for bursts still sees the seconds that were left out. Only its clean replies gain.
