@@ -98,7 +98,11 @@ func (c *Core) finishRetrace(j *job, path graph.Path) {
 			f.path.Before(fork).Tested = false
 			c.queueRepair(repair{flow: f})
 		}
-		f.movedAt, c.keeper.movedAt = c.now, c.now
+		f.movedAt = c.now
+		// A target that drops probes seems to come and go behind holes. Only another answer shows that routes are moving.
+		if f.path.At(fork) != nil && path.At(fork) != nil {
+			c.keeper.movedAt = c.now
+		}
 		c.recheckOthers(f, fork)
 	}
 	f.suspects = 0
