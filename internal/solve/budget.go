@@ -96,12 +96,13 @@ func (t *trial) promiseOfTest(c *court) float64 {
 	// A trial that keeps moving must not stay young.
 	age := max(c.inForce(t.Aimed), c.inForce(t.Opened)/2)
 	young, stuck := age < c.Patience, age >= 2*c.Patience
+	leaning := t.Leaning || t.onTrail(c.now)
 	switch {
-	case t.Leaning && young:
+	case leaning && young:
 		return promiseLeaningYoung
-	case t.Leaning && !stuck:
+	case leaning && !stuck:
 		return promiseLeaning
-	case t.Leaning:
+	case leaning:
 		return promiseLeaningStuck
 	case young && t.Heard < t.Aimed.Add(c.late+firstProbes):
 		return promiseUnheard
