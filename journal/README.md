@@ -125,6 +125,7 @@ These stand.
 - [An echo has the size of its cause](an-echo-has-its-causes-size.md)
 - [What may end a verdict: excuses, drains and the step of a delay](excuses-and-steps.md)
 - [Storms](storms.md)
+- [What holds names back in storms, and for diluted faults](storms-and-diluted-faults.md)
 - [A fault explains only its own loss](a-fault-explains-only-its-own-loss.md)
 - [A link that only an egress crosses](after-the-move.md)
 - [Trials wait by the clock of their orders](late-orders.md)

@@ -2,6 +2,8 @@
 
 **A storm is now shown whole and pages about three times. It is named no better than before, and the goal of 70% of hurt traffic is missed where links die.**
 
+[A later study](storms-and-diluted-faults.md) found some of the causes.
+
 ## Problem
 
 When 30 to 60 links failed together, two thirds had no verdict after 30 s, and each name paged. Nothing measured traffic or pages, so `lab bench` first got a table for those, an unrelated fault in each storm, and the class `fibre-cut`.
