@@ -71,3 +71,12 @@ The false all-clear was not traced. Another verdict on its fault stayed open.
 Each row is one run, on machines of differing speed, so the gain is likely but not shown. **Half of the diluted faults still have no verdict of their own.**
 Several had no trial at their routers at all. Others need more routers than a name may span.
 [Probing the flows that suffer harder](chasing-flows.md) was not built again, since these trials had thousands of probes waiting to be weighed.
+
+With 48 agents the solver has time for every look, and the three changes gain nothing. Twelve fresh runs from seed 62001 each had six diluted faults and nine plain ones, for 60 s.
+
+| | diluted named, of 72 | plain named, of 108 | placed | no verdict in 30 s | false blames |
+| --- | --- | --- | --- | --- | --- |
+| none | 32 | 80 | 13 | 19 | 1 |
+| as built | 32 | 79 | 12 | 28 | 2, in one run |
+
+The rise in faults with no verdict was not traced.
