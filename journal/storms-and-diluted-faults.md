@@ -1,7 +1,7 @@
 # What holds names back in storms, and for diluted faults
 
 **Storms went from 37% named to 42%, and links under no verdict from 25% to 14%. The goals of half named, all listed and no false name are missed.**
-Diluted faults gained little. A dead provider, bursts and faults on some flows were not mended.
+Diluted faults gained little. A dead provider, bursts and faults on some flows were not mended: with six agents, the last two had 7 of 30 named, before and after.
 
 ## How it was measured
 
