@@ -24,7 +24,8 @@ func (v *view) noteUnlikely(all []*rival) {
 	}
 	along := v.along()
 	w := along.witness
-	if w == nil {
+	// A flow in another fault's shadow is not in the panel, and has legs only if an earlier look has left them.
+	if !slices.Contains(v.panel, w) {
 		return
 	}
 	chances := chancesAlong(all, []crossing{{witness: w}})[w]
