@@ -25,6 +25,38 @@ It ran in virtual time with 500 agents, and on the wall clock with 3,000. Some s
 - *That no other address should ever clear a rung.* "A link before a fork" then stayed a segment on 10 throws of 10. It was cut down to addresses of links out.
 - A script with a second fault on the way back did not make a name outlast its repair, so that mend has only a test of its rule.
 
+## What they gain
+
+| 3,000 agents, the usual network, seed 264418 | named in 90 s | false claims | verdicts that named a policer |
+| --- | --- | --- | --- |
+| Before, two runs | 270; 271 | 7; 8 | 3; 3 |
+| With all but the policer's mend | 270 | 4 | 2 |
+
+One run cannot tell 4 from 7, and the mends were not run apart. The other two false claims of that run are open:
+
+- A fault on a parallel link that no trace shows in either direction, since probes take it one way and all replies take its twin. It was named wrongly in all three runs.
+- The link to a router whose hosts limit their replies.
+
+A run with faults drawn from the worst links, 70 more policers and five dead links had no false claim in 210. It shows little: its agents were starved, and sent two fifths of their load.
+
+## Left
+
+- **Routers that hash alike.** They are a tenth of the networks, and had three later claims that stopped short, and one on the link after the fault. Only the last has a log: one hash picked a parallel link and the next hop.
+- **Lost replies of a flooded router.** Its limit is looked up at one address, and is mostly known at another. If its addresses are not joined, each counts as a witness of its own. Neither was changed.
+- **Narrowing.** Three right segments were cut to the wrong link, 29 to 59 s after their names. None has a log.
+- **The emulator may starve a flooded router's nearest senders,** as it once did [at policers](even-policers.md). Most of the routers that were called silent lay beside the claim's few sites. That was read from the code, and not measured.
+
+## Stricter thresholds were not taken
+
+| a first name would need | of 205 with 500 agents, wait | of 150 with 3,000 starved ones | of four false names with logs |
+| --- | --- | --- | --- |
+| A doubt under 1 in 2,000 | up to 66 | up to 94 | 2 |
+| 7 nats from the second witness of direction | 18 | 5 | 1, whose direction was right |
+| No evidence over 1 nat that the last router is well | 5 | 4 | 0 |
+
+The first row is an upper bound, since a claim's doubt is never put under half of what is allowed. How long those names would wait was not measured.
+One more trip would have mended none of the six causes: the same flows and the same map would have said the same again.
+
 The rest of this entry is the earlier study.
 
 ## The nineteen
