@@ -2,7 +2,7 @@
 
 **Problem.** A run of 300 faults with 3,000 agents has 3 to 9 false blames. Nobody had put them under causes.
 
-**Result.** Nineteen wrong answers were set beside their scenarios' truth, and later some thirty more. [Six causes](#what-the-logs-showed) were then found and mended. None was bad luck at a threshold.
+**Result.** Nineteen wrong answers were set beside their scenarios' truth, and later some thirty more. [Six causes](#what-the-logs-showed) were then found and mended. The fall in the rate is not yet proved.
 
 ## What the logs showed
 
@@ -55,7 +55,7 @@ A run with faults drawn from the worst links, 70 more policers and five dead lin
 | No evidence over 1 nat that the last router is well | 5 | 4 | 0 |
 
 The first row is an upper bound, since a claim's doubt is never put under half of what is allowed. How long those names would wait was not measured.
-One more trip would have mended none of the six causes: the same flows and the same map would have said the same again.
+One more trip was not tried. Five of the six causes lie in the map or in a rule, and more probes would have said the same again.
 
 The rest of this entry is the earlier study.
 
