@@ -1,3 +1,5 @@
+//go:build long
+
 // Package scripts tries the engine and its solver on small networks that are written out by hand.
 package scripts
 
