@@ -94,21 +94,28 @@ A keeper is still a single point of failure. Its buckets could move to the next 
 
 ### On real machines
 
-**Does Kestrel's whole load run on 100 one-core machines, and then on 1,000?** One run each, with five nodes. The machines' network is tunnelled and uses their own cores.
+**Does Kestrel's whole load run on 100 one-core machines, and then on 1,000?** No more than 500 could be had, so **1,000 were not run**.
+These are one run each, of 3,000 agents against five nodes. The machines' network is tunnelled and uses their own cores.
 
-| | 100 parts, 2 keepers of 4 cores |
-| --- | --- |
-| results a second | 1.95M, counted exactly |
-| a part's cores, with the kernel | 0.40, and at most 0.64 |
-| MB/s that a part sends its keeper | 0.2 |
-| a keeper's cores, and MB/s | 1.5, 19 |
-| agents' time lost after the first fault | 0.6% |
-| results set aside for late parts and packets | 0.15% |
-| late packets | 5,601, beside 606M probes |
-| late parts | one, five times, for 3.2 s in all |
-| faults named | 54 of 67 |
+| | 100 parts, 240 sites | 489 parts, 1,000 sites |
+| --- | --- | --- |
+| results a second, counted exactly | 1.95M | 1.70M |
+| a part's cores with the kernel: median, most | 0.40, 0.64 | 0.11, 0.22 |
+| kB/s that a part sends its keeper | 200 | 40 |
+| keepers, of 4 cores | 2 | 5 |
+| a keeper's cores, and MB/s | 1.5, 19 | 1.1, 9 |
+| cores that its host took | 0.06 | 0.5 to 1.5 |
+| agents' time lost after the first fault | 0.7% | **16%** |
+| results set aside for late parts and packets | 0.15% | 0.02% |
+| late packets, and probes | 5,601 of 606M | 161 of 487M |
+| late parts | one, for 3.2 s in all | none |
+| faults named | 54 of 67 | 38 of 56 |
+| false blame | 1 | 0 |
 
-That is over thirty times the load of the earlier 100, on the same kind of machine, but by the rule of no late packet it is not clean.
-There was one false blame, in the cold start: a target that answers 50 pings a second was named for loss while 46 sites probed it. No part was late then.
+A part's cost now falls nearly in proportion. But by the rule of no late packet neither run is clean, and the second gave the cluster an easier load than it should have.
+Nearly all its parts lost time, though their own cores were mostly idle. The likely cause is the keepers' stolen time: a lane waits for every keeper that it needs, and an agent makes up for only 60 ms. I did not measure those waits.
+That is what to mend next, with fewer keepers on quieter hosts, or by letting a lane take one more step while its tokens are out.
+
+The false blame came in the cold start: a target that answers 50 pings a second was named for loss while 46 sites probed it. No part was late then.
 
 With 10,000 agents in 24 parts and two keepers, agents lost 6% and 12% of their time in two runs. Hosts took up to two cores of a part's five, and up to one of a keeper's, whose delays reach every part.
