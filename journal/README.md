@@ -35,6 +35,7 @@ These stand.
 - [What a batch costs](cost-of-a-batch.md)
 - [Timers that wait for the collector](timers-and-the-collector.md)
 - [Getting a lost shard back](lost-shards.md)
+- [Ten thousand agents](ten-thousand-agents.md)
 - [Saves that stream, and come seldom](saves-that-stream.md)
 - [One limit on all of a node's memory](a-limit-on-memory.md)
 

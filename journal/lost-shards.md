@@ -85,3 +85,32 @@ For a power loss the next step is to keep each standby's snapshot as its packer'
 - **That room for twins should always be rationed.** A cluster that was 60% busy then never got them all back after a restart. The [check](checking-lost-shards.md) found that, and twelve more.
 - **That the solver was rescued only when it hung.** One long step, while the map was filling, earned it a third copy that took 21 s to load. A busy one now has over 20 s.
 - **That a running solver could go by its time alone.** It has none after a handover, so it would have skipped again for ever. That was found before it reached any run.
+
+## The fleet lost half of its probes after a skip
+
+A run with a partition never got back to its load: 1.9M results/s before, 1.2M after, and 0.8M by the end, with nothing thinned. An earlier run had the same step when its solver skipped, and I had looked only at its watermark.
+
+| tried | |
+| --- | --- |
+| A handover in virtual time, with 240 agents | No fall. |
+| Killing the solver's two nodes at full size, with the planners' sums printed | No fall, but that solver replayed and did not skip. |
+| Reading how a planner resumes | The cause. |
+
+The centre sent every share of every target at the first cut, but deals only 150 agents a cut. A shard drops its share of a target that none of its agents holds, and nothing told it again. Its agents then kept to the small part that a shard may take unasked, and spent the rest on their peers.
+Shares now go with each deal. With 1,200 model agents the fleet fell from 44,050 probes a second to 22,792, and now stays within 2%. Every upgrade hands over in the same way, so any fleet of some hundreds would have met this.
+
+The old test had 450 agents, which are dealt before the first sweep, and asked only that no cap was passed.
+
+## Partitions, bad links and lost power
+
+One run of seed 1043440, before that fix, on disks of 8 GiB that were too small for the history. From the partition on it had about 1.1M results/s, so the later rows are easier than they should be. All 966,060,758 acknowledged results were counted.
+
+| fault | the watermark's age, sampled every 10 s |
+| --- | --- |
+| The leader and a solver's node are cut off for 40 s | Over 21 s, and up to 11 s as they returned |
+| One node loses 2% of its packets for 60 s | Up to 4 s |
+| One disk is held to 40 MiB/s for 50 s | Up to 6.5 s, just afterwards |
+| A node loses power, and returns with an empty disk | Up to 4.6 s. It had its checkpoint in 15 s. |
+| All lose power, with unsynced writes dropped | No ruling until about 60 s after they started, and reads were refused as stale |
+
+It named 223 of 300, with 10 false blames.
