@@ -69,6 +69,11 @@ func (c *clerk) Step(cut *seam.Cut) ([]verdict.Verdict, seam.Orders) {
 		for _, h := range r.Harm {
 			c.flows[h.Flow.ID] = h.Flow
 		}
+		for _, p := range r.Pinned {
+			if p.Flow != nil {
+				c.flows[p.Flow.ID] = p.Flow
+			}
+		}
 		seen := map[seam.Count]bool{} // Several trials may follow one flow.
 		for i := range r.Panels {
 			c.read(cut.Now, &r.Panels[i], seen)
