@@ -6,7 +6,7 @@ type Path []*Node
 
 // At returns the node at ttl, or nil.
 func (p Path) At(ttl int) *Node {
-	if ttl < len(p) {
+	if 0 <= ttl && ttl < len(p) {
 		return p[ttl]
 	}
 	return nil
