@@ -13,6 +13,8 @@ import (
 const (
 	// lightLoss is the most at which an overrun stands out. Under a lighter loss than faintest, chance would pass for one.
 	lightLoss, faintest = 0.1, 0.03
+	// largeFleet is the steady rate of about 400 agents, in millionths. In smaller fleets no gain was measured, and three agents had a false all-clear.
+	largeFleet = 250_000 * 1e6
 	// leastPace is half of what most limited routers give. It shows a loss of 3% in about 5 s.
 	leastPace = 25
 	// An overrun cuts the pace to slowTo of itself, at most every slowEvery.

@@ -13,6 +13,7 @@ func askRouter(refused func(at time.Duration, sent float64) float64) (rate float
 	v, flows := viewOf(map[string]float64{"abc": 20})
 	w, began := flows["abc"], clock.FromSeconds(1000)
 	v.odds, v.p, v.Live, v.Opened, v.active = newOdds(0.001), 0.03, true, began, map[int64]bool{}
+	v.gauges.Fleet = largeFleet
 	v.byID = map[seam.FlowID]*witness{w.Flow.ID: w}
 	v.Paces = []pace{{Router: hopAddr('b'), Rate: v.HopRate, Generous: true}}
 	a := w.arm(2)

@@ -81,9 +81,9 @@ func TestFocusOnAHopStaysBelowItsLimit(t *testing.T) {
 
 // A fault makes replies go missing, and so starts a test at the few probes a second that the router was getting.
 func TestATestOfALimitDoesNotStarveTheTrialOfItsFault(t *testing.T) {
-	w := newWorld(1, 1, 10)
-	w.hops = func(*model) []netip.Addr { return []netip.Addr{hop} }
-	w.run(2*time.Second, nil)
+	w := newWorld(1, largeFleet, 10)
+	w.hops = func(m *model) []netip.Addr { return []netip.Addr{address(100, 1+m.index)} }
+	w.run(4*time.Second, nil)
 	g := &w.Gauges.All[w.Gauges.find(hop)]
 	g.Limiter.Trial, g.Limiter.Strained, g.Limiter.Lost = 8, 8.3, 0.03
 	g.Limiter.enter(trying, w.Age)

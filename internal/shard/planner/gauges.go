@@ -25,6 +25,8 @@ const (
 	repartEvery = 4 * time.Second
 	// Few routers give fewer replies a second than usualLimit. A trial slows down by itself at one that does.
 	usualLimit = 50
+	// Trials count on that only from largeFleet agents on. With three it led to false all-clears. See journal/replies-for-trials.md.
+	largeFleet = 400
 )
 
 type gaugeID int32
@@ -242,22 +244,22 @@ func (gs *gauges) regroup(id, router gaugeID) {
 }
 
 // rule is what the gauge's own limiter asks of the shards.
-func (g *gauge) rule() Rule {
+func (g *gauge) rule(fleet int) Rule {
 	l := &g.Limiter
 	r := Rule{Testing: l.Phase != watching, Allowed: l.allowed()}
 	if r.Called = g.Target || r.Testing || r.Allowed > 0; l.Phase == trying {
 		r.Ease = l.Trial / l.Strained
 	}
 	if r.Allowed > 0 {
-		r.Pressed, r.Room = sum(&g.Pressed), max(fullOfLimit*g.spendable(r)-sum(&g.Held), 0)
+		r.Pressed, r.Room = sum(&g.Pressed), max(fullOfLimit*g.spendable(r, fleet)-sum(&g.Held), 0)
 	}
 	return r
 }
 
 // spendable is the limit that investigations keep to. A test allows only the rate that happened to be asked as replies went missing,
 // as they do behind a fault. That is often a tenth of the router's limit, and the test can outlast the fault's trial.
-func (g *gauge) spendable(r Rule) float32 {
-	if r.Testing && !g.Target {
+func (g *gauge) spendable(r Rule, fleet int) float32 {
+	if r.Testing && !g.Target && fleet >= largeFleet {
 		return max(r.Allowed, usualLimit)
 	}
 	return r.Allowed
@@ -306,12 +308,12 @@ func moved(parts, told [Shards]uint16) (shifted int, begun bool) {
 func (gs *gauges) tell(t *Terms, id gaugeID, now time.Duration, busy [Shards]bool) {
 	const notable = 60
 	g := &gs.All[id]
-	told, next, stale := &g.Told, Limit{Addr: addrOf(g.Addr), Rule: g.rule()}, g.Stale
+	told, next, stale := &g.Told, Limit{Addr: addrOf(g.Addr), Rule: g.rule(t.Fleet)}, g.Stale
 	g.Stale, g.Claimed = false, false
 	if h := (Hearing{g.Testimony.Lately, g.Testimony.LatelyMissed}); h.Clear() != told.Hearing.Clear() || h.Poor() != told.Hearing.Poor() || stale && h.Asked > 0 {
 		told.Hearing, t.Hearings = h, append(t.Hearings, Heard{next.Addr, h})
 	}
-	if router := &gs.All[g.Router]; g.Router != id && router.rule().Called {
+	if router := &gs.All[g.Router]; g.Router != id && router.rule(t.Fleet).Called {
 		next.Router = addrOf(router.Addr)
 	}
 	if next.Allowed > 0 && (g.Hop || !g.Target) {
