@@ -33,4 +33,4 @@ From a clean clone on two cores it took 12 min 50 s. The machine's other 30 core
 | Two tests of `solve/scripts` need the tag `long` | From 143 to 79 s |
 | All of `solve/scripts` does | Those 79 s |
 
-The first three together took it to 11 min 13 s. CI runs every script as before. `agent` is now the slowest package that computes, and no test has over 7 of its 126 s.
+The first three together took it to 11 min 13 s, and all four to 8 min 19 s, though the machine grew less busy during that run. CI runs every script as before. `agent` is now the slowest package that computes, and no test has over 7 of its 126 s.
