@@ -3,14 +3,28 @@
 **Problem.** `test/faults` plays six fresh networks, and allows no false blame and no false all-clear. It failed CI on seed 712530135.
 [An earlier sweep](how-often-fresh-seeds-fail.md) had found false blame on 1 network in 150, and was not kept.
 
-**Result.** Four causes are mended, CI's among them. **The aim of 1 network in 1,000 is missed.** What is left is mostly a false all-clear that no probe in hand could have prevented.
+**Result.** Four causes are mended, CI's among them. **The rate is not shown to have fallen, and the aim of 1 network in 1,000 is missed.** The causes are many and each is rare, so other seeds show others. Most are false all-clears where two faults meet.
 
 ## The sweep
 
 `TestFreshNetworks` in `internal/lab/chaos` stages a run's network and drones against one engine, and judges by the run's own checker.
 Drones step twice a second, each at its own moment. The cluster stalls for up to 6 s about every 12 s, and now and then an agent restarts. Clones, wrong clocks, lost disks and floods are not played.
 
-Before the changes, 3 of 299 `small` networks failed, and 3 of 713 `tiny` ones. Five of those six were false all-clears.
+| networks | build | played | with false blame | with a false all-clear |
+| --- | --- | --- | --- | --- |
+| `small`, 185 s | Before | 304 | 1 | 2 |
+| | After | 306 | 1 | 2 |
+| `tiny`, 110 s | Before | 713 | 0 | 3 |
+| | After | 596 | 0 | 3 |
+
+The two builds share 188 and 469 of those seeds. CI plays four `small` networks and two `tiny` ones, some for less long, so **a wrong verdict can still fail up to about 1 run in 20.**
+
+| on the shared seeds | faults named, before and after | within 15 s | median |
+| --- | --- | --- | --- |
+| `small` | 1,329 and 1,311 | 941 and 936 | 9.6 and 9.8 s |
+| `tiny` | 1,000 and 993 | 504 and 509 | 14.9 and 14.7 s |
+
+So the changes may cost 1 name in 100. Chance alone gives differences of about 8 and 5. Each of those `small` networks had some fault named, which `TestEveryQuickFault` needs.
 
 ## What was mended
 
@@ -48,15 +62,21 @@ Real agents show the same on ten routers, in `internal/solve/testdata/onward.txt
 [Earlier work](an-id-stays-with-its-harm.md) made a wide claim wait 5 s before it reopens a name. A longer wait would show a true relapse as cleared for as long, and a new id for every wide claim would break the promise that a fault which returns keeps its id.
 But in both logs the repaired link was already 3 to 6 nats behind, and a segment drops a link only at 6 or more. A true relapse is seldom that far behind. The two neighbours were also named 4 and 7 s sooner.
 
+**What the sweep missed.** The first form of this change read a cache that a restored solver has yet to fill, and crashed on real nodes. The sweep never restores its solver, so it cannot show that.
+
 ## What is left
+
+Seeds 1312 and 1362 failed with the first form of the bound on replies.
 
 | seeds | what happens |
 | --- | --- |
 | `tiny` 1071, `small` 1312 | A segment through a silent router is rightly named. As its fault ends, another begins on a link that the segment also lists. The witnesses avoid that link, and clear the verdict before the new fault is found. |
 | `small` 1362 | The same with two of four parallel links, whose faults overlap. |
 | `tiny` 1202 | The same with a `return_path`, which the scorer ties to later faults on the way to its sites. |
+| `small` 1062 | Harm on the flows of a refuted name reopened it, and got no witnesses of its own. The verdict cleared again while that harm went on. |
+| `small` 5369 and 5398, `tiny` 1983 | A wrong segment through silent routers, a merge into another fault's verdict, and an early clear. None was traced. |
 
-The scorer counts these, since the place that cleared held a fault. The cure is witnesses on every listed link, each with a calm of its own. That would slow the end of every wide name, and was not tried.
+The scorer counts the first three kinds, since the place that cleared held a fault. The cure is witnesses on every listed link, each with a calm of its own. That would slow the end of every wide name, and was not tried.
 
 ## What did not come again
 
