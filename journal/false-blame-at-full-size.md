@@ -2,7 +2,7 @@
 
 **Problem.** A run of 300 faults with 3,000 agents has 3 to 9 false blames. Nobody had put them under causes.
 
-**Result.** Nineteen wrong answers were set beside their scenarios' truth, and later some thirty more. [Six causes](#what-the-logs-showed) were then found and mended. The fall in the rate is not yet proved.
+**Result.** Nineteen wrong answers were set beside their scenarios' truth, and later some thirty more. [Six causes](#what-the-logs-showed) were then found and mended. Two kinds seem to have gone, but [a run still has 1 to 6](#what-they-gain).
 
 ## What the logs showed
 
@@ -27,15 +27,25 @@ It ran in virtual time with 500 agents, and on the wall clock with 3,000. Some s
 
 ## What they gain
 
-| 3,000 agents, the usual network, seed 264418 | named in 90 s | false claims | verdicts that named a policer |
-| --- | --- | --- | --- |
-| Before, two runs | 270; 271 | 7; 8 | 3; 3 |
-| With all but the policer's mend | 270 | 4 | 2 |
+| 3,000 agents | named in 90 s | false claims | verdicts that named a policer on an open link | that called a flooded router silent |
+| --- | --- | --- | --- | --- |
+| The usual network, seed 264418: before, two runs | 270; 271 | 7; 8 | 3; 2 | 0; 0 |
+| With all but the policer's mend | 270 | 4 | 2 | 0 |
+| With all, and the day's other changes | 269 | 6 | 0 | 0 |
+| Reply limits, seed 730915: before, two runs | 174; 178 | 5; 9 | 0; 1 | 2; 3 |
+| With all, and the day's other changes | 174 | 1 | 0 | 0 |
 
-One run cannot tell 4 from 7, and the mends were not run apart. The other two false claims of that run are open:
+These are single runs, on the seeds that the causes were found on, and the mends were not run apart. The two with all changes also took in less: 1.6 and 1.2 million results a second, against 1.8.
+So the two kinds seem to have gone, but **no run was free of false blame.** The eleven false claims since are:
 
-- A fault on a parallel link that no trace shows in either direction, since probes take it one way and all replies take its twin. It was named wrongly in all three runs.
-- The link to a router whose hosts limit their replies.
+| claims | what was named |
+| --- | --- |
+| 2 | The policers, before their mend. |
+| 3 | A hidden tunnel with a policer on one of its branches. It was named before too. Only some flows meet it, and it has no log. |
+| 2 | The twin of a parallel link, where probes take one and all replies the other. That fault was named wrongly in all four runs. |
+| 2 | The link next to the fault, across a router with two links. One was a narrowing, and neither has a log. |
+| 1 | The other direction of a link into a silent router, which had two more faults on its links. |
+| 1 | The link to a router that has only hosts behind it, for 0.4% of loss. |
 
 A run with faults drawn from the worst links, 70 more policers and five dead links had no false claim in 210. It shows little: its agents were starved, and sent two fifths of their load.
 
@@ -43,7 +53,8 @@ A run with faults drawn from the worst links, 70 more policers and five dead lin
 
 - **Routers that hash alike.** They are a tenth of the networks, and had three later claims that stopped short, and one on the link after the fault. Only the last has a log: one hash picked a parallel link and the next hop.
 - **Lost replies of a flooded router.** Its limit is looked up at one address, and is mostly known at another. If its addresses are not joined, each counts as a witness of its own. Neither was changed.
-- **Narrowing.** Three right segments were cut to the wrong link, 29 to 59 s after their names. None has a log.
+- **Narrowing.** Four right segments were cut to the wrong link, 28 to 65 s after their names. None has a log. A name is already out by then, so try a stricter threshold here first.
+- **A name can still outlast its repair.** "Two faults in turn" showed it on 1 throw of 7 after the mend.
 - **The emulator may starve a flooded router's nearest senders,** as it once did [at policers](even-policers.md). Most of the routers that were called silent lay beside the claim's few sites. That was read from the code, and not measured.
 
 ## Stricter thresholds were not taken
