@@ -51,7 +51,20 @@ Each sentence of that manual which is gone was read beside its nearest successor
 That one followed an outage of 16 s. An `undetermined` verdict, whose own fault had ended, took the name of a new fault, and was cleared 3 s later. The fault went on for 40 s, and was named again under another id after 22 s.
 Perhaps its old witnesses ended it; that was not traced. It is a [known issue](../docs/known-issues.md).
 
-Only one run's controller held a move when reads were refused. It withdrew that after 7 s.
+Only one of these controllers held a move when reads were refused. It withdrew that after 7 s.
+
+## Records at 2fecf7d5
+
+This is after the solver's changes for hosts, false blames, names and storms. The first four ran at once.
+
+| nodes and build | faults | requests | outcome |
+| --- | --- | --- | --- |
+| 3 voters and 2 workers, with enrolment, then silence | 28 | 83,000 | All 64 lines held. |
+| 5 voters and 3 workers, eager, with enrolment and bad disks | 23, and 5 skips | 68,000 | 62 held. Two waits were too long, both for one skip that a power loss of 9 s followed: the watermark stood for 35 s. |
+| 48 real agents with a feed and `steer` | 14 | | All 21 held, and moves were withdrawn in time. No false blame or all-clear in 22 faults. One claim was vague. |
+| An upgrade from 636a9491, node by node, with six verdicts open | | | All 27 held. |
+| 48 real agents among many faults, while shards moved and nodes died for 400 s | | | No copy differed, and the counts agreed. |
+| In virtual time, a solver that is restored at every cut | | | It agreed with its twin on 8 fresh seeds. |
 
 ## The upgrade
 
@@ -74,6 +87,9 @@ After the outage of 48 s, two true names read `refuted` for a second, which advi
 **`audit` passed over answers in silence,** after an upgrade or a skip. It also forgot those that it had reproduced before. It now says how many it could not check: 897 of 1,028 in one upgrade.
 A checkpoint right after each handover would close most of that gap, and shorten a second loss of the solver. It was not tried, since it adds work just when a busy cluster is catching up.
 
+**A change to the solver made it panic after a restore,** and was mended before it was merged. It read the legs of a segment's own flow. Those are a cache, which is drawn only for the panel, and that flow had left the panel for another fault's shadow.
+The running twin still had them, so the copies differed too. One run of 330 s on real nodes found it, with 40 faults and constant restarts. A guard on the cache being empty would have stopped the panic, and left the difference.
+
 Two alarms were the checker's own. A past minute's series can grow, when a flow that had only lost probes is first answered. And two links can share both addresses and differ in `hidden_hops`.
 A control settled the second: one data directory was opened by the old program and by the new, and both gave the same totals.
 
@@ -85,3 +101,6 @@ A control settled the second: one data directory was opened by the old program a
 | `TestAShortBeatBringsALargeFleetNoMoreRoundsOfPlans`, deleted | Rightly. It was newer than 636a9491, and held only the rule that was taken back. The planner's tests fail if a large fleet misses every other turn. |
 | `TestHabitsOnLinux/listeners` | On Linux it now excuses the resets that follow a test of a backlog, and so misses an agent that sends no reset ahead of a SYN. A new test in virtual time allows no reset at all, and fails on that bug. Together they are as strict. |
 | The tests of the lab's mesh | The comparison with one walker is the same, on one more layout. A late part is now judged in virtual time. A lost part is named and no longer ends the run, by design. |
+| A floor for `place/routers_that_answer_from_the_link_out`, which had none | Measured again at the floors' own commit, with the same result: 10 misses, 1 false all-clear and 2 broken promises in 20 throws. |
+| One script of each file runs without the tag `long`, where two did | CI runs them all with it. A plain `go test` is weaker. |
+| `TestAHoleIsListedWithTheRouterThatHasTheOtherEndOfItsLastLink` | The same claims, which must now hold outside a crowd too. |
