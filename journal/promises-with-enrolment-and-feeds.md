@@ -90,6 +90,8 @@ A checkpoint right after each handover would close most of that gap, and shorten
 **A change to the solver made it panic after a restore,** and was mended before it was merged. It read the legs of a segment's own flow. Those are a cache, which is drawn only for the panel, and that flow had left the panel for another fault's shadow.
 The running twin still had them, so the copies differed too. One run of 330 s on real nodes found it, with 40 faults and constant restarts. A guard on the cache being empty would have stopped the panic, and left the difference.
 
+**These records missed one bug.** After a handover, a fleet of some hundreds [lost half of its probes](lost-shards.md#the-fleet-lost-half-of-its-probes-after-a-skip). A run at full size found it. With 48 agents it cannot happen, and no line here checks the rate of probes.
+
 Two alarms were the checker's own. A past minute's series can grow, when a flow that had only lost probes is first answered. And two links can share both addresses and differ in `hidden_hops`.
 A control settled the second: one data directory was opened by the old program and by the new, and both gave the same totals.
 
@@ -102,5 +104,7 @@ A control settled the second: one data directory was opened by the old program a
 | `TestHabitsOnLinux/listeners` | On Linux it now excuses the resets that follow a test of a backlog, and so misses an agent that sends no reset ahead of a SYN. A new test in virtual time allows no reset at all, and fails on that bug. Together they are as strict. |
 | The tests of the lab's mesh | The comparison with one walker is the same, on one more layout. A late part is now judged in virtual time. A lost part is named and no longer ends the run, by design. |
 | A floor for `place/routers_that_answer_from_the_link_out`, which had none | Measured again at the floors' own commit, with the same result: 10 misses, 1 false all-clear and 2 broken promises in 20 throws. |
-| One script of each file runs without the tag `long`, where two did | CI runs them all with it. A plain `go test` is weaker. |
+| Without the tag `long`, one script of each file runs, where two did, and `solve/scripts` not at all | CI runs them all with it. A plain `go test` is weaker. |
 | `TestAHoleIsListedWithTheRouterThatHasTheOtherEndOfItsLastLink` | The same claims, which must now hold outside a crowd too. |
+| `TestOrdersAreServed` | Its clerk also learns the flows that pins report. No limit changed. |
+| The lists of unlucky cases, which gained 12 and lost one | Accepted by [the usual rule](../docs/testing.md), and not played again here. On the usual dice one of them now blames falsely, and one clears falsely. |
