@@ -43,3 +43,17 @@ Each stage was also run on fewer cores than CI gives it, over other work at idle
 | `linuxrouters`, less its tests in virtual time | 5 of 16 | 1 of 2 |
 
 In the failure, one read of `TestASiteWhoseGatewayDiesDoesNotLookWell` was refused as `no_quorum`. The node of the case beside it logged that it stood still for 1.9 s, and a read waits 1.25 s. That is a shortage of cores, so nothing was changed.
+
+## Margins find more than failures do
+
+A test that fails 1 run in 100 seldom fails in an hour of loops. Reading how near each wait came to its limit, in 50 copies at once, found two bugs in the product:
+[`steer` leaving traffic on a dead way](bugs/steer-left-traffic-on-a-dead-way.md), and [a voter leaving its leader for a full one](bugs/leader-left-for-a-full-voter.md).
+The fault tests keep logs only on a violation, so build them with a lower limit to see why a wait was long.
+
+These are still near their limits.
+
+| wait | runs | took | limit | why |
+| --- | --- | --- | --- | --- |
+| A new hole for large packets is named, on Linux routers | 200 copies, and 6 in whole runs of the stage | 2 to 5 s, but 7 to 16 s in about 1 of 8. **One had no name.** | 30 s | In most slow runs that were logged, the tested flows had lost a fifth of their probes before the onset, probably those to a host that had long refused large packets. The dose test then takes the link for one that has been full. The failure left no log of the solver's. A fix would deal the dice. |
+| The watermark moves, in every quick fault, with six clusters on 12 busy cores | 228 rounds | At most 4.2 s, and over 3 s in two | 5 s | Shards were being rebuilt. CI gives each cluster more cores. |
+| An acknowledgement, in the same rounds | | At most 1.4 s | 3 s | |
