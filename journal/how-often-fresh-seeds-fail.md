@@ -57,3 +57,17 @@ These are still near their limits.
 | A new hole for large packets is named, on Linux routers | 200 copies, and 6 in whole runs of the stage | 2 to 5 s, but 7 to 16 s in about 1 of 8. **One had no name.** | 30 s | In most slow runs that were logged, the tested flows had lost a fifth of their probes before the onset, probably those to a host that had long refused large packets. The dose test then takes the link for one that has been full. The failure left no log of the solver's. A fix would deal the dice. |
 | The watermark moves, in every quick fault, with six clusters on 12 busy cores | 228 rounds | At most 4.2 s, and over 3 s in two | 5 s | Shards were being rebuilt. CI gives each cluster more cores. |
 | An acknowledgement, in the same rounds | | At most 1.4 s | 3 s | |
+
+## The habits again, at 2fecf7d5
+
+That build changed how trials pace routers, among other things. These ran in virtual time, from seed 1.
+
+| network | seeds | failed | slowest name |
+| --- | --- | --- | --- |
+| `linux-defaults` | 407 | 2 | 28 s of 30 |
+| `asker-limits` | 400 | 0 | 17 s of 30 |
+| `firewall-resets` | 100 | 0 | 8 s of 60 |
+| `listeners`, `egress-replies`, `ping-only` and `prohibited` together | About 350 | 0 | 17 s of 60, at most |
+
+**Both failures are false all-clears, and are not mended.** On seeds 48 and 298 a rightly named segment cleared at 93 and 98 s, while its 3% loss went on. That is over 40 s after the name, and the test on Linux stops at 20 s.
+The build before passes both seeds. Two different commits turn them, da408005 and 17bd2a0d. Whether the rate rose is not known.
