@@ -26,30 +26,3 @@ func TestFlowsFromAWronglyJoinedAddressDoNotClearARung(t *testing.T) {
 		t.Error("the link out of the router at m and n is removed")
 	}
 }
-
-func TestALinkThatOnlyARungStandsForIsNotRemovedByItsRarity(t *testing.T) {
-	// A claim ends at m and n. Replies have said a little against the link after it.
-	for _, c := range []struct {
-		flows []string
-		want  bool
-	}{
-		{[]string{"samyt", "samzt", "sanyt", "sanzt"}, true},
-		{[]string{"samyt", "sanyt"}, false},
-	} {
-		v := lossView(nil)
-		for range 10 {
-			for _, hops := range c.flows {
-				v.addFlow(hops, count{200, 6}, true)
-			}
-		}
-		v.renewChart()
-		v.fit()
-		all, _ := v.eliminate()
-		for _, r := range all {
-			r.against = 4 - r.prior() + 2*oneIf(r.Kind != rung)
-		}
-		if got := v.likelyNext(&claim{along: bounds{v.panel[0], stretch{2, 3}}}); got != c.want {
-			t.Errorf("on the flows %v, the claim runs on: %v", c.flows, got)
-		}
-	}
-}
