@@ -107,10 +107,20 @@ One run of seed 1043440, before that fix, on disks of 8 GiB that were too small 
 
 | fault | the watermark's age, sampled every 10 s |
 | --- | --- |
-| The leader and a solver's node are cut off for 40 s | Over 21 s, and up to 11 s as they returned |
+| The leader and a solver's node are cut off for 40 s | It passed the failure after 21.5 s, and was up to 12 s old as they returned |
 | One node loses 2% of its packets for 60 s | Up to 4 s |
 | One disk is held to 40 MiB/s for 50 s | Up to 6.5 s, just afterwards |
 | A node loses power, and returns with an empty disk | Up to 4.6 s. It had its checkpoint in 15 s. |
-| All lose power, with unsynced writes dropped | No ruling until about 60 s after they started, and reads were refused as stale |
+| All lose power, with unsynced writes dropped | No ruling until 59 s after they started, and reads were refused as stale |
 
-It named 223 of 300, with 10 false blames.
+It named 223 of 300, with 10 false blames. Nine were names that outlasted their repairs across the power loss.
+
+## With that fix
+
+The [manual's run](../docs/performance.md#failures-at-kestrel-load) skipped twice, and took 1.3M to 1.7M results/s afterwards, as it had before. Hosts took up to 2.6 of 8 cores from its agents' machines throughout.
+Its times are worse than the run before it: 32 s where that had 20, and 60 s where it had 42. The recovery code is the same, and the machines are not. I did not find how much of the difference is theirs.
+
+**A skip makes false names.** A solver that resumes gives each name 60 s to be proved again. Sixteen faults that were repaired around the two skips were still named 30 s or more afterwards.
+*Try first:* let an inherited name fall to `undetermined` as soon as its own flows are well.
+
+With voters 40 to 150 ms apart, cutting off the leader's region stopped the watermark for 12 s. An earlier build had not recovered from that at all. But the term rose by 9, and the watermark was 8 to 28 s old for 90 s after the region returned.
