@@ -2,7 +2,7 @@
 
 **Problem.** With 3,000 agents, and nine routers in ten limited, 122 to 126 of 300 faults got no name in 90 s. The guess was that calm traces flood those routers.
 
-**Result.** Most were not flooded. The planner and the trial had each cut their own questions to a few a second. With that and some needless vetoes mended, **two runs named 210 and 215, against 174 and 178.** False blames were 7 and 4, against 5 and 9. Names are not shown to come sooner.
+**Result.** Most were not flooded. The planner and the trial had each cut their own questions to a few a second. With that and some needless vetoes mended, **two runs named 210 and 215, against 174 and 178.** False blames were 7 and 4, against 5 and 9. Names are not shown to come sooner, and the usual network gains nothing.
 
 ## How it was found
 
@@ -43,11 +43,27 @@ The two patches took a withdrawn hop for no move, and traced a sample before the
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 72 | 66 | 58 | 37 | 2 | 0; 0 |
 | the changes, but for the earlier balancer | 77 | 70 | 60 | 44 | 6 | 1; 0 |
-| those, and the two patches | 81 | 75 | 64 | 51 | 7 | 0; 0 |
+| only the room during a test | 73 | 64 | 57 | 40 | 4 | 0; 0 |
+| the changes, and the two patches | 81 | 75 | 64 | 51 | 7 | 0; 0 |
 | the same, without repeated answers | 80 | 68 | 59 | 46 | 7 | 0; 1 |
 
-The changes were written from these two networks, and chance moves a row by about three names. The median replies at routers that answer 50 and 100 a second rose to 6 and 16.
+The changes were written from these two networks, and chance moves a row by about three names. With the changes and the patches, the median replies at routers that answer 50 and 100 a second rose to 6 and 16.
+**No change is shown to gain by itself.** The room alone left those replies at 3 and 6. The pace alone named 42 of the first network's 53, against 39, and 45 with all the changes. The two vetoes were not run alone.
 The false blame named a link near a fault, after a router in a tunnel. It has no log.
+
+A last run had every change, and other changes to the solver. An agent crashed near second 570, so only the faults that began by second 400 count: 126 of 186 were named. The runs in the table had 116, 111, 114, 133 and 128.
+On the usual network that build named 269 of 300, with 6 false blames, against 270 and 271, with 7 and 8. Its median was 11.3 s, against 8.4 and 10.1, and its step 0.56 s, against 0.34 in the second of those. One run cannot say whether that is the build's or the machines'.
+
+## Only in large fleets
+
+The room and the pace act from about 400 agents on. At first they acted everywhere, and two tests with a few agents failed. Each was then played on 24 seeds.
+
+| test | failures with; without | |
+| --- | --- | --- |
+| `TestAVerdictLastsAsLongAsItsFaultThoughTheProbePortIsClosed`, at a loss of 20% | 5; 0 | A firewall's resets passed for answers until the verdict had cleared. *Guess:* more hop probes delay the trace that finds the firewall. **That was not tried in a large fleet.** |
+| `TestAnEgressProbesEachPrefixThroughAnIncident` | 19; 15 | Some prefix gets no probe by the other egress for 8 s, after traffic moves back. The test's own seed is a lucky one, and the defect is not mended. |
+
+Nothing was measured between a few agents and 500, so the bound of 400 only says where the gain was seen.
 
 ## What is left
 
@@ -67,6 +83,9 @@ A fault that was named spent on average 3.8 s with no trial, 4.2 s with one that
 While faults keep beginning, new alarms go first, and there are always enough of them. So an alarm that is over 20 s old, or at a gauge that was tried before, is never reached. One rang at 200 nats for a minute.
 The threshold is 15 nats, which a thin or diluted fault may take over 20 s to reach.
 
+**Try first:** rank alarms by how many hosts their witnesses go to, and let newness count double in place of coming first. The branch `tried/alarm-order` has that. It has not been run.
+
 ## Wrong guesses
 
+- **That the planner's test was the one cause.** Lifting it alone named one more fault of 96.
 - **That the routers were flooded in calm.** Those at the first 22 faults of one network were mostly offered a tenth to a half of their limit. Floods came with the fault's own trials.
