@@ -51,7 +51,7 @@ The changes were written from these two networks, and chance moves a row by abou
 **No change is shown to gain by itself.** The room alone left those replies at 3 and 6. The pace alone named 42 of the first network's 53, against 39, and 45 with all the changes. The two vetoes were not run alone.
 The false blame named a link near a fault, after a router in a tunnel. It has no log.
 
-A last run had every change, and other changes to the solver. An agent crashed near second 570, so only the faults that began by second 400 count: 126 of 186 were named. The runs in the table had 116, 111, 114, 133 and 128.
+A last run had every change, and other changes to the solver. An agent crashed near second 600, so only the faults that began by second 500 count: 167 of 248 were named. The runs in the table had 150, 149, 149, 177 and 174.
 On the usual network that build named 269 of 300, with 6 false blames, against 270 and 271, with 7 and 8. Its median was 11.3 s, against 8.4 and 10.1, and its step 0.56 s, against 0.34 in the second of those. One run cannot say whether that is the build's or the machines'.
 
 ## Only in large fleets
