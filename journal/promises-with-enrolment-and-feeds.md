@@ -56,6 +56,7 @@ Only one of these controllers held a move when reads were refused. It withdrew t
 ## Records at 2fecf7d5
 
 This is after the solver's changes for hosts, false blames, names and storms. The first four ran at once.
+Two small changes came later, and were read but not recorded: trials get more replies only in large fleets, and an agent's guard for a flow with no path.
 
 | nodes and build | faults | requests | outcome |
 | --- | --- | --- | --- |
