@@ -13,7 +13,7 @@ It ran in virtual time with 500 agents, and on the wall clock with 3,000. Some s
 | --- | --- | --- |
 | A policer, at 85% to 96% loss. Most of the false blame on the usual network. | Its own dose tests all failed, by up to 25 nats. But loss over 90% counted as an outage, so the proof of a light fault on the same flows stood for it. | Only loss over 98% is spared a test of its own. |
 | The three links before the fault (seed 61003) | The faulty link's near router answers from its links out, and one of those addresses was joined to another router. That router's flows cleared the rung by 13 nats. Other addresses were distrusted only if nine tenths of the harm came from one router, and here it lay in three pieces. | Before an address of a link out, only a step's own addresses clear a rung. |
-| The same, once that was mended | The rung was 6.2 nats behind, and 5 remove the next link. Its prior gave 2.2, though no other rival stood for that link, and a flooded router's lost replies gave 3.1. | The prior of such a rung does not count. It held back 5 of 275 logged names, and one was this. |
+| The same, once that was mended | The rung was 6.2 nats behind, and 5 remove the next link. Its prior gave 2.2, though no other rival stood for that link, and a flooded router's lost replies gave 3.1. | **Taken back.** Leaving out such a rung's prior held back 5 of 275 logged names, and one was this. But with it, a case of `TestMendedClaims` listed two links whose probes contradicted the claim. That was 1 throw of 4, and may be luck. |
 | One of several parallel links, between routers that both answer from their links out | One hash picks the near address and the link. So all flows at that address suffer, at every far address, which was read as a single link. | All of them are listed. |
 | A stretch that holds the fault, with a flooded router called silent | No trace from the claim's sites showed the router. Other verdicts of those runs did, just before the far address or at the other end of its link. These had no log. | Such a fault is placed until a trace shows the way. |
 | A name that outlasts its repair by a minute | The trial goes on to whichever flows suffer, and in a crowd some always do. Three of four were faults on one of two parallel links. This was read from the verdicts' sizes and the code. | A name is tested again once the flows that it rested on are well. |

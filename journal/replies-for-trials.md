@@ -63,6 +63,8 @@ The room and the pace act from about 400 agents on. At first they acted everywhe
 | `TestAVerdictLastsAsLongAsItsFaultThoughTheProbePortIsClosed`, at a loss of 20% | 5; 0 | A firewall's resets passed for answers until the verdict had cleared. *Guess:* more hop probes delay the trace that finds the firewall. **That was not tried in a large fleet.** |
 | `TestAnEgressProbesEachPrefixThroughAnIncident` | 19; 15 | Some prefix gets no probe by the other egress for 8 s, after traffic moves back. The test's own seed is a lucky one, and the defect is not mended. |
 
+At 667 probes a second in place of the test's 200, the first failed on none of 24 seeds, with both changes. So the hop probes most likely use up a small agent's rate.
+
 Nothing was measured between a few agents and 500, so the bound of 400 only says where the gain was seen.
 
 ## What is left

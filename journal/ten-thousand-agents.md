@@ -27,6 +27,8 @@ That has 215 faults in 420 s, and its largest site has 207 agents. The fleet sta
 
 The first run's history was fetched before it was written, so it has no score. The goal was a median within 1.5 times Kestrel's, with no false blame. **It is missed:** Kestrel's was 10 s on the same kind of network.
 
+A fourth run, on seven voters with the later solver, named 154 with no false blame, at a median of 26 s. But its agents lost 40% of their time to the rig, and sent only 1.9M results/s, so it is no fair test.
+
 ## Five nodes collapse, and one died
 
 The machines' network runs in a tunnel on the same cores, and that run left it none. Hosts also took two fifths of the first leader's. So it does not show that five well machines would collapse. It does show a circle:

@@ -162,3 +162,34 @@ The tail from 90% to the last is 0.03 s. On seed 1043440 the last shard waited f
 - **Faults that get no name:** 10% on the usual network, and 23% and 42% where routers limit replies. Of those, 37% to 50% are now placed.
 - **False blames,** 1 to 7 a run. [Their causes](false-blame-at-full-size.md) are several. On the usual network there were 3 in the earlier run and 7 now, from four verdicts. One run each cannot say whether that is a rise.
 - **The solver is one shard.** It is busy for about 0.7 of the time, and when its node is crowded the beat drifts to 3 s and stays there. There are no trial shards.
+
+## Fresh seeds on crowded hosts
+
+The build before [the mends of false blame](false-blame-at-full-size.md), [more replies for trials](replies-for-trials.md) and [the changes for storms](storms-and-diluted-faults.md), and the one with them all. Each pair ran in turn on the same machines, once, on a seed that nobody had seen.
+The later build still had the rule on a rung's prior, which was then taken back.
+
+| | 851137, reply limits: before | after | 377209, usual: before | after | limit |
+| --- | --- | --- | --- | --- | --- |
+| named in 90 s; in 15 s | 221; 80 | 240; 69 | 220; 60 | 244; 47 | |
+| median time of those named, s | 18.6 | 20.2 | 22.9 | 21.5 | 2.6 |
+| false blames; false all-clears | 4; 0 | 3; 0 | 8; 0 | 1; 1 | |
+| results/s | 1.84M | 1.63M | 1.73M | 1.82M | 2M |
+| watermark's age: p50; p99, s | 2.5; 7.8 | 2.9; 8.2 | 3.5; 10.7 | 3.4; 7.5 | 0.2 |
+| cut to half of the site shards; 90%; the last, p50, s | 0.23; 0.43; 0.51 | 0.25; 0.45; 0.55 | 0.33; 0.59; 0.70 | 0.32; 0.55; 0.64 | 0.04 |
+| the solver's step: p50; p99, s | 0.82; 2.6 | 0.85; 2.1 | 1.1; 2.9 | 1.2; 3.0 | 0.08 |
+| cut to ruling: p50; p99, s | 1.5; 4.4 | 1.7; 5.1 | 2.1; 6.4 | 2.1; 4.9 | 0.12 |
+| the nodes' cores | 14.0 | 13.4 | 14.1 | 14.0 | 0.6 |
+| most cores that a host took from a node | 1.1 | 2.0 | 1.4 | 1.6 | |
+
+**More faults are named, and fewer falsely, but none sooner.** Names in 15 s fell in both pairs. The false all-clear was not traced. On the tuned seed 264418 nothing was gained: 269 names and 6 false blames, against 271 and 8.
+
+**The machines matter more than any of these changes.** The earlier build had a solver's step of 0.40 s on seed 730915, and 0.71 on other machines some hours later. Its median went from 15.5 s to 20.3.
+
+In the last column, a shard up to the 90% spent 54 ms on the cut's way, 27 behind its earlier work, 71 waiting for a core and 191 working. Disks were 11% to 24% busy, and the leader sent 90 MB/s.
+The tail from 90% to the last is 0.09 s. The last shard waited for a core at 53% of cuts, was behind at 17%, had more work at 15%, and had a slower machine at 12%. Half of the acknowledgements took under 50 to 100 ms, and 99% under 0.5 to 1 s.
+
+### What stands in the way now
+
+- **Five nodes of four cores have no slack.** They use 14 of their 20, so when hosts take 3 or 4 more, the trip doubles. The solver's step is over half of the way from a cut to its ruling, and it is still one shard.
+- **All 200 places for trials stay full.** About 35 of 90 misses had no trial for most of their time. Trial shards would lift that bound, and are not built.
+- **The thresholds allow a few false blames in 300 faults.** What stricter ones cost in time was not measured.
