@@ -109,3 +109,13 @@ A control settled the second: one data directory was opened by the old program a
 | `TestAHoleIsListedWithTheRouterThatHasTheOtherEndOfItsLastLink` | The same claims, which must now hold outside a crowd too. |
 | `TestOrdersAreServed` | Its clerk also learns the flows that pins report. No limit changed. |
 | The lists of unlucky cases, which gained 12 and lost one | Accepted by [the usual rule](../docs/testing.md), and not played again here. On the usual dice one of them now blames falsely, and one clears falsely. |
+
+## Records at 8c3e826e
+
+The same four scripts ran once more, together, on the final build. Counts were exact, no watermark went back, nothing stale was served, and the two runs with real agents had no false blame or false all-clear. Three lines broke.
+
+| run | broke | |
+| --- | --- | --- |
+| Five voters and workers, with skips forced | Reads were fresh 22 s after a power loss. | Known. |
+| The same | Two nodes still took a key that had been replaced twice. | Both were cut off at the time, so they could save nothing. |
+| The upgrade, node by node | One verdict of six did not list every prefix that it had listed before. It had 545 rows, and then 600. | Not traced. The earlier upgrades did not show it. |

@@ -85,7 +85,7 @@ A fault that was named spent on average 3.8 s with no trial, 4.2 s with one that
 While faults keep beginning, new alarms go first, and there are always enough of them. So an alarm that is over 20 s old, or at a gauge that was tried before, is never reached. One rang at 200 nats for a minute.
 The threshold is 15 nats, which a thin or diluted fault may take over 20 s to reach.
 
-**Try first:** rank alarms by how many hosts their witnesses go to, and let newness count double in place of coming first. The branch `tried/alarm-order` has that. It has not been run.
+**Try first:** rank alarms by how many hosts their witnesses go to, and let newness count double in place of coming first. [This patch](tried/alarm-order.patch), on db70751a, has that. It has not been run.
 
 ## Wrong guesses
 

@@ -37,7 +37,7 @@ On a real network some route is always moving, so step 3 may still be the rule t
 ## `creep` and `window`: heavy loss beside a silent router
 
 Heavy loss near a hole must begin in one step, or it is capped as a policer's. True steps showed 10 to 48 nats for a second step, where 5 bars a name.
-Most began within a count, whose rate then lay between. Others had a blip a minute before. `creep` allowed for both, and `window` looked for holes only among the open rivals.
+Most began within a count, whose rate then lay between. Others had a blip a minute before. `creep` allowed for both, and `window` looked for holes only among the open rivals. [This patch](tried/storms-creep.patch), on d7f0c30d, has both, with `parallel` and `trail`.
 
 Neither gained alone. Together they named 57 of 114 faults of 30%, against 47, but 6 runs had a false name. Three of those put a loss of 30% on a healthy link, so the guard may have hidden other flaws by accident.
 So neither is in the product. They are the commits "Take no fault's first second, nor an old blip, for loss that crept up" and "Call a place obscured only by a hole among its open rivals".
