@@ -15,7 +15,7 @@ import (
 )
 
 // These change whenever a saved field does. Earlier hubs only lack fields. No node stores a whole engine.
-const snapshotVersion, hubVersion = 8, 5
+const snapshotVersion, hubVersion = 9, 6
 
 // HubSnapshot is a copy of a hub's state, less the lists. It can be written once, while the hub goes on.
 type HubSnapshot struct {

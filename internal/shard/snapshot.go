@@ -19,7 +19,7 @@ import (
 )
 
 // snapshotVersion changes whenever a saved field does. Earlier ones only lack fields.
-const snapshotVersion = 5
+const snapshotVersion = 6
 
 // Snapshot is a copy of a shard's state. It can be written once, while the shard goes on.
 type Snapshot struct {

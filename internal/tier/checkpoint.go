@@ -20,7 +20,7 @@ import (
 // its index, an empty block, and a snapshot of each shard, whoever hosts it. The snapshots are from later entries than
 // the State, and each from another, so the entries bring them all to one place. A checkpoint thus needs no log.
 const (
-	checkpointVersion = 7
+	checkpointVersion = 8
 	// Version 3 has no entries, and needs the log to bring its State up to its snapshots. Version 1 has only a State.
 	version3, version1 = 3, 1
 )

@@ -27,9 +27,10 @@ import (
 
 var from = flag.String("from", "", "a stopped node's directory, with a fault open: write the last fixture from it")
 
-// fixtures were written by 14f837d, a0bae613, b632c0dd and 636a9491. Only a version that is being released gets a new one.
+// fixtures were written by 14f837d, a0bae613, b632c0dd, 636a9491 and 7273763c. Only a version that is being released gets a new one.
 var fixtures = []string{
 	"testdata/checkpoint3-entry2.zst", "testdata/checkpoint4-entry3.zst", "testdata/checkpoint5-entry4.zst", "testdata/checkpoint6-entry5.zst",
+	"testdata/checkpoint7-entry6.zst",
 }
 
 // fixture is a checkpoint, the entries after it, and what they led to when they were written.

@@ -14,7 +14,7 @@ import (
 // Applying any entry twice has the effect of applying it once, so a proposer
 // that is unsure may always propose again.
 const (
-	entryVersion    = 6
+	entryVersion    = 7
 	entryHeaderSize = 2 + 8
 )
 
