@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"hopscope/internal/client"
 	"hopscope/internal/model/api"
 )
 
@@ -34,8 +35,12 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		nodes[0] = c.Server[max(0, slices.IndexFunc(c.Server, answers))]
 	}
 	var errs []error
-	for _, node := range nodes {
-		if err := c.audit(ctx, node); err != nil {
+	for i, node := range nodes {
+		err := c.audit(ctx, node)
+		// A worker holds nothing that the voters lack, and a restore starts it last.
+		if member := status.Nodes[i]; member.Worker && !member.Up && errors.Is(err, client.ErrUnreachable) {
+			fmt.Fprintf(os.Stderr, "%s: this worker is down, and is left out.\n", node)
+		} else if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", node, err))
 		}
 	}

@@ -31,13 +31,34 @@ type recovery struct {
 }
 
 func (c *clusterRecoverCommand) Run(ctx context.Context) error {
+	if err := awaitLogs(ctx, c.callRoll); err != nil {
+		return err
+	}
 	var all sync.WaitGroup
 	outcomes := make([]recovery, len(c.Server))
 	for i, node := range c.Server {
 		all.Go(func() { outcomes[i] = c.order(ctx, node) })
 	}
 	all.Wait()
-	return sumUpRecovery(outcomes)
+	if err := sumUpRecovery(outcomes); err != nil {
+		return err
+	}
+	c.sayWhatIsKept(ctx)
+	return nil
+}
+
+// sayWhatIsKept never fails, since the recovery has taken effect.
+func (c *clusterRecoverCommand) sayWhatIsKept(ctx context.Context) {
+	var status api.Status
+	err := c.get(ctx, api.PathStatus, &status)
+	for try := 1; err != nil && try < recoverTries && wait.Sleep(ctx, client.Backoff(err, try)); try++ {
+		err = c.get(ctx, api.PathStatus, &status)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "See `hopscope status` for what was kept. It cannot be read yet:", err)
+		return
+	}
+	fmt.Printf("The cluster serves. Results kept: %d. Agents and egresses: %d.\n", status.ResultsAcknowledged, status.Agents)
 }
 
 func (c *clusterRecoverCommand) order(ctx context.Context, node string) recovery {

@@ -12,6 +12,7 @@ import (
 //   - The order names the runs of the voters that were up when it was given, and binds no other.
 //   - It lapses soon after its command ends, and once the node serves. Only the node that took it passes it on.
 //   - Every voter that answers must agree, each by what its own disk knows of the author.
+//   - Empty voters do not go on without one that had a log and was up when it was given.
 //   - A node that it admitted goes back to the roll call if it lapses before there is a leader.
 
 // OrderLease is how long an order outlives its last renewal.
@@ -94,6 +95,14 @@ func (c *Core) orders() (live []*heldOrder) {
 // forced reports that this node agrees to a loss at present.
 func (c *Core) forced() bool {
 	return c.recovery.alone || slices.ContainsFunc(c.orders(), func(o *heldOrder) bool { return o.trusted }) && c.Seceded() == nil
+}
+
+// givesUpEveryLog reports that only empty voters have answered, though the order was also meant for one with a log.
+func (c *Core) givesUpEveryLog(t tally) bool {
+	return t.last.Index == 0 && slices.ContainsFunc(c.otherVoters(), func(p *peer) bool {
+		named := slices.ContainsFunc(c.orders(), func(o *heldOrder) bool { return slices.Contains(o.Runs, p.boot) })
+		return named && p.hello != nil && p.hello.Last.Index > 0
+	})
 }
 
 // ownOrder is what this node's hellos carry.

@@ -156,7 +156,7 @@ func (c *Core) ahead(p *peer, t tally) bool {
 }
 
 func (c *Core) enough(t tally) bool {
-	return t.Whole() || c.forced() && !t.unforced && t.answered >= c.known.quorum()
+	return t.Whole() || c.forced() && !t.unforced && t.answered >= c.known.quorum() && !c.givesUpEveryLog(t)
 }
 
 func (c *Core) wantedFence() uint64 {

@@ -12,7 +12,7 @@ import (
 // Reading a large data directory takes seconds. The port is served all the while,
 // since a node that cannot answer a read must still refuse it in time.
 
-var errOpening = api.Errorf(api.NoQuorum, "this node is still opening its data")
+var errOpening = api.Errorf(api.NoQuorum, api.StillOpening)
 
 // arrivalKey marks the context of a request that had to wait for the node to open.
 type arrivalKey struct{}
