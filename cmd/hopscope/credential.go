@@ -138,7 +138,11 @@ func (c *credentialRevokeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	var holders []api.Holder
-	if err := c.get(ctx, api.PathCredentials, &holders); err != nil {
+	err := c.revoke(ctx, auth.EnrolledBy(c.ID))
+	if err == nil {
+		err = c.get(ctx, api.PathCredentials, &holders)
+	}
+	if err != nil {
 		return fmt.Errorf("the token is revoked, but not its agents: %w", err)
 	}
 	holders = slices.DeleteFunc(holders, func(h api.Holder) bool { return h.Token != c.ID || h.State == api.HolderRevoked })
@@ -150,7 +154,7 @@ func (c *credentialRevokeCommand) Run(ctx context.Context) error {
 	if err := revoking.Wait(); err != nil {
 		return fmt.Errorf("the token is revoked, but not all of its agents; repeat the command: %w", err)
 	}
-	_, err := fmt.Printf("Revoked the token. Agents revoked: %d.\n", len(holders))
+	_, err = fmt.Printf("Revoked the token. Agents revoked: %d.\n", len(holders))
 	return err
 }
 

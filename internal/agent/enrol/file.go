@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"hopscope/internal/model/auth"
 )
@@ -16,9 +17,19 @@ const (
 	fileVersion = 1
 )
 
-// keys is what an agent keeps. The cluster knows it by Key or by Next, whichever way a renewal ended.
+// keys is what an agent keeps.
 type keys struct {
-	Version int    `json:"version"`
+	Version int `json:"version"`
+	identity
+	// Others are from starts with another name, or another cluster's token. Those may have been mistakes.
+	Others []identity `json:"others,omitempty"`
+}
+
+// mostOthers bounds the file of a host whose name changes at each start.
+const mostOthers = 64
+
+// identity is an agent in one cluster. That knows it by Key or by Next, whichever way a renewal ended.
+type identity struct {
 	Cluster string `json:"cluster"`
 	Name    string `json:"name"`
 	// ID and Key are empty until it has enrolled.
@@ -26,6 +37,28 @@ type keys struct {
 	Key auth.Key `json:"key,omitempty"`
 	// Next is on disk before the cluster hears of it.
 	Next auth.Key `json:"next,omitempty"`
+	// Voucher proves Key to a cluster that was restored to before it.
+	Voucher string `json:"voucher,omitempty"`
+	// Revoked is set once the cluster has said so, lest a restored one take the agent for a newcomer.
+	Revoked bool `json:"revoked,omitempty"`
+}
+
+// choose brings out the identity for a cluster and a name, and keeps the last among the others.
+func (k *keys) choose(cluster, name string) {
+	all, chosen := k.Others, identity{Cluster: cluster, Name: name}
+	if k.Name != "" {
+		all = append(all, k.identity)
+	}
+	if i := slices.IndexFunc(all, func(id identity) bool { return id.Cluster == cluster && id.Name == name }); i >= 0 {
+		chosen = all[i]
+		all = slices.Delete(all, i, i+1)
+	}
+	if len(all) > mostOthers {
+		// The oldest that has never enrolled goes first.
+		i := max(0, slices.IndexFunc(all, func(id identity) bool { return id.Key == "" }))
+		all = slices.Delete(all, i, i+1)
+	}
+	*k = keys{Version: fileVersion, identity: chosen, Others: all}
 }
 
 // load returns no keys if there is no file.

@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	// retryAfter is the pause after a try that met no quorum. It doubles up to refusedPause.
+	// retryAfter is the pause after a try that met no quorum. It doubles up to longestRetry.
 	retryAfter = time.Second
+	// longestRetry also parts two renewals. It brings an agent back within a minute of a restore.
+	longestRetry = 20 * time.Second
 	// refusedPause is the pause after a refusal, which only an operator can end. It is well within auth.KeyOverlap.
 	refusedPause = time.Minute
 )
@@ -60,9 +62,7 @@ func (k *Keeper) recall() (err error) {
 	if k.keys, err = load(k.path); err != nil {
 		return err
 	}
-	if k.keys.Cluster != k.Token.Cluster() || k.keys.Name != k.Name {
-		k.keys = keys{Version: fileVersion, Cluster: k.Token.Cluster(), Name: k.Name}
-	}
+	k.keys.choose(k.Token.Cluster(), k.Name)
 	// With no key yet, any will do but the token: a batch that is refused for its sender's role may be set aside for good.
 	k.cluster.Use(k.Token.WithKey(cmp.Or(k.keys.Key, auth.NewKey(k.Name))))
 	return nil
@@ -127,25 +127,28 @@ func (k *Keeper) run(ctx context.Context) {
 
 // awaitRenewal ends early if the cluster refuses the key, as after the host has slept for months.
 func (k *Keeper) awaitRenewal(ctx context.Context) {
-	wait.Sleep(ctx, refusedPause)
+	wait.Sleep(ctx, longestRetry)
 	// Until now, a refusal may have been of the last key.
 	select {
 	case <-k.refused:
 	default:
 	}
-	ctx, cancel := context.WithTimeout(ctx, auth.KeyRenewal-refusedPause)
+	ctx, cancel := context.WithTimeout(ctx, auth.KeyRenewal-longestRetry)
 	defer cancel()
 	k.refused.Wait(ctx)
 }
 
 // insist repeats a renewal until the cluster takes it or refuses it.
 func (k *Keeper) insist(ctx context.Context) error {
-	for pause := retryAfter; ; pause = min(2*pause, refusedPause) {
+	for pause := retryAfter; ; pause = min(2*pause, longestRetry) {
 		err := k.renew(ctx)
 		refusal, refused := errors.AsType[*api.Error](err)
 		switch {
 		case refused && refusal.Code == api.Denied:
-			return fmt.Errorf("%w; to enrol it again, stop it and delete %s", err, k.path)
+			k.keys.Revoked = true
+			return errors.Join(fmt.Errorf("%w; to enrol it again, stop it and delete %s", err, k.path), save(k.path, k.keys))
+		case refused && refusal.Code == api.Unauthorized && k.keys.Revoked:
+			return fmt.Errorf("this agent was revoked; to enrol it again, stop it and delete %s", k.path)
 		case refused && refusal.Code == api.NotFound:
 			return fmt.Errorf("the cluster's nodes are too old to enrol agents: %w", err)
 		case !errors.Is(err, client.ErrUnreachable) && (!refused || refusal.Code != api.NoQuorum && refusal.Code != api.Throttled):
@@ -164,15 +167,19 @@ func (k *Keeper) renew(ctx context.Context) error {
 	if err := save(k.path, k.keys); err != nil {
 		return err
 	}
-	body, err := json.Marshal(api.Enrolment{Key: string(k.keys.Next), Site: k.Site, Old: string(k.keys.Key), ID: k.keys.ID, Token: k.Token.Token()})
+	request := api.Enrolment{Key: string(k.keys.Next), Site: k.Site, Old: string(k.keys.Key), ID: k.keys.ID}
+	if !k.keys.Revoked {
+		request.Voucher, request.Token = k.keys.Voucher, k.Token.Token()
+	}
+	body, err := json.Marshal(request)
 	if err != nil {
 		return err
 	}
-	var holder api.Holder
+	var holder api.Enrolled
 	if err := k.cluster.Do(ctx, http.MethodPost, api.PathEnrolments, body, &holder); err != nil {
 		return err
 	}
-	k.keys.ID, k.keys.Key, k.keys.Next = holder.ID, k.keys.Next, ""
+	k.keys.identity = identity{Cluster: k.keys.Cluster, Name: k.Name, ID: holder.ID, Key: k.keys.Next, Voucher: holder.Voucher}
 	k.cluster.Use(k.Token.WithKey(k.keys.Key))
 	k.expires.Store(holder.Expires.Unix())
 	k.Log.Info("the cluster knows this agent by a new key", "id", holder.ID, "expires", holder.Expires)

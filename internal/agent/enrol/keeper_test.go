@@ -56,9 +56,10 @@ func (c *cluster) RoundTrip(r *http.Request) (*http.Response, error) {
 		_ = json.NewDecoder(r.Body).Decode(&request)
 		key = auth.Key(request.Key)
 		e := &state.Enrolment{Name: key.Name(), Cluster: "c", Key: key.Digest(), Old: auth.Key(request.Old).Digest(), Was: request.ID, Given: now, Terms: auth.Terms{Agents: 1}}
-		if !c.token.ExpiredBy(time.Now()) {
+		if request.Token != "" && !c.token.ExpiredBy(time.Now()) {
 			e.Token = c.token.ID
 		}
+		_ = json.Unmarshal([]byte(request.Voucher), &e.Vouched)
 		if err = c.state.Apply(must(state.ChangeEntry(1, state.Change{Enrol: e}))).Err; c.losesAnswer {
 			return nil, errors.New("the answer is lost")
 		}
@@ -67,7 +68,9 @@ func (c *cluster) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err == nil && (!known || c.state.IsRevoked(holder.ID)) {
 		err = api.Errorf(api.Unauthorized, "refused")
 	}
-	w, answer := httptest.NewRecorder(), any(api.Holder{ID: holder.ID, Expires: holder.Principal().Expires})
+	w, answer := httptest.NewRecorder(), any(api.Enrolled{
+		Holder: api.Holder{ID: holder.ID, Expires: holder.Principal().Expires}, Voucher: string(must(json.Marshal(holder))),
+	})
 	if refusal, refused := errors.AsType[*api.Error](err); refused {
 		w.WriteHeader(refusal.HTTPStatus())
 		answer = refusal
@@ -199,4 +202,61 @@ func TestAKeyThatCannotBeSavedIsNeverSent(t *testing.T) {
 			t.Error("a damaged file is taken for none")
 		}
 	})
+}
+
+func TestAnAgentOutlivesARestoreOfAnyAge(t *testing.T) {
+	for _, since := range []time.Duration{auth.KeyRenewal + time.Second, 40 * auth.KeyRenewal} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			k, _ := c.start()
+			backup := c.holder()
+			time.Sleep(since)
+			c.with(func() { c.state.Holders["ams-1"] = backup })
+			for began := time.Now(); !c.takesBatchFrom(k); time.Sleep(time.Second) {
+				if time.Since(began) > time.Minute/2 {
+					t.Fatalf("a backup from %v before locks it out", since)
+				}
+			}
+			if c.holder().ID != backup.ID {
+				t.Errorf("it was %s, and is %+v", backup.ID, c.holder())
+			}
+		})
+	}
+}
+
+func TestAnAgentThatWasToldOfItsRevocationStaysOutOfARestoredCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		_, stop := c.start()
+		revocation := must(state.ChangeEntry(1, state.Change{Revoke: c.holder().ID}))
+		c.with(func() { c.state.Apply(revocation) })
+		stop()
+		_, stop = c.start()
+		stop()
+		c.with(func() { c.state = state.New() })
+		k, _ := c.start()
+		if time.Sleep(5 * refusedPause); c.takesBatchFrom(k) {
+			t.Error("it is back")
+		}
+	})
+}
+
+func TestAStartWithAWrongTokenOrNameLosesNoKey(t *testing.T) {
+	staging := must(must(auth.Parse(bytes.Repeat([]byte{2}, 32))).IssueToken("staging", "", time.Now(), auth.Terms{}))
+	for name, mistake := range map[string]func(*Options){"token": func(o *Options) { o.Token = staging }, "name": func(o *Options) { o.Name = "ams1" }} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			k, stop := c.start()
+			stop()
+			id := c.holder().ID
+			time.Sleep(2 * time.Hour)
+			mistake(&k.Options)
+			if _, err := k.Start(t.Context()); err == nil {
+				t.Fatalf("the wrong %s is taken", name)
+			}
+			if k, _ = c.start(); !c.takesBatchFrom(k) || c.holder().ID != id {
+				t.Errorf("a wrong %s has locked it out", name)
+			}
+		})
+	}
 }

@@ -19,6 +19,8 @@ type agentRecord struct {
 	// Version is that of its program. A Retired agent is not listed.
 	Version string
 	Retired bool
+	// Issued means that its last batch came with an issued credential.
+	Issued bool
 	// Incarnations are kept for ever: a spool may come back after any time. Runs counts their spans.
 	Incarnations map[uint64]*incarnation
 	Runs         int

@@ -86,20 +86,15 @@ func (s *State) applyChange(body []byte) Outcome {
 		}
 	}
 	if c.Enrol != nil {
-		holder, err := s.Enrolling(c.Enrol)
-		if err != nil {
+		if err := s.enrol(c.Enrol); err != nil {
 			return Outcome{Err: err}
 		}
-		s.Holders[holder.Name] = holder
 	}
 	s.restoreHolders(c.Restore)
 	maps.Copy(s.MaxAges, c.MaxAges)
 	delete(s.Sites, c.RetireSite)
-	if c.Revoke != "" && !s.Revoked[c.Revoke] {
-		s.Revoked[c.Revoke] = true
-		if c.Given != 0 {
-			s.Revokers[c.Revoke] = revoker{c.By, c.Given, c.Uptime}
-		}
+	if c.Revoke != "" {
+		s.revoke(c.Revoke, revoker{c.By, c.Given, c.Uptime})
 	}
 	s.dateCommand(&c)
 	if c.ClockOffsets != nil {

@@ -96,7 +96,9 @@ func (s *State) applyCommand(body []byte) Outcome {
 		return Outcome{Err: api.Errorf(api.Throttled, "another command changed %s while this one was on its way; repeat this one if it should still hold", c.Subject)}
 	}
 	if c.Partial {
-		return s.applyBody(inner)
+		out := s.applyBody(inner)
+		s.noteSender(out.Work.From.Agent, c.Author)
+		return out
 	}
 	lineage := s.lineage(c.Subject)
 	out := s.applyBody(inner)

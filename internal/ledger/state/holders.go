@@ -9,6 +9,7 @@ import (
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 )
 
 // Holder is an enrolled agent's credential. It keeps its ID through every renewal, so no renewal outruns a revocation.
@@ -22,7 +23,17 @@ type Holder struct {
 	// Keys counts those that it has had, and so orders two histories of it.
 	Keys              uint64
 	Enrolled, Renewed clock.Time
+	// Was is an id that it had in a history which is lost. Revoking that revokes this.
+	Was string `json:",omitempty"`
+	// Replaced are the last revoked ids that held the name before it, oldest first.
+	Replaced []forerunner `json:",omitempty"`
 }
+
+// forerunner is a revoked id, and that of whoever revoked it.
+type forerunner struct{ ID, By string }
+
+// rememberedHolders keeps a voucher small. Beyond it, the operator has to revoke the backup's holder again.
+const rememberedHolders = 16
 
 // Principal is who the holder's key speaks for.
 func (h *Holder) Principal() auth.Principal {
@@ -36,6 +47,8 @@ type Enrolment struct {
 	Key, Old            auth.Digest
 	// Was is the id that the agent says it has had.
 	Was string
+	// Vouched is the record in the agent's voucher, if a node that is still trusted signed that.
+	Vouched *Holder `json:",omitempty"`
 	// Token is the id of a sound token for this site. Without one, NoToken says why.
 	Token, NoToken string
 	Terms          auth.Terms
@@ -46,9 +59,12 @@ type Enrolment struct {
 // Enrolling returns what an enrolment would leave in force, or why it is refused.
 func (s *State) Enrolling(e *Enrolment) (Holder, error) {
 	h := s.Holders[e.Name]
-	own := h.Cluster == e.Cluster && (h.Key == e.Key || h.Key == e.Old)
+	if s.hasForgotten(e) {
+		h = *e.Vouched
+	}
+	own := e.shows(&h)
 	// A revoked agent still has its token, and must not come back by it.
-	if own && s.Revoked[h.ID] || s.Revoked[e.Was] || s.Revoked[e.Key.ID()] {
+	if own && s.barred(&h) || s.Revoked[e.Was] || s.Revoked[e.Key.ID()] {
 		return Holder{}, api.Errorf(api.Denied, "the credential of agent %q is revoked", e.Name)
 	}
 	if !own || !s.inForce(&h, e.Cluster, e.Given) || h.Site != e.Site {
@@ -62,6 +78,7 @@ func (s *State) Enrolling(e *Enrolment) (Holder, error) {
 			return Holder{}, err
 		}
 		h = Holder{Name: e.Name, Site: e.Site, ID: e.Key.ID(), Cluster: e.Cluster, Token: e.Token, Enrolled: e.Given}
+		s.noteForerunners(&h, e.Was)
 	}
 	if h.Key != e.Key {
 		h.Key, h.Previous, h.Keys = e.Key, h.Key, h.Keys+1
@@ -69,6 +86,53 @@ func (s *State) Enrolling(e *Enrolment) (Holder, error) {
 	h.Renewed = e.Given
 	return h, nil
 }
+
+// shows reports whether the agent has a holder's key.
+func (e *Enrolment) shows(h *Holder) bool {
+	return h.Cluster == e.Cluster && (h.Key == e.Key || h.Key == e.Old)
+}
+
+// enrol also brings back the revocations that a voucher shows.
+func (s *State) enrol(e *Enrolment) error {
+	h, err := s.Enrolling(e)
+	if err != nil {
+		return err
+	}
+	for _, id := range s.replacedBy(&h) {
+		s.Revoked[id] = true
+	}
+	s.Holders[h.Name] = h
+	return nil
+}
+
+// revoke refuses an id from now on, and with it an agent that has enrolled again since it had that id.
+func (s *State) revoke(id string, by revoker) {
+	if s.Revoked[id] {
+		return
+	}
+	ids := []string{id}
+	for _, h := range s.Holders {
+		if h.Was == id && !s.Revoked[h.ID] {
+			ids = append(ids, h.ID)
+		}
+	}
+	for _, id := range ids {
+		s.Revoked[id] = true
+		if by.Given != 0 {
+			s.Revokers[id] = by
+		}
+	}
+}
+
+// noteSender records whether an agent's last batch came with its enrolled key.
+func (s *State) noteSender(agent, credential string) {
+	if record := s.Agents[agent]; record != nil && !s.beforeVersion7() {
+		host, _ := evidence.SplitVantage(agent)
+		record.Issued = credential != s.Holders[host].ID
+	}
+}
+
+func (s *State) barred(h *Holder) bool { return s.Revoked[h.ID] || s.Revoked[h.Was] }
 
 func (s *State) inForce(h *Holder, cluster string, now clock.Time) bool {
 	return h.Cluster == cluster && !s.Revoked[h.ID] && !h.Principal().ExpiredBy(now.Std())
@@ -114,7 +178,7 @@ func (s *State) checkName(e *Enrolment) error {
 		return api.Errorf(api.Conflict, "another agent is enrolled as %q; choose another name or, if this host takes its place, run: hopscope credential revoke %s", e.Name, h.ID)
 	case agent == nil || agent.Retired || e.Terms.TakeOver:
 		return nil
-	case !enrolled:
+	case !enrolled || agent.Issued:
 		return api.Errorf(api.Conflict, "agent %q has reported with an issued credential; choose another name, retire that agent, or use a token with --take-over", e.Name)
 	case s.heardLately(agent):
 		return api.Errorf(api.Throttled, "another agent %q has reported in the last %v", e.Name, api.SilentAfter)
@@ -146,7 +210,7 @@ func (s *State) lacks(theirs *Holder) bool {
 	if own.ID == theirs.ID {
 		return theirs.Keys > own.Keys
 	}
-	return (!enrolled || s.Revoked[own.ID]) && !s.Revoked[theirs.Token] && !s.Revoked[theirs.ID]
+	return (!enrolled || s.Revoked[own.ID]) && !s.Revoked[theirs.Token] && !s.barred(theirs)
 }
 
 func (s *State) restoreHolders(holders []Holder) {

@@ -25,6 +25,7 @@ const (
 	version3         = 3
 	version4         = 4
 	version5         = 5
+	version7         = 7
 	version1SiteLife = 24 * time.Hour
 	version1Ring     = 2048
 )
@@ -37,6 +38,9 @@ func (s *State) beforeVersion5() bool { return s.Version < version5 }
 
 // BeforeHistory reports whether the release that wrote the last entry kept no history.
 func (s *State) BeforeHistory() bool { return s.beforeVersion5() }
+
+// beforeVersion7 is beforeVersion5 for the rules that came with version 7.
+func (s *State) beforeVersion7() bool { return s.Version < version7 }
 
 // beforeVersion3 is beforeVersion5 for the rules that came with version 3.
 func (s *State) beforeVersion3() bool { return s.Version < version3 }

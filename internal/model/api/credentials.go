@@ -20,8 +20,17 @@ type Enrolment struct {
 	// Old and ID are those of the credential that it has, if any.
 	Old string `json:"old,omitempty"`
 	ID  string `json:"id,omitempty"`
+	// Voucher came with Old. It counts only if the cluster has lost that key, as in a restore.
+	Voucher string `json:"voucher,omitempty"`
 	// Token counts only where Old does not suffice.
 	Token string `json:"token,omitempty"`
+}
+
+// Enrolled answers an Enrolment.
+type Enrolled struct {
+	Holder
+	// Voucher is the node's signed record of it, for the agent to keep. It is of no use without the key.
+	Voucher string `json:"voucher"`
 }
 
 // Holder describes a credential, and holds nothing secret.

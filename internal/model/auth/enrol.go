@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// An enrolled agent's credential is not signed, since no node can sign. The agent draws a key, and the log keeps its digest.
+// An enrolled agent's credential is not issued, since no node can issue. The agent draws a key, and the log keeps its digest.
 
 const (
 	// KeyLife is how long an agent may be switched off, and still come back with no new token.
@@ -87,6 +87,11 @@ func (k Key) Digest() Digest {
 // ID is that of a credential whose first key had this digest. So no agent can choose the id of another's.
 func (d Digest) ID() string {
 	return strings.ToLower(base32.StdEncoding.EncodeToString(d[:])[:idLength])
+}
+
+// EnrolledBy is the id that stands for all of a token's agents. Its revocation keeps out those that a restore has forgotten.
+func EnrolledBy(token string) string {
+	return Digest(sha256.Sum256([]byte("enrolled by " + token))).ID()
 }
 
 // Cluster is that of the node's own credential.

@@ -80,7 +80,11 @@ func (n *Node) enrol(w http.ResponseWriter, r *http.Request, _ auth.Principal) e
 	if holder.Keys == 1 {
 		n.log.Info("enrolled an agent", "agent", holder.Principal(), "token", holder.Token, "from", r.RemoteAddr)
 	}
-	return WriteJSON(w, describeHolder(&holder, now))
+	voucher, err := n.guard.Vouch(holder)
+	if err != nil {
+		return err
+	}
+	return WriteJSON(w, api.Enrolled{Holder: describeHolder(&holder, now), Voucher: voucher})
 }
 
 func parseEnrolment(body []byte, request *api.Enrolment) error {
@@ -113,6 +117,9 @@ func (n *Node) checkEnrolment(request *api.Enrolment, now time.Time) *state.Enro
 	}
 	if auth.CheckRevocable(request.ID) == nil {
 		e.Was = request.ID
+	}
+	if vouched := new(state.Holder); n.guard.CheckVoucher(request.Voucher, vouched) == nil {
+		e.Vouched = vouched
 	}
 	token, terms, err := n.guard.CheckToken(request.Token)
 	switch {
@@ -168,12 +175,26 @@ func describeHolder(holder *state.Holder, now time.Time) api.Holder {
 	return h
 }
 
-// salvageHolders must follow the revocations.
-func (n *Node) salvageHolders(ctx context.Context, stray *state.State) {
+// salvageCredentials takes a stray log's revocations and enrolments. A revoked agent frees its name, so that comes first.
+// A token's revocation comes last: it followed that log's enrolments, and leaves them alone.
+func (n *Node) salvageCredentials(ctx context.Context, stray *state.State, revocations []state.Change) {
 	const perEntry = 256 // About 100 KiB.
+	tokens := map[string]bool{}
+	for _, h := range stray.Holders {
+		tokens[h.Token] = true
+	}
+	revoke := func(ofTokens bool) {
+		for _, c := range revocations {
+			if tokens[c.Revoke] == ofTokens {
+				n.insistOnChange(ctx, c)
+			}
+		}
+	}
+	revoke(false)
 	var lacking []state.Holder
 	n.inspect(func(s *state.State) { lacking = s.StrayHolders(stray) })
 	for holders := range slices.Chunk(lacking, perEntry) {
 		n.insistOnChange(ctx, state.Change{Restore: holders})
 	}
+	revoke(true)
 }

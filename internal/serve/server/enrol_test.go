@@ -114,3 +114,17 @@ func TestSalvageKeepsEnrolments(t *testing.T) {
 		t.Errorf("the agent gets %q", got)
 	}
 }
+
+func TestSalvageKeepsAgentsWhoseTokenWasRevokedLater(t *testing.T) {
+	own, stray := twoHistories(t)
+	token, key := tokenFor(own[0].settings.Credential, "", time.Hour), auth.NewKey("ams")
+	stray.do(enrolmentOf(key, "", token), nil)
+	stray.do(revocationOf(token.ID), nil)
+	own[0].takeStray(stray[0])
+	if got := own.codeAs(token.WithKey(key), post(testBatch("ams", 1, 0))); got != "" {
+		t.Errorf("the agent gets %q", got)
+	}
+	if got := own.codeAs(token, enrolmentOf(auth.NewKey("fra"), "", token)); got != api.Unauthorized {
+		t.Errorf("the token gets %q", got)
+	}
+}

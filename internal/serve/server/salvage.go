@@ -74,10 +74,7 @@ func (n *Node) salvageLog(ctx context.Context, name string) error {
 			sound = append(sound, c)
 		}
 	}
-	for _, c := range sound {
-		n.insistOnChange(ctx, c)
-	}
-	n.salvageHolders(ctx, stray.State)
+	n.salvageCredentials(ctx, stray.State, sound)
 	for _, list := range stray.Lists() {
 		if err := n.salvageList(ctx, name, stray.State, list); err != nil {
 			return err
