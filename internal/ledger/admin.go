@@ -25,34 +25,52 @@ const (
 
 // AddVoter adds a node as a worker, waits for it to catch up, and gives it a vote.
 func (l *Ledger) AddVoter(ctx context.Context, by, addr string) error {
-	return l.setRole(ctx, by, addr, replica.Voter, "it must be running, and catch up, before it can vote")
+	return l.setRole(ctx, by, addr, replica.Voter, nil, "it must be running, and catch up, before it can vote")
 }
 
 // AddWorker adds a node that holds the log but has no vote, or takes a voter's vote away.
 func (l *Ledger) AddWorker(ctx context.Context, by, addr string) error {
-	return l.reduce(ctx, by, addr, replica.Worker)
+	if _, err := l.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	if l.roleOf(addr) == replica.Voter {
+		return l.release(ctx, by, addr, replica.Worker)
+	}
+	return l.reduce(ctx, by, addr, replica.Worker, nil)
 }
 
-// Remove takes a node out of the cluster, unless that would leave it without a quorum. It waits for the last copy of old entries to be fetched.
+// Remove takes a node out of the cluster, unless that would leave it without a quorum.
 func (l *Ledger) Remove(ctx context.Context, by, addr string) error {
-	if l.cfg.AwaitSpare != nil {
-		if err := l.cfg.AwaitSpare(ctx, addr); err != nil {
-			return err
-		}
-	}
 	if _, err := l.ReadBarrier(ctx); err != nil {
 		return err
 	}
 	if l.roleOf(addr) == replica.Outside {
 		return fmt.Errorf("%s is not a member", addr)
 	}
+	return l.release(ctx, by, addr, replica.Outside)
+}
+
+// errVoterLeft means that a change was not asked for, since a voter that it counted on has left.
+var errVoterLeft = errors.New("another voter has left meanwhile")
+
+// release gives a node a lesser role once the voters that stay hold all that it holds. It begins again if one of them leaves first.
+func (l *Ledger) release(ctx context.Context, by, addr string, role replica.Role) error {
 	for {
 		if err := l.awaitSecondCopy(ctx, addr); err != nil {
 			return err
 		}
-		// The leader checks again, since the second copy's node may have been removed meanwhile.
-		err, needed := l.reduce(ctx, by, addr, replica.Outside), false
-		if l.call(func(c *replica.Core) { needed = c.HoldsLastCopy(addr) }); !needed || !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+		var staying []string
+		l.call(func(c *replica.Core) { staying = c.VotersBut(addr) })
+		if l.cfg.AwaitSpare != nil {
+			if err := l.cfg.AwaitSpare(ctx, addr); err != nil {
+				return err
+			}
+		}
+		// The leader checks the log again, since the second copy's node may have been drained meanwhile.
+		err, needed := l.reduce(ctx, by, addr, role, staying), false
+		l.call(func(c *replica.Core) { needed = c.HoldsLastCopy(addr) })
+		again := errors.Is(err, errVoterLeft) || needed && errors.Is(err, context.DeadlineExceeded)
+		if !again || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -221,13 +239,14 @@ func (l *Ledger) refuseSecondCluster() (err error) {
 	return err
 }
 
-func (l *Ledger) reduce(ctx context.Context, by, addr string, role replica.Role) error {
+func (l *Ledger) reduce(ctx context.Context, by, addr string, role replica.Role, staying []string) error {
 	ctx, cancel := wait.Running(ctx, patience)
 	defer cancel()
-	return l.setRole(ctx, by, addr, role, "a majority of the remaining voters must be up and current, and one must have its raw evidence; one whose disk is full does not count")
+	return l.setRole(ctx, by, addr, role, staying, "a majority of the remaining voters must be up and current, and one must have its raw evidence; one whose disk is full does not count")
 }
 
-func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role, hint string) error {
+// setRole asks for the change only while all that are staying are voters. The request names the membership, so it holds for no other.
+func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role, staying []string, hint string) error {
 	if err := checkAddr(addr); err != nil {
 		return err
 	}
@@ -245,7 +264,9 @@ func (l *Ledger) setRole(ctx context.Context, by, addr string, role replica.Role
 	defer refuse(nil)
 	var cleared, joined bool
 	return l.until(ctx, func(c *replica.Core) {
-		if cleared {
+		if slices.ContainsFunc(staying, func(voter string) bool { return c.RoleOf(voter) != replica.Voter }) {
+			refuse(errVoterLeft)
+		} else if cleared {
 			c.Change(by, addr, role)
 		}
 	}, addr+" is unchanged: "+hint, func(Status) bool {

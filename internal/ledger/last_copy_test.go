@@ -178,3 +178,25 @@ func TestRemovalsAskedTogetherLeaveACopyOfOldEntries(t *testing.T) {
 		t.Error("both copies were removed")
 	}
 }
+
+func TestARemovalLooksAgainIfAVoterThatItCountedOnHasLeft(t *testing.T) {
+	t.Parallel()
+	nodes, needed := startCluster(t, 4), errors.New("it is still needed")
+	asker, first, second := nodes[0], nodes[2].cfg.Listen, nodes[3].cfg.Listen
+	asked := 0
+	asker.stop()
+	asker.cfg.AwaitSpare = func(ctx context.Context, _ string) error {
+		if asked++; asked > 1 {
+			return needed
+		}
+		return nodes[1].Remove(ctx, "", first)
+	}
+	asker.start()
+	asker.expect()
+	if err := asker.Remove(t.Context(), "", second); !errors.Is(err, needed) {
+		t.Errorf("the removal ends in %v", err)
+	}
+	if err := asker.AddWorker(t.Context(), "", second); !errors.Is(err, needed) {
+		t.Errorf("taking its vote ends in %v", err)
+	}
+}

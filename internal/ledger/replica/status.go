@@ -122,3 +122,6 @@ func (c *Core) workersHeard() map[string]bool {
 
 // RoleOf goes by the newest membership that the node has heard of.
 func (c *Core) RoleOf(addr string) Role { return c.known.RoleOf(addr) }
+
+// VotersBut lists the voters of that membership, other than addr.
+func (c *Core) VotersBut(addr string) []string { return c.known.with(addr, Outside).Voters }

@@ -63,6 +63,7 @@ type Archive struct {
 	large bool
 	// awaited counts those who wait for a write.
 	awaited atomic.Int32
+	steps   atomic.Uint64
 
 	unsaved unsaved
 
@@ -79,12 +80,14 @@ type Archive struct {
 	quick bool
 	// trouble is why the last step failed, and found is damage that a reader has met.
 	trouble, found error
+	// notices has when each was last given.
+	notices map[uint64]time.Time
 }
 
 // New returns an archive that takes additions. It opens its file in Run.
 func New(config Config) *Archive {
 	config.Keep = cmp.Or(config.Keep, DefaultKeep)
-	return &Archive{Config: config, added: wait.NewSignal(), hurry: wait.NewSignal()}
+	return &Archive{Config: config, added: wait.NewSignal(), hurry: wait.NewSignal(), notices: map[uint64]time.Time{}}
 }
 
 func sizeOf(a *tier.Addition) int {
@@ -180,6 +183,7 @@ func (a *Archive) step(ctx context.Context) (err error) {
 			a.dropped = nil
 		}
 		a.notice(err)
+		a.steps.Add(1)
 	}()
 	a.large = false
 	if a.Cluster.ShortOfDisk() {

@@ -29,6 +29,9 @@ type order struct {
 	Stamp                        clock.Time
 	// Digest asks for that of the inherited periods, and OnlyInherited for no others.
 	Digest, OnlyInherited bool
+	// Account asks for the list of those, and may come with a Notice.
+	Account bool
+	Notice  notice
 }
 
 // parcel answers an order.
@@ -53,6 +56,11 @@ type parcel struct {
 	Trouble string
 	Leaving bool
 	Digest  uint64
+	// Follows is set if the sender's file is known to be of the cluster's log. Steps counts its tries to bring that further.
+	Follows   bool
+	Steps     uint64
+	Keep      time.Duration
+	Inherited map[period]summary
 }
 
 func (p *parcel) filled() bool { return p.Whole || len(p.Periods) > 0 }

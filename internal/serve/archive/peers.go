@@ -139,16 +139,27 @@ func (a *Archive) ServePeer(w http.ResponseWriter, r *http.Request) error {
 	if err := gob.NewDecoder(r.Body).Decode(&o); err != nil {
 		return err
 	}
+	out, err := a.answer(r.Context(), o)
+	if err == nil {
+		a.Cluster.Reply(w, r, encode(out))
+	}
+	return err
+}
+
+func (a *Archive) answer(ctx context.Context, o order) (*parcel, error) {
 	if o.Need != never {
-		a.await(r.Context(), readWait, false)
+		a.await(ctx, readWait, false)
 	}
 	a.mu.Lock()
 	out, sound := &parcel{Stamp: a.saved, Stuck: a.stuck, Expired: never}, a.follows()
 	a.mu.Unlock()
-	a.describe(out)
+	a.describe(out, o.Notice)
 	err := a.view(func(t tx) (err error) {
 		if o.Digest {
 			out.Digest = digest(t.inheritance())
+		}
+		if o.Account {
+			out.Inherited = t.keptInheritance()
 		}
 		out.Exported, out.Expired = t.number(numExported), t.number(numExpired)
 		sound = sound && t.number(numStamp) >= max(o.Need, out.Stamp) && t.number(numMixed) == 0
@@ -165,9 +176,9 @@ func (a *Archive) ServePeer(w http.ResponseWriter, r *http.Request) error {
 			out.Additions = a.offerQueued(o)
 		}
 	}
-	if err != nil {
-		return err
+	// Nor does damage make a node pass for one that is gone, and holds nothing.
+	if err != nil && o.Account {
+		out.Standing, out.Trouble, err = min(out.Standing, fetching), err.Error(), nil
 	}
-	a.Cluster.Reply(w, r, encode(out))
-	return nil
+	return out, err
 }

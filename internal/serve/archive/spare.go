@@ -2,108 +2,53 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"hopscope/internal/base/wait"
 )
 
-// stallWait is how long every copy may keep failing before the wait for one ends.
-const stallWait = time.Minute
-
-// standing is how far a node can be counted on for the history, from least to most.
-type standing byte
+// A node may go once the voters that stay hold all that it holds. It is told first, and they are asked afterwards.
+// So of two that go at once, at least one hears of the other, and does not count on it.
 
 const (
-	away standing = iota
-	short
-	fetching
-	whole
+	// stallWait is how long every copy may keep failing before the wait for one ends.
+	stallWait = time.Minute
+	// hangWait is how long a copy may show no progress, since one parcel can take parcelWait.
+	hangWait = parcelWait + stallWait
+	// accountWait is for a node to say what it holds. One whose disk hangs does not.
+	accountWait = 10 * time.Second
 )
 
-func (a *Archive) standing() standing {
-	switch {
-	case a.Cluster.ShortOfDisk():
-		return short
-	case a.Behind() != nil:
-		return fetching
-	}
-	return whole
-}
-
-// describe fills in how far this node can be counted on.
-func (a *Archive) describe(out *parcel) *parcel {
-	out.Standing, out.Leaving, out.Holds = a.standing(), a.Cluster.Leaving(), a.holding()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.trouble != nil {
-		out.Trouble = a.trouble.Error()
-	}
-	return out
-}
-
-func (a *Archive) standingOf(ctx context.Context, addr string) *parcel {
-	if self, _ := a.Cluster.Members(); addr == self {
-		return a.describe(new(parcel))
-	}
-	if got, err := a.ask(ctx, addr, order{Need: never}); err == nil {
-		return got
-	}
-	return &parcel{Standing: away}
-}
-
-// spares is what the voters that stay can do for the history.
-type spares struct {
-	best  standing
-	holds []holding
-	// copying is set if one is fetching with success, and stalled says why one is not.
-	copying bool
-	stalled string
-}
-
-func (a *Archive) sparesFor(ctx context.Context, leaving string) (s spares, alone bool) {
-	self, others := a.Cluster.Members()
-	alone = true
-	for _, m := range append([]Member{{self, a.Cluster.Voter()}}, others...) {
-		if !m.Voter || m.Addr == leaving || s.best == whole {
-			continue
+// AwaitSpare returns once the voters that stay have all the history that a node has. It waits only while that is being copied, and else refuses.
+// The node then counts as leaving for noticeLasts.
+func (a *Archive) AwaitSpare(ctx context.Context, leaving string) (err error) {
+	n := newNotice()
+	defer func() {
+		if err != nil {
+			n.Withdrawn = true
+			a.accountOf(context.WithoutCancel(ctx), leaving, n)
 		}
-		alone = false
-		got := a.standingOf(ctx, m.Addr)
-		if got.Leaving { // Its disk may be about to go too.
-			continue
-		}
-		s.best, s.holds = max(s.best, got.Standing), append(s.holds, got.Holds)
-		if got.Standing == fetching && got.Trouble == "" {
-			s.copying = true
-		} else if got.Standing == fetching {
-			s.stalled = m.Addr + " is held up: " + got.Trouble
-		}
-	}
-	return s, alone
-}
-
-// AwaitSpare returns once the voters that stay have all the history that a node has. It waits only while one is copying, and else refuses.
-func (a *Archive) AwaitSpare(ctx context.Context, leaving string) error {
+	}()
 	var told time.Time
+	var last shortfall
 	for advanced := time.Now(); ; {
-		s, alone := a.sparesFor(ctx, leaving)
-		if s.best == whole || alone {
-			return ctx.Err()
-		}
-		if s.copying {
+		own := a.accountOf(ctx, leaving, n)
+		s := a.sparesFor(ctx, leaving).lack(own)
+		if s.progress != last.progress && s.trouble == "" {
 			advanced = time.Now()
 		}
-		own := a.standingOf(ctx, leaving)
-		switch {
-		case own.Standing == away: // Those that are fetching may be waiting to hear from the very node that is gone for good.
+		switch last = s; {
+		case s.what == "" || ctx.Err() != nil:
 			return ctx.Err()
-		case s.best < fetching && own.Standing != whole && own.Holds.within(s.holds):
-			return ctx.Err()
-		case s.best < fetching:
-			return fmt.Errorf("only %s has some of the history, and no other voter is copying it; make room on any voter's disk, or start or add one that has room", leaving)
-		case time.Since(advanced) > stallWait:
-			return fmt.Errorf("%s must stay until another voter has the whole history, and %s", leaving, s.stalled)
+		case s.remedy != "":
+			return fmt.Errorf("only %s has %s; %s", leaving, s.what, s.remedy)
+		case s.trouble != "" && time.Since(advanced) > stallWait:
+			return fmt.Errorf("%s must stay until another voter has %s, and %s", leaving, s.what, s.trouble)
+		case time.Since(advanced) > hangWait:
+			return fmt.Errorf("%s must stay until another voter has %s, and the copy has stood still for %v; a disk may hang", leaving, s.what, hangWait)
 		case time.Since(told) > complainEvery:
 			told = time.Now()
 			a.Log.Info("a node must stay until another voter has copied the history", "stays", leaving)
@@ -112,4 +57,44 @@ func (a *Archive) AwaitSpare(ctx context.Context, leaving string) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// accountOf asks a node what it holds. A notice tells it that it is to go.
+func (a *Archive) accountOf(ctx context.Context, addr string, n *notice) account {
+	ctx, cancel := context.WithTimeout(ctx, accountWait)
+	defer cancel()
+	o := order{Need: never, Account: true}
+	if n != nil {
+		o.Notice = *n
+	}
+	got, err := wait.For(ctx, func() (*parcel, error) {
+		if self, _ := a.Cluster.Members(); addr == self {
+			return a.answer(ctx, o)
+		}
+		return a.ask(ctx, addr, o)
+	})
+	switch {
+	case err == nil:
+		return account{got, addr}
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return account{&parcel{Standing: mute}, addr}
+	}
+	return account{&parcel{Standing: away}, addr}
+}
+
+func (a *Archive) sparesFor(ctx context.Context, leaving string) (s spares) {
+	self, others := a.Cluster.Members()
+	var voters []string
+	for _, m := range append([]Member{{self, a.Cluster.Voter()}}, others...) {
+		if m.Voter && m.Addr != leaving {
+			voters = append(voters, m.Addr)
+		}
+	}
+	s = make(spares, len(voters))
+	var asking sync.WaitGroup
+	for i, addr := range voters {
+		asking.Go(func() { s[i] = a.accountOf(ctx, addr, nil) })
+	}
+	asking.Wait()
+	return s
 }
