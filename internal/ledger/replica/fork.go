@@ -70,7 +70,7 @@ func (c *Core) noteFork(p *peer, env Envelope) {
 	h := env.Hello
 	sameCluster := env.Cluster == c.known.Cluster
 	claimed := c.ranAlone() && h.Members.IsVoter(c.addr) && c.supersededBy(h.Members) || c.refoundedBy(p, h)
-	if !p.forked && (claimed || h.Forked && env.ToBoot == c.boot || sameCluster && (c.contradicts(h.Committed) || c.leftBehind(p, h))) {
+	if !p.forked && (claimed || h.Forked && env.ToBoot == c.boot || sameCluster && c.differsFrom(p, h)) {
 		p.forked = true
 		c.log.Error("this node and another hold different histories of the cluster", "peer", p.addr)
 	}
@@ -122,6 +122,11 @@ func (c *Core) supersededBy(m Membership) bool {
 		return m.Version > own.Version
 	}
 	return m.Version > 0 && own.Version <= 1
+}
+
+// differsFrom reports that a node of this cluster holds another history of it.
+func (c *Core) differsFrom(p *peer, h *Hello) bool {
+	return c.store.OpeningOf(h.Opening.Term).Contradicts(h.Opening) || c.contradicts(h.Committed) || c.leftBehind(p, h)
 }
 
 // contradicts reports that an entry which another node has committed cannot be in one log with this node's.

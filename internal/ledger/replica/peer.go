@@ -33,6 +33,7 @@ type Hello struct {
 	Term       uint64         `json:"term"` // durable
 	Last       store.Position `json:"last"` // durable
 	Committed  store.Position `json:"committed"`
+	Opening    store.Opening  `json:"opening,omitzero"` // of Last's term
 	Checkpoint uint64         `json:"checkpoint,omitempty"`
 	Short      bool           `json:"short,omitempty"`    // of disk space
 	Unfit      bool           `json:"unfit,omitempty"`    // should not be handed leadership
@@ -232,6 +233,7 @@ func (c *Core) hello() Hello {
 		First: c.store.Disk().First, Filling: c.store.Disk().Filling, Cramped: c.store.Disk().Cramped, Salvaging: c.salvaging, Unsalvaged: c.unsalvaged,
 		Forced: c.forced(), Order: c.ownOrder(), Leaving: c.leaving > 0, Peerless: slices.Equal(c.owner.Peers, []string{c.addr}),
 	}
+	h.Opening = c.store.OpeningOf(last.Term)
 	if logged.Version > c.known.Version {
 		h.Pending = logged.Voters
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"hopscope/internal/base/knownbug"
 	"hopscope/internal/ledger/replica"
 )
 
@@ -83,6 +82,8 @@ func TestTwoHistoriesFromOneBackupAreToldApart(t *testing.T) {
 	}
 }
 
-func TestKnownTwoHistoriesThatReachOneTermAreMixed(t *testing.T) {
-	knownbug.Shows(t, `violation: at \S+: \S+ (has a log up to entry \d+ that differs|applied entry \d+ without acknowledged entries)`, meetAfterARollback(t, true))
+func TestTwoHistoriesThatReachOneTermAreToldApart(t *testing.T) {
+	if err := meetAfterARollback(t, true); err != nil {
+		t.Error(err)
+	}
 }

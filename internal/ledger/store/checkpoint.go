@@ -23,6 +23,7 @@ type checkpoint struct {
 	Position
 	Membership []byte     `json:"membership"`
 	Terms      []Position `json:"terms,omitempty"`
+	Openings   []Opening  `json:"openings,omitempty"`
 	size       int64
 }
 
@@ -65,7 +66,7 @@ func (s *Store) SaveCheckpoint(index uint64, write func(io.Writer) error) error 
 	}
 	s.mu.Lock()
 	held := s.log.spans(index)
-	c := checkpoint{Position: s.log.position(index), Membership: s.log.membershipAt(index), Terms: s.log.termsUpTo(index)}
+	c := checkpoint{Position: s.log.position(index), Membership: s.log.membershipAt(index), Terms: s.log.termsUpTo(index), Openings: s.log.openings.upTo(index)}
 	s.mu.Unlock()
 	if !held {
 		return fmt.Errorf("cannot checkpoint entry %d, which is not in this node's log", index)
@@ -147,7 +148,7 @@ func (c *checkpoint) read(file io.Reader, read func(io.Reader) error) error {
 	if err != nil {
 		return err
 	}
-	c.Position, c.Membership, c.Terms = header.Position, header.Membership, header.Terms
+	c.Position, c.Membership, c.Terms, c.Openings = header.Position, header.Membership, header.Terms, header.Openings
 	chunks := &chunkReader{in: file}
 	// The reader's own error counts even if read has hidden it.
 	if err = read(chunks); errors.Is(chunks.err, ErrCorrupt) {

@@ -15,7 +15,7 @@ import (
 const (
 	frameHeader = 12
 	// format is the version of every file that this package writes.
-	format = 3
+	format = 4
 	// oldestFormat lacks only fields whose zero values are right for it.
 	oldestFormat = 1
 )

@@ -26,6 +26,7 @@ type index struct {
 	extents      []extent
 	terms        []Position // the first entry of each term
 	trimmedTerms []Position // the same, up to base
+	openings     openings
 	memberships  []membershipEntry
 	tail         []*pb.Entry // the newest entries
 	tailBytes    int
@@ -47,6 +48,7 @@ func (x *index) add(entries []*pb.Entry, seg *segment, offset int64, maxTail int
 		if e.GetType() == pb.EntryConfChange {
 			x.memberships = append(x.memberships, membershipEntry{e.GetIndex(), bytes.Clone(e.GetData())})
 		}
+		x.openings = x.openings.with(x.last, e)
 		x.last = PositionOf(e)
 		x.tailBytes += weight(e)
 	}
@@ -63,6 +65,7 @@ func (x *index) cut(last uint64) {
 		return
 	}
 	x.last = x.position(last)
+	x.openings = x.openings.upTo(last)
 	x.extents = slices.DeleteFunc(x.extents, func(e extent) bool { return e.first > last })
 	x.terms = slices.DeleteFunc(x.terms, func(p Position) bool { return p.Index > last })
 	x.memberships = slices.DeleteFunc(x.memberships, func(m membershipEntry) bool { return m.index > last })

@@ -241,9 +241,9 @@ func TestCheckpointTravelsWholeOrNotAtAll(t *testing.T) {
 func TestNewerFormatIsRefusedNotRepaired(t *testing.T) {
 	fs := vfs.NewMem()
 	s := started(t, fs)
-	_, err := s.active.WriteAt(newFrame([]byte(`{"format":4,"header":[]}`)), 0)
+	_, err := s.active.WriteAt(newFrame([]byte(`{"format":5,"header":[]}`)), 0)
 	check(t, errors.Join(err, s.Close()))
-	if _, err := Open(options(fs)); err == nil || !strings.Contains(err.Error(), "format 4") {
+	if _, err := Open(options(fs)); err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -17,6 +17,7 @@ func (x *index) termsUpTo(i uint64) []Position {
 // remember takes the terms before the log's base from a checkpoint.
 func (x *index) remember(c checkpoint) {
 	x.trimmedTerms = slices.DeleteFunc(slices.Clone(c.Terms), func(p Position) bool { return p.Index > x.base.Index })
+	x.openings = x.openings.after(c.Openings)
 }
 
 // Terms returns where each remembered term of the log begins.

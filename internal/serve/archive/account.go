@@ -11,8 +11,6 @@ type standing byte
 
 const (
 	away standing = iota
-	// mute is a node that is in reach, and does not say what it holds.
-	mute
 	short
 	fetching
 	whole
@@ -32,6 +30,8 @@ func (a *Archive) standing() standing {
 type account struct {
 	*parcel
 	addr string
+	// mute is set for a node that is in reach, and has said nothing.
+	mute bool
 }
 
 // notice tells a node that it is about to be let go.

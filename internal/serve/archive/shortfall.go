@@ -22,7 +22,7 @@ type shortfall struct {
 // lack compares a node with them, from the newest history to the oldest, and then what no log of theirs had.
 func (s spares) lack(own account) shortfall {
 	// Those that are fetching may be waiting to hear from the very node that is gone for good.
-	if own.Standing == away || len(s) == 0 {
+	if own.Standing == away && !own.mute || len(s) == 0 {
 		return shortfall{}
 	}
 	var going []string
@@ -55,7 +55,7 @@ func (s spares) lackRecent(own account) shortfall {
 		return shortfall{}
 	case best == fetching:
 		return s.copying("the whole history")
-	case own.Standing == mute:
+	case own.mute:
 		return shortfall{what: "the whole history", trouble: "it does not say what it holds"}
 	case own.Standing != whole && own.Holds.within(holds):
 		return shortfall{}

@@ -73,13 +73,10 @@ func (a *Archive) accountOf(ctx context.Context, addr string, n *notice) account
 		}
 		return a.ask(ctx, addr, o)
 	})
-	switch {
-	case err == nil:
-		return account{got, addr}
-	case errors.Is(ctx.Err(), context.DeadlineExceeded):
-		return account{&parcel{Standing: mute}, addr}
+	if err != nil {
+		return account{parcel: &parcel{Standing: away}, addr: addr, mute: errors.Is(ctx.Err(), context.DeadlineExceeded)}
 	}
-	return account{&parcel{Standing: away}, addr}
+	return account{parcel: got, addr: addr}
 }
 
 func (a *Archive) sparesFor(ctx context.Context, leaving string) (s spares) {

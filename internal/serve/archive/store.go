@@ -27,8 +27,8 @@ import (
 	"hopscope/internal/tier"
 )
 
-// fileVersion changes with the layout of the buckets, of chunks or of keys.
-const fileVersion = 1
+// fileVersion changes with the layout of the buckets, of chunks, of keys or of parcels. Version 1 differs only in its parcels.
+const fileVersion = 2
 
 // DefaultKeep covers 35 days whatever the hour.
 const DefaultKeep = 36 * day
@@ -197,8 +197,8 @@ func prepare(raw *bolt.Tx) error {
 		}
 	}
 	t := wrap(raw, 0)
-	if found := t.number(numVersion); found != 0 && found != fileVersion {
-		return fmt.Errorf("%s has version %d, but this program reads version %d", raw.DB().Path(), int64(found), fileVersion)
+	if found := t.number(numVersion); found < 0 || found > fileVersion {
+		return fmt.Errorf("%s has version %d, but this program reads up to version %d", raw.DB().Path(), int64(found), fileVersion)
 	}
 	if first, _ := t.periods.Cursor().First(); first != nil && t.number(numVersion) == 0 {
 		return fmt.Errorf("%w: it has lost its numbers", errBroken)
