@@ -102,11 +102,15 @@ func gather(additions []*tier.Addition, pace *pacer) (_ piles, unread error) {
 	return periods, unread
 }
 
-// watchedRows marks the slot for each network across which a probe was answered.
+// probedKey marks the slots that have any probes. No network has its number.
+var probedKey = series.Watched.Of(0)
+
+// watchedRows marks the slot as probed, and for each network across which a probe was answered.
 func watchedRows(slot series.Slot, rows run) (watched run) {
 	seen := (uint64(1)<<(slot.Width()/series.Narrow) - 1) << (slot.Start().Sub(tenMinutes.at(slot.Start()).start()) / series.Narrow)
+	watched = run{{Key: probedKey, Cell: series.Cell{Seen: seen}}}
 	for i := range rows {
-		if row := &rows[i]; row.Key.Kind() == series.Network && row.Lost < row.Sent {
+		if row := &rows[i]; row.Key.Kind() == series.Network && row.Lost < row.Sent && row.Key != series.Network.Of(0) {
 			asn, _ := row.Key.ASN()
 			watched = append(watched, series.Row{Key: series.Watched.Of(asn), Cell: series.Cell{Seen: seen}})
 		}

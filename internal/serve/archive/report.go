@@ -56,18 +56,24 @@ func minutesOf(spells []verdict.Spell, p api.Period) float64 {
 func (t tx) watched(asn uint32, during api.Period) (spells []verdict.Spell, _ error) {
 	for p := range t.each(tenMinutes, during.From, during.To) {
 		if _, err := t.scan(p, series.Watched.Of(asn).Under(), func(row series.Row) {
-			for at, seen := p.start(), row.Seen; seen != 0; at, seen = at.Add(series.Narrow), seen>>1 {
-				if n := len(spells); seen&1 != 0 && n > 0 && spells[n-1].To == at {
-					spells[n-1].To = at.Add(series.Narrow)
-				} else if seen&1 != 0 {
-					spells = append(spells, verdict.Spell{From: at, To: at.Add(series.Narrow)})
-				}
-			}
+			spells = appendSeen(spells, p, row.Seen)
 		}); err != nil {
 			return nil, err
 		}
 	}
 	return spells, nil
+}
+
+// appendSeen adds the slots that are marked in a period of ten minutes.
+func appendSeen(spells []verdict.Spell, p period, seen uint64) []verdict.Spell {
+	for at := p.start(); seen != 0; at, seen = at.Add(series.Narrow), seen>>1 {
+		if n := len(spells); seen&1 != 0 && n > 0 && spells[n-1].To == at {
+			spells[n-1].To = at.Add(series.Narrow)
+		} else if seen&1 != 0 {
+			spells = append(spells, verdict.Spell{From: at, To: at.Add(series.Narrow)})
+		}
+	}
+	return spells
 }
 
 // incidents returns the whole spells of a network's harm that overlap a period, oldest first.
@@ -87,7 +93,8 @@ func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, er
 				if in.End == "ongoing" && !now.has(in.Verdict.ID) {
 					in.End = "unseen" // It was open in a log that was lost.
 				}
-				all = append(all, t.seenParts(in, spell)...)
+				gaps, failure := t.unprobed(in.Spell)
+				all, err = append(all, seenParts(in, spell, gaps)...), cmp.Or(err, failure)
 			}
 			if cleared = 0; life[n-1].State == verdict.Cleared {
 				cleared = life[n-1].Ended

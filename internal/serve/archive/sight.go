@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
+	"hopscope/internal/model/series"
 	"hopscope/internal/model/verdict"
 )
 
 // seenParts cuts out of an incident the times in which nobody saw its place. The fault may have paused then.
-func (t tx) seenParts(in api.Incident, versions []verdict.Verdict) []api.Incident {
+func seenParts(in api.Incident, versions []verdict.Verdict, unprobed []verdict.Spell) []api.Incident {
 	parts := []api.Incident{in}
-	for _, gap := range slices.Concat(outOfSight(versions), t.unprobed(in.Spell)) {
+	for _, gap := range slices.Concat(outOfSight(versions), unprobed) {
 		var left []api.Incident
 		for _, part := range parts {
 			for _, side := range without([]verdict.Spell{part.Spell}, gap) {
@@ -34,15 +34,28 @@ func outOfSight(versions []verdict.Verdict) (gaps []verdict.Spell) {
 }
 
 // unprobed returns the times within a spell at which no agent sent anything. A cluster that is down then logs no version.
-func (t tx) unprobed(during verdict.Spell) (gaps []verdict.Spell) {
-	l, last := t.finest(during.From, during.To), clock.Time(0)
+func (t tx) unprobed(during verdict.Spell) (gaps []verdict.Spell, _ error) {
+	var probed []verdict.Spell
+	l := t.finest(during.From, during.To)
 	for p := range t.each(l, during.From, during.To) {
-		if last != 0 && last < p.start() {
-			gaps = append(gaps, verdict.Spell{From: last, To: p.start()})
+		// Once the finer steps have expired, only this row shows a short outage. Earlier releases did not store it.
+		var seen uint64
+		if l == tenMinutes {
+			if _, err := t.scan(p, probedKey.Under(), func(row series.Row) { seen = row.Seen }); err != nil {
+				return nil, err
+			}
 		}
-		last = p.start().Add(widths[l])
+		if probed = appendSeen(probed, p, seen); seen == 0 {
+			probed = append(probed, verdict.Spell{From: p.start(), To: p.start().Add(widths[l])})
+		}
 	}
-	return gaps
+	probed = slices.DeleteFunc(probed, func(s verdict.Spell) bool { return s.To <= during.From || s.From >= during.To })
+	for i := 1; i < len(probed); i++ {
+		if probed[i-1].To < probed[i].From {
+			gaps = append(gaps, verdict.Spell{From: probed[i-1].To, To: probed[i].From})
+		}
+	}
+	return gaps, nil
 }
 
 // cut returns the part of an incident that lies in a time within it.

@@ -38,6 +38,21 @@ func TestAnOutageOfClusterAndAgentsIsNotCharged(t *testing.T) {
 	}
 }
 
+func TestAnOutageIsNotChargedOnceItsFineStepsHaveExpired(t *testing.T) {
+	c := newCluster(t, 1)
+	for _, n := range []int{10, 11, 18, 19} {
+		c.count(minute(n), true, series.Cell{Sent: 100, Lost: 100}, series.Network.Of(1))
+	}
+	c.commit(nil, life("v-1", 10, 20, []uint32{1}, repaired)...)
+	for range 30 {
+		c.now = c.now.Add(time.Hour)
+		c.tick()
+	}
+	if r := c.reportOn(); r.Minutes != 4 || r.WatchedMinutes != 4 {
+		t.Errorf("%v minutes, and %v watched", r.Minutes, r.WatchedMinutes)
+	}
+}
+
 func TestAFaultThatOutlastsACloseIsChargedOnce(t *testing.T) {
 	c := newCluster(t, 1)
 	for n := range 30 {
