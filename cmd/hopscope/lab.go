@@ -17,6 +17,7 @@ type labCommands struct {
 	Replay   labReplayCommand   `cmd:"" help:"Run the solver or one site shard alone, on a tape from lab run."`
 	Load     labLoadCommand     `cmd:"" help:"Load a cluster with results drawn from a scenario, without packets."`
 	Chaos    labChaosCommand    `cmd:"" help:"Crash, stall and split clusters under load, and check every promise."`
+	Server   labServerCommand   `cmd:"" hidden:"" help:"Run a node with a fault, for lab chaos."`
 	Gen      labGenCommand      `cmd:"" help:"Generate a scenario from a seed."`
 	Score    labScoreCommand    `cmd:"" help:"Score a verdict history against its scenario."`
 	Router   labRouterCommand   `cmd:"" help:"Host a share of a scenario's routers."`

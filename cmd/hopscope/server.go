@@ -15,7 +15,6 @@ import (
 	"hopscope/internal/base/memory"
 	"hopscope/internal/client/cli"
 	"hopscope/internal/engine"
-	"hopscope/internal/lab/chaos"
 	"hopscope/internal/ledger"
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/auth"
@@ -23,6 +22,7 @@ import (
 	"hopscope/internal/serve/archive"
 	"hopscope/internal/serve/server"
 	"hopscope/internal/serve/web"
+	"hopscope/internal/tier"
 )
 
 type serverCommand struct {
@@ -49,8 +49,10 @@ type serverCommand struct {
 	Shards             int           `help:"Shards that may work at one time on this node. The default is one for each core, up to 8."`
 	ForceAlone         bool          `help:"After losing a majority for good, become a cluster of one. Acknowledged evidence may be lost."`
 	ClockSkew          time.Duration `hidden:"" help:"Pretend that this machine's clock is off by so much."`
-	Spoil              string        `hidden:"" help:"Give this node's copies of shards a fault of lab chaos."`
 	LogLevel           slog.Level    `default:"info" help:"One of debug, info, warn or error."`
+
+	// tamper is set only by the lab.
+	tamper func(*tier.Copy, *tier.Item) *tier.Item
 }
 
 const (
@@ -72,7 +74,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		Credential:         credential,
 		Started:            time.Now(),
 		Engine:             engine.Config{Shards: c.Shards},
-		Tamper:             chaos.Spoil(c.Spoil),
+		Tamper:             c.tamper,
 		CheckpointInterval: c.CheckpointInterval,
 		KeepHistory:        c.KeepHistory,
 		RemoteWrite:        archive.Remote{URL: c.RemoteWrite, Kinds: c.RemoteWriteSeries, Cluster: c.ClusterName},

@@ -60,7 +60,7 @@ func (n *Node) Start() {
 		args = append(slices.Clone(args), fmt.Sprint("--clock-skew=", n.Skew))
 	}
 	if n.Spoil != "" {
-		args = append(slices.Clone(args), "--spoil="+n.Spoil)
+		args = slices.Concat([]string{"lab"}, args, []string{"--spoil=" + n.Spoil})
 	}
 	start := func() (err error) {
 		n.process, err = proc.Start(n.Name, n.disk+".log", n.rig.Program, args...)
