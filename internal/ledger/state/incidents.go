@@ -44,8 +44,12 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 		if old != nil {
 			window = old.Maintenance
 		}
-		if v.Maintenance = maintenance.Covering(s.Windows, v, window); v.Maintenance == "" && v.Counterpart != "" {
-			v.Maintenance = maintenance.Mirroring(s.Windows, v, current[v.Counterpart])
+		windows := s.ruled(s.Windows)
+		if v.Maintenance = maintenance.Covering(windows, v, window); v.Maintenance == "" {
+			v.Maintenance = maintenance.Widened(windows, v, window, s.Changes)
+		}
+		if v.Maintenance == "" && v.Counterpart != "" {
+			v.Maintenance = maintenance.Mirroring(windows, v, current[v.Counterpart])
 		}
 		if !same || v.Maintenance != window {
 			s.Changes = s.remember(s.Changes, s.versionOf(v), maxChanges)
@@ -79,7 +83,7 @@ func (s *State) versionOf(v *verdict.Verdict) verdict.Verdict {
 	}
 	version := *v
 	version.Evidence, version.Held, version.Record = nil, nil, nil
-	version.Planned = maintenance.Planned(s.Windows, v)
+	version.Planned = s.planned(s.Windows, v)
 	return version
 }
 

@@ -15,7 +15,7 @@ func (s *State) replan(before []maintenance.Window) {
 	// A slip keeps only the time in which it was listed.
 	retract := func(version, name *verdict.Verdict) {
 		for _, w := range slips {
-			if times := w.Times(); slices.Contains(maintenance.Planned(before, name), times) && !slices.Contains(maintenance.Planned(s.Windows, name), times) {
+			if times := w.Times(); slices.Contains(s.planned(before, name), times) && !slices.Contains(s.planned(s.Windows, name), times) {
 				version.Retracted = append(version.Retracted, times)
 				version.Planned = append(version.Planned, verdict.Spell{From: w.Added, To: s.Time()})
 			}
@@ -27,8 +27,8 @@ func (s *State) replan(before []maintenance.Window) {
 		case v.Open() && (v.State == verdict.Named || v.KeepsPlace()):
 			names[v.ID] = v
 		case !v.Open() && names[v.ID] != nil:
-			last, had := *v, maintenance.Planned(before, names[v.ID])
-			last.Planned = slices.DeleteFunc(maintenance.Planned(s.Windows, names[v.ID]), func(w verdict.Spell) bool {
+			last, had := *v, s.planned(before, names[v.ID])
+			last.Planned = slices.DeleteFunc(s.planned(s.Windows, names[v.ID]), func(w verdict.Spell) bool {
 				return w.From >= v.Watermark || slices.Contains(had, w)
 			})
 			retract(&last, names[v.ID])
@@ -38,7 +38,7 @@ func (s *State) replan(before []maintenance.Window) {
 		}
 	}
 	for i := range s.Committed.Verdicts {
-		if v := &s.Committed.Verdicts[i]; !slices.Equal(maintenance.Planned(before, v), maintenance.Planned(s.Windows, v)) {
+		if v := &s.Committed.Verdicts[i]; !slices.Equal(s.planned(before, v), s.planned(s.Windows, v)) {
 			version := s.versionOf(v)
 			version.Watermark++ // It follows any change of that answer.
 			retract(&version, v)
@@ -65,4 +65,16 @@ func (s *State) dateWindows(before []maintenance.Window) (slips []maintenance.Wi
 		}
 	}
 	return slips
+}
+
+// ruled gives windows the rules of the entry that is being applied.
+func (s *State) ruled(windows []maintenance.Window) []maintenance.Window {
+	if s.beforeVersion7() {
+		return maintenance.Earlier(windows)
+	}
+	return windows
+}
+
+func (s *State) planned(windows []maintenance.Window, v *verdict.Verdict) []verdict.Spell {
+	return maintenance.Planned(s.ruled(windows), v)
 }

@@ -54,12 +54,16 @@ func (w *Window) isTwin(l verdict.Link) bool {
 // isLink reports whether a link ends at one of the window's addresses, and starts at the other's router. The evidence may be nil.
 func (w *Window) isLink(l verdict.Link, e *verdict.Evidence) bool {
 	far := slices.Index(w.Link, l.Far)
-	if far < 0 || l.HiddenHops > 0 {
+	if far < 0 || l.HiddenHops > 0 && w.earlier {
 		return false
 	}
 	other := w.Link[1-far]
 	if l.Near == other || slices.Contains(w.Mapped.Aliases[other], l.Near) {
 		return true
+	}
+	// Silent routers lie between, so no subnet joins its ends.
+	if l.HiddenHops > 0 {
+		return false
 	}
 	// A link that is traced only the other way is the mirror image of one that leaves this address.
 	if isTraced(e, l.Far, l.Near) && !isTraced(e, l.Near, l.Far) {

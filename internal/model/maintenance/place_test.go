@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,5 +157,41 @@ func TestALinksWindowHoldsASegmentAcrossItThatBeganDuringTheWork(t *testing.T) {
 		if muted := Covering([]Window{c.w}, &c.v, "m") != ""; muted != c.muted {
 			t.Errorf("%s: muted is %v", name, muted)
 		}
+	}
+}
+
+func TestALinksWindowKeepsANameThatWidens(t *testing.T) {
+	windows := []Window{{ID: "m", From: 10, Until: 20, Link: []netip.Addr{at(1), at(5)}}}
+	version := func(window string, ends ...byte) verdict.Verdict {
+		v := named(nil, ends...)
+		v.Scope, v.Maintenance = verdict.ScopeSegment, window
+		return v
+	}
+	held, wide := version("m", 1, 5), version("m", 1, 5, 5, 9)
+	for name, c := range map[string]struct {
+		windows []Window
+		changes []verdict.Verdict
+		v       verdict.Verdict
+		want    string
+	}{
+		"it has just widened":                {windows, []verdict.Verdict{held}, wide, "m"},
+		"it is still wide":                   {windows, []verdict.Verdict{held, wide}, wide, "m"},
+		"it has moved on":                    {windows, []verdict.Verdict{held, wide}, version("m", 5, 9, 9, 13), ""},
+		"it was held with the next's window": {windows, []verdict.Verdict{wide}, wide, ""},
+		"it has paged since it was narrow":   {windows, []verdict.Verdict{held, version("", 1, 5, 5, 9), wide}, wide, ""},
+		"in an earlier release's log":        {Earlier(windows), []verdict.Verdict{held}, wide, ""},
+	} {
+		if got := Widened(c.windows, &c.v, "m", c.changes); got != c.want {
+			t.Errorf("%s: it is held by %q", name, got)
+		}
+	}
+}
+
+func TestALinkWithHiddenHopsIsHeldByItsNearAndFarAlone(t *testing.T) {
+	v := named(nil, 1, 5)
+	v.Links[0].HiddenHops = 2
+	given, lastCable := []Window{{ID: "m", From: 10, Until: 20, Link: []netip.Addr{at(1), at(5)}}}, []Window{{ID: "m", From: 10, Until: 20, Link: []netip.Addr{at(4), at(5)}}}
+	if got := []string{Covering(given, &v, ""), Covering(lastCable, &v, ""), Covering(Earlier(given), &v, "")}; !slices.Equal(got, []string{"m", "", ""}) {
+		t.Errorf("it is held by %q", got)
 	}
 }

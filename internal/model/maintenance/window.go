@@ -39,6 +39,17 @@ type Window struct {
 	By       string `json:"by,omitempty"`
 	// Added is when the log first listed it.
 	Added clock.Time `json:"-"`
+	// earlier leaves out the rules for hidden hops and for a name that widens.
+	earlier bool
+}
+
+// Earlier returns windows that hold what they did in 0.1.2358, to replay its log.
+func Earlier(windows []Window) []Window {
+	windows = slices.Clone(windows)
+	for i := range windows {
+		windows[i].earlier = true
+	}
+	return windows
 }
 
 // Times are its start and end.
@@ -89,6 +100,25 @@ func Covering(windows []Window, v *verdict.Verdict, before string) string {
 		w := &windows[i]
 		if w.inForce(v) && (lapsed && w.ID == before || w.holds(windows, &claim)) {
 			return w.ID
+		}
+	}
+	return ""
+}
+
+// Widened returns before if that window has held a verdict ever since it had fewer links, or "". changes are versions, oldest first.
+// A new solver weighs a name afresh, on little evidence, and so may widen it though the harm is the same.
+func Widened(windows []Window, v *verdict.Verdict, before string, changes []verdict.Verdict) string {
+	claim, _ := claimOf(v)
+	if !slices.ContainsFunc(windows, func(w Window) bool { return w.ID == before && !w.earlier && w.inForce(v) && w.isInSegment(&claim) }) {
+		return ""
+	}
+	for i := len(changes) - 1; i >= 0; i-- {
+		switch old := &changes[i]; {
+		case old.ID != v.ID:
+		case old.Maintenance != before:
+			return ""
+		case len(old.Links) > 0 && len(old.Links) < len(claim.Links) && subset(old.Links, claim.Links):
+			return before
 		}
 	}
 	return ""
@@ -153,8 +183,12 @@ func (w *Window) holds(windows []Window, v *verdict.Verdict) bool {
 // A fault on one of its other links would be a coincidence, and pages once the segment narrows to it.
 func (w *Window) explainsSegment(v *verdict.Verdict) bool {
 	beganInside := w.From.Add(-startSlack) <= v.Began() && v.Began() < w.Until
-	listed := slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return w.isListed(l, v) })
-	return w.Segments && v.Scope == verdict.ScopeSegment && beganInside && listed
+	return w.Segments && beganInside && w.isInSegment(v)
+}
+
+// isInSegment reports whether a segment lists the window's link.
+func (w *Window) isInSegment(v *verdict.Verdict) bool {
+	return v.Scope == verdict.ScopeSegment && len(v.Routers) == 0 && slices.ContainsFunc(v.Links, func(l verdict.Link) bool { return w.isListed(l, v) })
 }
 
 // holdsInNetwork reports whether the fault is in the window's AS, wherever in the claim it lies.

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -85,6 +86,9 @@ func (n *Node) putWindow(r *http.Request, caller auth.Principal, command state.C
 	if err := added.Validate(); err != nil {
 		return api.Errorf(api.Invalid, "%v", err)
 	}
+	if err := n.checkWindowSite(r.Context(), added.Site); err != nil {
+		return err
+	}
 	if err := n.mapLink(r.Context(), added); err != nil {
 		return err
 	}
@@ -94,6 +98,19 @@ func (n *Node) putWindow(r *http.Request, caller auth.Principal, command state.C
 		return api.Errorf(api.Invalid, "there is a window %q already", added.ID)
 	}
 	return n.saveWindows(r, named(command, r, body), windows)
+}
+
+// checkWindowSite refuses a mistyped site, whose window would hold nothing. A cluster that has no agents yet cannot tell.
+func (n *Node) checkWindowSite(ctx context.Context, site string) error {
+	var lacks bool
+	if n.inspect(func(s *state.State) { lacks = site != "" && s.LacksSite(site) }); !lacks {
+		return nil
+	}
+	v, err := n.Read(ctx)
+	if err != nil {
+		return err
+	}
+	return v.knowsSite(site, v.LastVersions())
 }
 
 func (n *Node) removeWindow(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {

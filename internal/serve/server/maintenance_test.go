@@ -67,3 +67,14 @@ func TestAWindowThatHasEndedCanBeAddedAndTakenBack(t *testing.T) {
 		t.Error(left)
 	}
 }
+
+func TestAWindowForASiteThatDoesNotExistIsRefused(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c.do(post(testBatch("ams", 1, 0)), nil)
+	for site, want := range map[string]api.Code{"ams": "", "asm": api.Invalid} {
+		body := fmt.Appendf(nil, `{"site": %q, "until": %q}`, site, time.Now().Add(time.Hour).Format(time.RFC3339))
+		if err := c.insist(client.Request{Method: http.MethodPost, Path: api.PathMaintenance, Body: body}, nil); codeOf(err) != want {
+			t.Errorf("%s gets %v", site, err)
+		}
+	}
+}
