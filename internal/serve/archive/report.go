@@ -93,8 +93,8 @@ func (t tx) incidents(now Present, asn uint32, p api.Period) ([]api.Incident, er
 				if in.End == "ongoing" && !now.has(in.Verdict.ID) {
 					in.End = "unseen" // It was open in a log that was lost.
 				}
-				gaps, failure := t.unprobed(in.Spell)
-				all, err = append(all, seenParts(in, spell, gaps)...), cmp.Or(err, failure)
+				parts, failure := t.seenParts(now, in, spell)
+				all, err = append(all, parts...), cmp.Or(err, failure)
 			}
 			if cleared = 0; life[n-1].State == verdict.Cleared {
 				cleared = life[n-1].Ended

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"slices"
 
 	"hopscope/internal/model/api"
@@ -9,9 +10,11 @@ import (
 )
 
 // seenParts cuts out of an incident the times in which nobody saw its place. The fault may have paused then.
-func seenParts(in api.Incident, versions []verdict.Verdict, unprobed []verdict.Spell) []api.Incident {
+func (t tx) seenParts(now Present, in api.Incident, versions []verdict.Verdict) ([]api.Incident, error) {
+	unprobed, err := t.unprobed(in.Spell)
+	unshown, failure := t.unshownInOutages(now, &in)
 	parts := []api.Incident{in}
-	for _, gap := range slices.Concat(outOfSight(versions), unprobed) {
+	for _, gap := range slices.Concat(outOfSight(versions), unprobed, unshown) {
 		var left []api.Incident
 		for _, part := range parts {
 			for _, side := range without([]verdict.Spell{part.Spell}, gap) {
@@ -20,7 +23,7 @@ func seenParts(in api.Incident, versions []verdict.Verdict, unprobed []verdict.S
 		}
 		parts = left
 	}
-	return parts
+	return parts, cmp.Or(err, failure)
 }
 
 // outOfSight returns the times from the last harm before a verdict was lost from sight until it was next seen.
