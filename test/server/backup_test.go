@@ -170,3 +170,14 @@ func TestTheManualNeverLosesTheLastSavedBans(t *testing.T) {
 		t.Errorf("a save of an empty cluster leaves %q", kept)
 	}
 }
+
+func TestTheManualBacksUpNoVoterThatLacksHistory(t *testing.T) {
+	t.Parallel()
+	m := newManual(t)
+	m.check(os.MkdirAll(m.path("node0/HISTORY"), 0o700))
+	m.startAll()
+	m.expect("status --server "+m.addrs[0], 0, "")
+	if out, err := m.try(drain); err == nil || !strings.Contains(out, "history") {
+		t.Errorf("the first step gives %v: %s", err, out)
+	}
+}
