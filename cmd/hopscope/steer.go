@@ -63,7 +63,7 @@ func (c *steerCommand) Run(ctx context.Context) error {
 }
 
 func (c *steerCommand) policy() (steer.Config, error) {
-	policy := steer.Config{NextHops: map[string][]netip.Addr{}, MaxPrefixes: int(c.MaxPrefixes), MaxShare: c.MaxShare}
+	policy := steer.Config{NextHops: map[string][]netip.Addr{}, MaxPrefixes: int(c.MaxPrefixes), MaxShare: c.MaxShare, DryRun: !c.Apply}
 	if !(c.MaxShare > 0 && c.MaxShare <= 1) || policy.MaxPrefixes < 1 {
 		return policy, errors.New("--max-share must be above 0 and at most 1, and --max-prefixes at least 1")
 	}

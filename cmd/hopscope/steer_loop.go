@@ -122,7 +122,7 @@ func (s *steering) carryOut(ctx context.Context, d steer.Decision) (err error) {
 	switch {
 	case s.routers == nil:
 		verb = "would " + verb
-	case d.Action == steer.Move:
+	case d.Action == steer.Move || d.Action == steer.Hold:
 		err = s.routers.Announce(ctx, d.Prefix, d.NextHop)
 	case d.Action == steer.Withdraw:
 		err = s.routers.Withdraw(ctx, d.Prefix, d.NextHop)
@@ -134,6 +134,8 @@ func (s *steering) carryOut(ctx context.Context, d steer.Decision) (err error) {
 	switch d.Action {
 	case steer.Move:
 		way = fmt.Sprintf(" from %s to %s (%v)", d.From, d.To, d.NextHop)
+	case steer.Hold:
+		way = fmt.Sprintf(" on %s (%v)", d.To, d.NextHop)
 	case steer.Withdraw:
 		way = " from " + d.To
 	}

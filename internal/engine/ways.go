@@ -44,6 +44,7 @@ func (l Lookup) Ways(site string, verdicts []verdict.Verdict) api.SiteWays {
 			share = 1 / float64(len(ways.Prefixes))
 		}
 		row.Share = share
+		row.Inside, row.InsideShare = l.Atlas.lists.InsideAt(site, row.Prefix)
 	}
 	slices.SortFunc(ways.Prefixes, func(a, b api.PrefixWays) int {
 		return cmp.Or(cmp.Compare(b.Share, a.Share), a.Prefix.Compare(b.Prefix))

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/evidence"
@@ -190,90 +189,6 @@ func (e *egress) settle() {
 	}
 }
 
-// silentAt reports whether hardly any of its flows is answered at a TTL.
-func (e *egress) silentAt(ttl int) bool { return 10*e.seen[ttl][0] > 9*len(e.hops) }
-
-// follows returns the share of e's flows that keep to the other's addresses, as far as those are settled.
-func (e *egress) follows(other *egress) float64 {
-	alike, apart := 0, 0
-	for _, hops := range e.hops {
-		shares, differs, holed := false, false, false
-		for ttl, addr := range hops[:other.settled] {
-			switch {
-			case addr != 0:
-				shares, differs = shares || ttl > 0, differs || other.seen[ttl][addr] == 0
-			case e.silentAt(ttl):
-				differs = differs || 2*other.seen[ttl][0] < len(other.hops)
-			default:
-				holed = true
-			}
-		}
-		if differs {
-			apart++
-		} else if shares && !holed {
-			alike++
-		}
-	}
-	if alike < fewestEgressFlows {
-		return 0
-	}
-	return float64(alike) / float64(alike+apart)
-}
-
-// strays reports whether e's probes take the other's way. Where two take one way, no trace says whose it is, and both stray.
-// The exceptions: one that spreads over both ways does not taint the one that keeps to its own, nor does one that has just moved there or away.
-func (e *egress) strays(other *egress) bool {
-	const notable, clearlyLess = 0.1, 0.7
-	own, theirs := e.follows(other), other.follows(e)
-	return own >= notable && (theirs < notable || theirs >= clearlyLess*own) && (e.moved() || !other.moved())
-}
-
-// shareADoor reports whether two egresses that pass the same routers are shown to enter the first by one link.
-// Two links may lead to silent routers, or to one that answers both from one address. Only their round trips then differ.
-func (s *Shard) shareADoor(a, b *egress) bool {
-	door := 1
-	for ; door < exitHops-1; door++ {
-		if !slices.ContainsFunc(a.hops, func(hops firstHops) bool { home, _ := s.side(a.flows[0], hops[door]); return home }) {
-			break
-		}
-	}
-	if a.silentAt(door) || b.silentAt(door) {
-		return false
-	}
-	// Replies to another address may come home by another way.
-	oneSource := slices.ContainsFunc(a.flows, func(f *topo.Flow) bool { return f.Tuple.Src == b.flows[0].Tuple.Src })
-	own, theirs := a.roundTrips(door), b.roundTrips(door)
-	return !oneSource || !slower(own, theirs) && !slower(theirs, own)
-}
-
-// roundTrips returns, in order, those that its flows have measured to one of their first hops.
-func (e *egress) roundTrips(hop int) (rtts []time.Duration) {
-	for _, f := range e.flows {
-		if i := f.Path.IndexOfTTL(uint8(hop + 1)); i >= 0 && f.Path.HopRTT(i) > 0 {
-			rtts = append(rtts, f.Path.HopRTT(i))
-		}
-	}
-	slices.Sort(rtts)
-	return rtts
-}
-
-// slower reports whether even the quickest of some sorted round trips is clearly slower than a quarter of the others.
-func slower(own, others []time.Duration) bool {
-	const margin = 100 * time.Microsecond
-	return len(own) >= fewestEgressFlows && len(others) > 0 && own[0] > others[len(others)/4]+margin
-}
-
-// moved reports whether most of its flows had another path before.
-func (e *egress) moved() bool {
-	n := 0
-	for _, f := range e.flows {
-		if f.Rerouted {
-			n++
-		}
-	}
-	return 2*n > len(e.flows)
-}
-
 // takenBy names the egress that an unbound flow leaves by, or gives "" if its path shows none, or several.
 func (all egresses) takenBy(f *topo.Flow) string {
 	fits := slices.DeleteFunc(slices.Clone(all.of(f.Site)), func(e *egress) bool { return e.leavesBy != nil || len(e.hops) == 0 })
@@ -343,17 +258,4 @@ func (all egresses) inside(f *topo.Flow) (links int) {
 		links++
 	}
 	return links
-}
-
-// astray lists the egresses that are not believed.
-func (s *Shard) astray() (list []api.StrayEgress) {
-	all := s.egresses()
-	for site := range topo.SiteID(len(s.topo.Sites)) {
-		for _, e := range all.of(site) {
-			if e.leavesBy != nil {
-				list = append(list, api.StrayEgress{Site: s.topo.Sites[site].Name, Egress: e.name, LeavesBy: e.leavesBy})
-			}
-		}
-	}
-	return list
 }

@@ -27,6 +27,8 @@ type prefixSum struct {
 	last     topo.AddrID
 	newest   *topo.Flow
 	newestID topo.FlowID
+	// byEgress is set if one probes the prefix, even one that is astray.
+	byEgress bool
 }
 
 // siteWays reads the flows of one site, so its cost does not grow with the list or the fleet. It returns nil if that has no egress here.
@@ -43,7 +45,11 @@ func (s *Shard) siteWays(q *Question) *api.SiteWays {
 	if ways.Egresses == nil {
 		return nil
 	}
-	for prefix, sum := range all.sumByPrefix(site, q) {
+	sums := all.sumByPrefix(site, q)
+	for prefix, sum := range sums {
+		if !sum.byEgress && !s.liesInProbed(prefix, sums) {
+			continue
+		}
 		row := api.PrefixWays{Prefix: prefix, By: map[string]api.Way{}}
 		for e, way := range sum.ways {
 			if e == nil {
@@ -51,9 +57,6 @@ func (s *Shard) siteWays(q *Question) *api.SiteWays {
 			} else {
 				row.By[e.name] = way.rounded()
 			}
-		}
-		if len(row.By) == 0 {
-			continue
 		}
 		if sum.last != 0 {
 			row.LastRouter = s.topo.Addr(s.topo.Addrs[sum.last].Home)
@@ -67,6 +70,19 @@ func (s *Shard) siteWays(q *Question) *api.SiteWays {
 	return ways
 }
 
+// liesInProbed reports whether a route to some prefix that an egress probes would carry this one.
+func (s *Shard) liesInProbed(prefix netip.Prefix, sums map[netip.Prefix]*prefixSum) bool {
+	if s.lists.prefixes == nil {
+		return false
+	}
+	for outer := range s.lists.prefixes.Supernets(prefix) {
+		if sum := sums[outer]; sum != nil && sum.byEgress {
+			return true
+		}
+	}
+	return false
+}
+
 func (all egresses) sumByPrefix(site topo.SiteID, q *Question) map[netip.Prefix]*prefixSum {
 	faults := map[topo.LinkID][]string{}
 	for i, place := range q.Places {
@@ -78,36 +94,45 @@ func (all egresses) sumByPrefix(site topo.SiteID, q *Question) map[netip.Prefix]
 	sums := map[netip.Prefix]*prefixSum{}
 	for _, id := range all.topo.SiteList(site) {
 		flow, counts := &all.topo.Flows[id], &all.tally.Flows[id]
-		by := all.byAgent[flow.Agent]
 		// A flow that was never answered may only have met a filter.
-		if !all.live(flow) || flow.Reflects || counts.Peer || !counts.Answered || by != nil && by.leavesBy != nil {
+		if !all.live(flow) || flow.Reflects || counts.Peer || !counts.Answered {
 			continue
 		}
-		prefix := all.lists.Around(flow.Tuple.Dst.Addr())
-		sum := sums[prefix]
-		if sum == nil {
-			sum = &prefixSum{ways: map[*egress]*waySum{}}
-			sums[prefix] = sum
-		}
-		sum.last = cmp.Or(sum.last, all.topo.Dests[flow.Dest].Last)
-		if by == nil && flow.Traced > sum.traced() {
-			sum.newest, sum.newestID = flow, id
-		}
-		way := sum.ways[by]
-		if way == nil {
-			way = new(waySum)
-			sum.ways[by] = way
-		}
-		if by != nil && by.fallsThrough(all.firstHops(flow)) {
-			way.NoRoute = true
-			continue
-		}
-		way.count(line, counts)
-		for _, link := range flow.Path.Links() {
-			way.Crosses = append(way.Crosses, faults[link]...)
+		for _, prefix := range all.lists.standsFor(flow.Tuple.Dst.Addr()) {
+			if sums[prefix] == nil {
+				sums[prefix] = &prefixSum{ways: map[*egress]*waySum{}}
+			}
+			if way := all.note(sums[prefix], id); way != nil {
+				way.count(line, counts)
+				for _, link := range flow.Path.Links() {
+					way.Crosses = append(way.Crosses, faults[link]...)
+				}
+			}
 		}
 	}
 	return sums
+}
+
+// note takes in a flow's path, and returns the way that its probes count for, or nil if they speak for none.
+func (all egresses) note(sum *prefixSum, id topo.FlowID) *waySum {
+	flow := &all.topo.Flows[id]
+	by := all.byAgent[flow.Agent]
+	sum.byEgress = sum.byEgress || by != nil
+	if by != nil && by.leavesBy != nil {
+		return nil
+	}
+	sum.last = cmp.Or(sum.last, all.topo.Dests[flow.Dest].Last)
+	if by == nil && flow.Traced > sum.traced() {
+		sum.newest, sum.newestID = flow, id
+	}
+	if sum.ways[by] == nil {
+		sum.ways[by] = new(waySum)
+	}
+	if by != nil && by.fallsThrough(all.firstHops(flow)) {
+		sum.ways[by].NoRoute = true
+		return nil
+	}
+	return sum.ways[by]
 }
 
 // lastMove finds the egress that a flow took before the one in use. It goes by traces, so a route that a router refused is no move.
@@ -175,4 +200,33 @@ func (w *waySum) rounded() api.Way {
 	slices.Sort(way.Crosses)
 	way.Crosses = slices.Compact(way.Crosses)
 	return way
+}
+
+// standsFor returns every watched prefix that is probed at a destination, or else the one around it.
+func (l *Lists) standsFor(dest netip.Addr) (all []netip.Prefix) {
+	for _, t := range l.probedAt(dest) {
+		all = append(all, t.Prefix.Masked())
+	}
+	if all == nil {
+		return []netip.Prefix{l.Around(dest)}
+	}
+	slices.SortFunc(all, netip.Prefix.Compare)
+	return slices.Compact(all)
+}
+
+// InsideAt counts the other prefixes within one that have traffic from a site, and adds up their shares of it.
+func (l *Lists) InsideAt(site string, outer netip.Prefix) (prefixes int, share float64) {
+	if l.prefixes == nil {
+		return 0, 0
+	}
+	for inner := range l.prefixes.Subnets(outer) {
+		if inner == outer {
+			continue
+		}
+		if part, _ := l.ShareAt(site, inner); part > 0 {
+			prefixes++
+			share += part
+		}
+	}
+	return prefixes, share
 }

@@ -47,40 +47,27 @@ func percent(c count) string { return fmt.Sprintf("%.1f%%", 100*c.rate()) }
 type candidate struct {
 	*destination
 	harm
-	from string
+	// to is the best way for it, or "" if none is better.
+	from, to string
 	// lossyFor is how long its traffic has been.
 	lossyFor time.Duration
 }
 
-// choose moves the hurt prefixes, heaviest first, as far as the caps allow.
-func (c *Controller) choose(now clock.Time, r *reading) (decisions []Decision) {
-	var share float64
-	for _, m := range c.moves {
-		share += m.share
-	}
+// choose finds the hurt prefixes that have not been moved, and the best way for each.
+func (c *Controller) choose(now clock.Time, r *reading) map[netip.Prefix]candidate {
 	hurt := c.findHurt(now, r)
-	witnessed := c.witnessed(hurt)
-	left := map[netip.Prefix]string{}
+	witnessed, misleading := c.witnessed(hurt), c.misleading()
+	candidates := map[netip.Prefix]candidate{}
 	for _, p := range hurt {
-		to := c.best(now, r, p, witnessed)
-		if why := c.obstacle(now, p, to, share); why != "" {
-			// Some host is always losing probes for a few seconds.
-			if p.fault.ID == "" && to == "" && p.lossyFor < confirmAloneFor {
-				continue
-			}
-			left[p.Prefix] = why
-			if c.left[p.Prefix] != why {
-				decisions = append(decisions, Decision{Action: Leave, Prefix: p.Prefix, From: p.from, Why: p.String() + ", but " + why})
-			}
-			continue
+		p.to = best(r, p.destination, func(egress string) bool {
+			return egress != p.from && c.mayTake(route{p.Prefix, egress}, p.loss, misleading) && p.gainsBy(r, egress, witnessed)
+		})
+		// Some host is always losing probes for a few seconds.
+		if p.to != "" || p.fault.ID != "" || p.lossyFor >= confirmAloneFor {
+			candidates[p.Prefix] = p
 		}
-		share += p.Share
-		c.moves[p.Prefix] = &move{from: p.from, to: to, share: p.Share, at: now, fault: p.fault, loss: p.loss.rate(), newSeen: now, oldSeen: now}
-		why := fmt.Sprintf("%v, and %s loses %s", p.harm, to, percent(p.way(to).pooled.current()))
-		decisions = append(decisions, Decision{Move, p.Prefix, p.from, to, c.config.nextHop(to, p.Prefix), why})
 	}
-	c.left = left
-	return decisions
+	return candidates
 }
 
 func (c *Controller) findHurt(now clock.Time, r *reading) (hurt []candidate) {
@@ -143,7 +130,7 @@ func (c *Controller) witnessed(hurt []candidate) map[pair]bool {
 	}
 	each, all := map[pair]int{}, map[pair]together{}
 	for _, m := range c.moves {
-		each[pair{m.from, m.to}]++
+		each[m.pair()]++
 	}
 	for _, p := range hurt {
 		for egress, w := range p.by {
@@ -191,10 +178,8 @@ func (r *reading) oldWay(d *destination) string {
 	return suspects[0]
 }
 
-// obstacle says why a hurt prefix must stay, or gives "".
-func (c *Controller) obstacle(now clock.Time, d candidate, to string, movedShare float64) string {
-	// Shares that add up to the cap may round to just over it.
-	const rounding = 1e-9
+// obstacle says why a hurt prefix must stay however much room there is, or gives "".
+func (c *Controller) obstacle(now clock.Time, d candidate) string {
 	shortest := shortest6
 	if d.Prefix.Addr().Is4() {
 		shortest = shortest4
@@ -204,36 +189,30 @@ func (c *Controller) obstacle(now clock.Time, d candidate, to string, movedShare
 		return "it is too wide to judge by one host"
 	case d.from == "":
 		return "no trace shows which egress it takes, so no repair would be seen"
-	case to == "":
+	case d.to == "":
 		return "no other egress is shown to be better"
 	case now.Sub(f.last) < f.rest:
 		return fmt.Sprintf("it rests for %v after a withdrawal", f.rest)
-	case len(c.moves) >= c.config.MaxPrefixes:
-		return "--max-prefixes is reached"
-	case movedShare+d.Share > c.config.MaxShare+rounding:
-		return "it would pass --max-share"
 	}
 	return ""
 }
 
-// best returns the egress to move to, or "": of the better ones, the one that loses least, and then the quickest.
-func (c *Controller) best(now clock.Time, r *reading, d candidate, witnessed map[pair]bool) string {
+// gainsBy reports whether an egress is shown to be better for the prefix than the one that it takes.
+func (p candidate) gainsBy(r *reading, egress string, witnessed map[pair]bool) bool {
+	w := p.way(egress)
+	// What review would withdraw is not announced.
+	works := watched(w) && fails(w, p.way(p.from).pooled.current()) == "" && !worse(w.pooled, p.loss)
+	if !works && !p.cannotWaitFor(w) {
+		return false
+	}
+	return avoids(r, w, &p.traffic, p.harm) || p.measuresBetter(w, witnessed[pair{p.from, egress}])
+}
+
+// best returns the egress to move to, or "": of those that will do, the one that loses least, and then the quickest.
+func best(r *reading, d *destination, willDo func(egress string) bool) string {
 	var better []string
 	for _, egress := range r.Egresses {
-		w := d.way(egress)
-		if egress == d.from || !c.config.nextHop(egress, d.Prefix).IsValid() {
-			continue
-		}
-		// What review would withdraw is not announced.
-		works := watched(w) && fails(w, d.way(d.from)) == "" && !worse(w.pooled, d.loss)
-		if !works && !d.cannotWaitFor(w) {
-			continue
-		}
-		// A dead way is worse than one that has just failed, and answers again.
-		if f := c.flaps[d.Prefix]; f.failed.to == egress && f.failedLately(now) && d.loss.rate() < deadLoss {
-			continue
-		}
-		if avoids(r, w, &d.traffic, d.harm) || d.measuresBetter(w, witnessed[pair{d.from, egress}]) {
+		if willDo(egress) {
 			better = append(better, egress)
 		}
 	}

@@ -3,7 +3,8 @@
 //
 // A move is a lease, which each reading of the cluster's probes must renew. So only a prefix that the new egress probes itself is moved,
 // and a controller that cannot read withdraws everything: the router's own choice is the one state that needs no watching.
-// choose.go starts moves, and review.go ends them. See journal/steering-by-bgp.md.
+// choose.go finds the moves that would help, grant.go fits them to the caps and to nested prefixes, and review.go ends or redirects them.
+// See journal/steering-by-bgp.md.
 package steer
 
 import (
@@ -23,6 +24,8 @@ const (
 	firstRest, longestRest = 10 * time.Second, 15 * time.Minute
 	// failedFor keeps a prefix off an egress that has lost its probes, until no window holds the calm before that.
 	failedFor = 30 * time.Second
+	// misledFor does so where the egress's probes passed and traffic did not. Only another move could show that this has ended.
+	misledFor = 5 * time.Minute
 	// forgiveAfter is how long a prefix must stay put for its withdrawals to be forgotten.
 	forgiveAfter = 30 * time.Minute
 )
@@ -34,6 +37,8 @@ type Config struct {
 	// These cap what is moved at once.
 	MaxPrefixes int
 	MaxShare    float64
+	// DryRun says that no router hears of the moves, so traffic says nothing of them.
+	DryRun bool
 }
 
 func (c *Config) nextHop(egress string, prefix netip.Prefix) netip.Addr {
@@ -48,9 +53,11 @@ func (c *Config) nextHop(egress string, prefix netip.Prefix) netip.Addr {
 // Action is what becomes of a prefix.
 type Action string
 
-// The actions. Leave is said once of a hurt prefix that stays where it is, and again if the reason changes.
+// The actions. Move and Hold replace the prefix's route, if it has one. Hold keeps a prefix on its egress while one around it is moved.
+// Leave is said once of a hurt prefix that stays where it is, and again if the reason changes.
 const (
 	Move     Action = "move"
+	Hold     Action = "hold"
 	Withdraw Action = "withdraw"
 	Leave    Action = "leave"
 )
@@ -66,41 +73,41 @@ type Decision struct {
 
 // move is an announced route.
 type move struct {
+	// from is the router's own choice.
 	from, to string
-	share    float64
-	// at is when it was announced.
-	at clock.Time
+	// at is when it was announced, and hurtSince when its traffic was first seen to suffer.
+	at, hurtSince clock.Time
 	// fault is the verdict that caused it, or has no id if loss alone did. Loss is what traffic then lost.
 	fault api.Fault
-	loss  float64
+	loss  count
 	// newSeen is when the new way last had answers from it.
 	newSeen clock.Time
 	// oldSeen is when the old way last had probes. It has been well since oldWell, unless that is 0.
 	oldSeen, oldWell clock.Time
 	// sinceWell has the old way's probes since then.
 	sinceWell count
-	// lossy is set as it is withdrawn for its new way's loss.
-	lossy bool
 }
+
+func (m *move) pair() pair { return pair{m.from, m.to} }
 
 // flaps damps a prefix that has been withdrawn.
 type flaps struct {
 	last clock.Time
 	rest time.Duration
-	// failed is the move that ended for its new way's loss, if one did.
-	failed pair
-}
-
-// failedLately reports whether the prefix's probes by its last new way may still hold that loss.
-func (f flaps) failedLately(now clock.Time) bool {
-	return f.failed != pair{} && now.Sub(f.last) < failedFor
+	// ended is the move that it had.
+	ended pair
 }
 
 // Controller holds one site's moves.
 type Controller struct {
 	config Config
 	moves  map[netip.Prefix]*move
-	flaps  map[netip.Prefix]flaps
+	// held has the egress of each prefix that is held.
+	held     map[netip.Prefix]string
+	flaps    map[netip.Prefix]flaps
+	failures failures
+	// failedOver has the router's new choice for each egress that it has left.
+	failedOver map[string]string
 	// lossySince has the prefixes whose traffic was lossy at the last reading, and left why each hurt one stayed.
 	lossySince map[netip.Prefix]clock.Time
 	left       map[netip.Prefix]string
@@ -110,7 +117,9 @@ type Controller struct {
 
 // New returns a controller with no moves. It needs no saved state, since a router drops the routes of one that has gone.
 func New(config Config) *Controller {
-	return &Controller{config: config, moves: map[netip.Prefix]*move{}, flaps: map[netip.Prefix]flaps{}}
+	return &Controller{
+		config: config, moves: map[netip.Prefix]*move{}, flaps: map[netip.Prefix]flaps{}, failures: failures{}, failedOver: map[string]string{},
+	}
 }
 
 // Moved counts the prefixes that are away. While there are any, Step needs all prefixes, and not just the hurt ones.
@@ -126,30 +135,32 @@ func (c *Controller) Step(now clock.Time, ways *api.SiteWays) []Decision {
 	}
 	if now.Sub(c.measured) >= blindFor {
 		c.lossySince = nil
-		return c.withdrawEach(now, func(netip.Prefix, *move) string { return "the cluster gives no fresh probes" })
+		return slices.Concat(c.withdrawAll(now, "the cluster gives no fresh probes"), c.release(nil))
 	}
 	if ways == nil {
 		return nil
 	}
 	r := read(ways)
-	return slices.Concat(c.review(now, r), c.choose(now, r))
+	c.failures.forget(now, r)
+	c.noteFailovers(now, r)
+	return slices.Concat(c.review(now, r), c.grant(now, r, c.choose(now, r)))
 }
 
-// withdrawEach withdraws the moves that it is given a reason for.
-func (c *Controller) withdrawEach(now clock.Time, reason func(netip.Prefix, *move) string) (decisions []Decision) {
-	for _, prefix := range slices.SortedFunc(maps.Keys(c.moves), netip.Prefix.Compare) {
-		m := c.moves[prefix]
-		why := reason(prefix, m)
-		if why == "" {
-			continue
-		}
-		delete(c.moves, prefix)
-		f := flaps{last: now, rest: min(max(2*c.flaps[prefix].rest, firstRest), longestRest)}
-		if m.lossy {
-			f.failed = pair{m.from, m.to}
-		}
-		c.flaps[prefix] = f
-		decisions = append(decisions, Decision{Withdraw, prefix, m.from, m.to, c.config.nextHop(m.to, prefix), why})
+func (c *Controller) movedPrefixes() []netip.Prefix {
+	return slices.SortedFunc(maps.Keys(c.moves), netip.Prefix.Compare)
+}
+
+func (c *Controller) withdrawAll(now clock.Time, why string) (decisions []Decision) {
+	for _, prefix := range c.movedPrefixes() {
+		decisions = append(decisions, c.withdraw(now, prefix, why))
 	}
 	return decisions
+}
+
+// withdraw ends a move, and has its prefix rest.
+func (c *Controller) withdraw(now clock.Time, prefix netip.Prefix, why string) Decision {
+	m := c.moves[prefix]
+	delete(c.moves, prefix)
+	c.flaps[prefix] = flaps{last: now, rest: min(max(2*c.flaps[prefix].rest, firstRest), longestRest), ended: m.pair()}
+	return Decision{Withdraw, prefix, m.from, m.to, c.config.nextHop(m.to, prefix), why}
 }

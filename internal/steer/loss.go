@@ -95,6 +95,16 @@ func (h history) last(d time.Duration) count {
 	return count{part * h[0].sent, part * h[0].lost}
 }
 
+// since empties the windows that reach further back than so long a time.
+func (h history) since(d time.Duration) history {
+	for i, end := range api.WindowEnds {
+		if time.Duration(end)*time.Second > d {
+			h[i] = count{}
+		}
+	}
+	return h
+}
+
 // current goes back only as far as the loss has not plainly changed, so that it follows a fault or a repair at once.
 func (h history) current() count {
 	c := h[0]

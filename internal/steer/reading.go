@@ -26,6 +26,8 @@ type destination struct {
 	*api.PrefixWays
 	traffic way
 	by      map[string]*way
+	// inside has the other rows that lie within it.
+	inside []*destination
 }
 
 // way returns one with no probes for an egress that has none.
@@ -86,7 +88,24 @@ func read(ways *api.SiteWays) *reading {
 	for _, group := range groups {
 		pool(group)
 	}
+	r.nest()
 	return r
+}
+
+// nest gives each prefix those inside it, which follow it in the order of addresses.
+func (r *reading) nest() {
+	ordered := slices.SortedFunc(slices.Values(r.all), func(a, b *destination) int { return a.Prefix.Compare(b.Prefix) })
+	for i, outer := range ordered {
+		end := i + 1
+		for end < len(ordered) && within(ordered[end].Prefix, outer.Prefix) {
+			end++
+		}
+		outer.inside = ordered[i+1 : end]
+	}
+}
+
+func within(inner, outer netip.Prefix) bool {
+	return inner.Bits() > outer.Bits() && outer.Contains(inner.Addr())
 }
 
 func wayOf(w api.Way) way {

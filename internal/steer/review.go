@@ -6,17 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 )
 
 const (
-	// The old way is well once it loses no more than mendedWithin above the new one. That is half of badLoss, so that no move swings.
-	mendedWithin = badLoss / 2
-	// It must stay so for mendedFor, and until its probes show that it is not as bad as before.
-	mendedFor = 10 * time.Second
-	// forgetAfter is how long a move outlasts the last probes by its old way.
-	forgetAfter = 10 * time.Minute
 	// takesEffectIn covers a router's installing a route, and the rounding of windows to seconds.
 	takesEffectIn = 2 * time.Second
 	// renewsIn is how long an egress may take to replace its flows to a prefix. Up to 7 s was seen, and a pause may last as long as this.
@@ -27,36 +20,138 @@ const (
 	deadLoss = 0.5
 )
 
-// review withdraws the moves that have turned bad, or are no longer needed.
-func (c *Controller) review(now clock.Time, r *reading) []Decision {
-	convoys := c.convoys(now, r)
-	decisions := c.withdrawEach(now, func(prefix netip.Prefix, m *move) string {
-		d := r.byPrefix[prefix]
-		switch {
-		case slices.Contains(r.Astray, m.to):
-			return m.to + " is astray, so its probes say nothing of it"
-		case d == nil:
-			return m.to + " no longer probes it"
+// finding is why a move must end.
+type finding struct {
+	why string
+	// lossy is set if that is its new way's loss, and misled if the egress's own probes do not show it.
+	lossy, misled bool
+}
+
+// review withdraws the moves that have turned bad or are no longer needed, and redirects those for which a third way is better.
+func (c *Controller) review(now clock.Time, r *reading) (decisions []Decision) {
+	convoys, misleading := c.convoys(now, r), c.misleading()
+	for _, prefix := range c.movedPrefixes() {
+		m, d := c.moves[prefix], r.byPrefix[prefix]
+		if d == nil {
+			decisions = append(decisions, c.withdraw(now, prefix, m.to+" no longer probes it"))
+			continue
 		}
-		m.share = d.Share
-		if d.way(m.to).own.recent().answered() {
-			m.newSeen = now
+		found := c.inspect(now, r, d, convoys[m.pair()])
+		if found.why == "" && misleading[c.config.nextHop(m.to, prefix)] {
+			found = finding{why: "other traffic that was moved to " + m.to + " has suffered", lossy: true, misled: true}
 		}
-		if why := fails(d.way(m.to), d.way(m.from)); why != "" && !m.trafficVouches(now, r, d) && !m.outwaits(d) {
-			// A pause in its probes is no fault of the way's.
-			m.lossy = d.way(m.to).pooled.whole().lost > 0
-			return m.to + " " + why
+		decisions = append(decisions, c.settle(now, r, d, found, misleading)...)
+	}
+	return append(decisions, c.reviewTogether(now, r, misleading)...)
+}
+
+// inspect says what is wrong with one move, if anything. The convoy may be nil.
+func (c *Controller) inspect(now clock.Time, r *reading, d *destination, all *convoy) finding {
+	m := c.moves[d.Prefix]
+	w, old := d.way(m.to), m.oldLoss(c.measured, d)
+	if w.own.recent().answered() {
+		m.newSeen = now
+	}
+	if traffic, suffers := c.trafficSuffers(m, d, old); suffers {
+		misled := traffic.plainlyAbove(w.pooled.recent())
+		return finding{why: fmt.Sprintf("its traffic loses %s by %s, whose own probes lose %s", percent(traffic), m.to, percent(w.pooled.recent())), lossy: true, misled: misled}
+	}
+	if slices.Contains(r.Astray, m.to) {
+		// Traffic that gets through is better off than on a dead way.
+		if old.rate() >= deadLoss && d.traffic.pooled[0].answered() {
+			return finding{}
 		}
-		if m.trafficSuffers(c.measured, d) {
-			m.lossy = true
-			return fmt.Sprintf("its traffic loses %s by %s", percent(d.traffic.pooled.recent()), m.to)
+		return finding{why: m.to + " is astray, so its probes say nothing of it"}
+	}
+	if why := fails(w, old); why != "" && !m.trafficVouches(now, r, d) && !m.outwaits(d) {
+		// A pause in its probes is no fault of the way's.
+		return finding{why: m.to + " " + why, lossy: w.pooled.whole().lost > 0}
+	}
+	if choice := c.failedOver[m.from]; choice != "" && m.outdoneBy(r, d, choice, c.movedLoss(m, d)) {
+		return finding{why: fmt.Sprintf("the router has failed over to %s, which is better than %s", choice, m.to), lossy: true}
+	}
+	if m.fault.AddedDelayMs > 0 && slower(w, d.way(m.from)) {
+		return finding{why: fmt.Sprintf("%s is slower than %s", m.to, m.from)}
+	}
+	return finding{why: m.needless(now, r, d, all)}
+}
+
+// settle acts on a finding. A move whose new way loses goes straight to a better third one, even if it still beats the old.
+func (c *Controller) settle(now clock.Time, r *reading, d *destination, found finding, misleading map[netip.Addr]bool) []Decision {
+	m := c.moves[d.Prefix]
+	loss, third := c.movedLoss(m, d), ""
+	if found.lossy || found.why == "" {
+		old := m.oldLoss(c.measured, d)
+		third = best(r, d, func(egress string) bool {
+			return m.outdoneBy(r, d, egress, loss) && muchBetter(d.way(egress).pooled, old) && c.mayTake(route{d.Prefix, egress}, loss, misleading)
+		})
+	}
+	if found.lossy || third != "" {
+		c.failures[route{d.Prefix, m.to}] = &failure{move: *m, ended: now, misled: found.misled || loss.plainlyAbove(d.way(m.to).pooled.recent())}
+	}
+	switch {
+	case third != "":
+		why := fmt.Sprintf("it loses %s by %s, and %s loses %s", percent(loss), m.to, third, percent(d.way(third).pooled.current()))
+		redirection := Decision{Move, d.Prefix, m.to, third, c.config.nextHop(third, d.Prefix), why}
+		m.to, m.at, m.newSeen = third, now, now
+		return []Decision{redirection}
+	case found.why != "":
+		return []Decision{c.withdraw(now, d.Prefix, found.why)}
+	}
+	return nil
+}
+
+// outdoneBy reports whether a third egress is surely better than the loss that a moved prefix has.
+func (m *move) outdoneBy(r *reading, d *destination, egress string, loss count) bool {
+	if egress == m.from || egress == m.to || loss.rate() < badLoss {
+		return false
+	}
+	w := d.way(egress)
+	_, crosses := r.worstNamed(w)
+	return !crosses && watched(w) && surelyBetter(w.pooled, loss)
+}
+
+// oldLoss is what the prefix would lose by its old way. That is as bad as the traffic found it, until the egress's probes plainly differ.
+// A dead way gets few probes, so windows that hold the calm before the fault would make it seem far better than it is.
+func (m *move) oldLoss(measured clock.Time, d *destination) count {
+	probed := d.way(m.from).pooled.since(measured.Sub(m.hurtSince)).current()
+	if probed.rate() > m.loss.rate() || m.loss.plainlyAbove(probed) {
+		return probed
+	}
+	return m.loss
+}
+
+// movedTraffic has the traffic's probes since a move took effect. Flows that have yet to be traced again still hold the old way's loss from before.
+func (c *Controller) movedTraffic(m *move, d *destination) history {
+	if c.config.DryRun {
+		return history{}
+	}
+	return d.traffic.pooled.since(c.measured.Sub(m.at) - takesEffectIn)
+}
+
+// movedLoss is what a moved prefix loses. Traffic that loses as it did may only show that no router has the route, so it counts if it is worse, or dead.
+func (c *Controller) movedLoss(m *move, d *destination) count {
+	if traffic, suffers := c.trafficSuffers(m, d, m.oldLoss(c.measured, d)); suffers {
+		return traffic
+	}
+	if traffic := c.movedTraffic(m, d).current(); traffic.lost >= fewestOwn && !traffic.answered() {
+		return traffic
+	}
+	return d.way(m.to).pooled.current()
+}
+
+// trafficSuffers reports whether moved traffic is clearly worse off than by its old way, whatever the new egress's probes say.
+func (c *Controller) trafficSuffers(m *move, d *destination, old count) (count, bool) {
+	const margin = 1.5
+	before, moved := max(usualLoss, m.fault.Loss, old.rate()), c.movedTraffic(m, d)
+	for _, traffic := range []count{moved[0], moved.recent()} {
+		// Near total loss, the margin is on what gets through.
+		clearly := traffic.rate() > margin*before || margin*(1-traffic.rate()) < 1-before
+		if clearly && traffic.surprise(before) >= plain && traffic.plainlyAbove(old) {
+			return traffic, true
 		}
-		if m.fault.AddedDelayMs > 0 && slower(d.way(m.to), d.way(m.from)) {
-			return fmt.Sprintf("%s is slower than %s", m.to, m.from)
-		}
-		return m.needless(now, r, d, convoys[pair{m.from, m.to}])
-	})
-	return append(decisions, c.reviewTogether(now, r)...)
+	}
+	return count{}, false
 }
 
 // trafficVouches reports whether the traffic's own probes stand in for the new egress's, which have paused.
@@ -65,93 +160,18 @@ func (c *Controller) review(now clock.Time, r *reading) []Decision {
 func (m *move) trafficVouches(now clock.Time, r *reading, d *destination) bool {
 	w, traffic := d.way(m.to), d.traffic.pooled[0]
 	renewing := w.own.whole().sent == 0 && now.Sub(m.newSeen) < renewsIn && r.answers(m.to)
-	return !w.noRoute && (w.paused() || renewing) && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss, usualLoss)
+	return !w.noRoute && (w.paused() || renewing) && d.InUse == m.to && traffic.answered() && traffic.rate() <= max(m.loss.rate(), usualLoss)
 }
 
 // outwaits reports whether the new egress has only paused, while the old way is still dead. To go back would then be sure harm.
 // Traffic cannot vouch while the router has yet to take the route, as after its session was down.
 func (m *move) outwaits(d *destination) bool {
 	w := d.way(m.to)
-	return !w.noRoute && w.paused() && m.loss >= deadLoss && !d.way(m.from).pooled.recent().answered()
-}
-
-// trafficSuffers reports whether traffic loses more than the old way ever did, while the new egress has too few probes to say otherwise.
-// Flows that have yet to be traced again still hold the old way's loss, so only windows that began after the move count.
-func (m *move) trafficSuffers(measured clock.Time, d *destination) bool {
-	const margin = 1.5
-	before := max(usualLoss, m.loss, m.fault.Loss, d.way(m.from).pooled.current().rate())
-	for i, c := range []count{d.traffic.pooled[0], d.traffic.pooled.recent()} {
-		if measured.Sub(m.at) < takesEffectIn+time.Duration(api.WindowEnds[i])*time.Second {
-			break
-		}
-		if d.InUse != m.from && c.rate() > margin*before && c.surprise(before) >= plain && !c.plainlyAbove(d.way(m.to).pooled[0]) {
-			return true
-		}
-	}
-	return false
-}
-
-// convoy is the probes to all that went from one egress to another.
-type convoy struct {
-	old, new    history
-	lastRouters map[neighbours]bool
-}
-
-type convoys map[pair]*convoy
-
-func (all convoys) add(key pair, d *destination) {
-	// Where the old way is dead, any loss on the new one is the lesser harm.
-	if !d.way(key.from).own.whole().answered() {
-		return
-	}
-	if all[key] == nil {
-		all[key] = &convoy{lastRouters: map[neighbours]bool{}}
-	}
-	c := all[key]
-	c.old = c.old.plus(d.way(key.from).own)
-	c.new = c.new.plus(d.way(key.to).own)
-	c.lastRouters[d.neighbours()] = true
-}
-
-// convoys also counts the prefixes that the new way has just failed, or each withdrawal would take its proof away from the rest.
-// It leaves them out if the fault is theirs alone: they are behind few last routers, or surely lose more.
-func (c *Controller) convoys(now clock.Time, r *reading) convoys {
-	moved, failed := convoys{}, convoys{}
-	for _, d := range r.all {
-		m, f := c.moves[d.Prefix], c.flaps[d.Prefix]
-		if m != nil {
-			moved.add(pair{m.from, m.to}, d)
-		} else if f.failedLately(now) {
-			failed.add(f.failed, d)
-		}
-	}
-	for key, gone := range failed {
-		rest := moved[key]
-		if rest != nil && len(gone.lastRouters) >= fewestWitnesses && !gone.new.surelyAbove(rest.new) {
-			rest.old = rest.old.plus(gone.old)
-			rest.new = rest.new.plus(gone.new)
-		}
-	}
-	return moved
-}
-
-// reviewTogether pools all that went from one egress to another. A fault near the site may show in no one prefix's few probes.
-func (c *Controller) reviewTogether(now clock.Time, r *reading) []Decision {
-	convoys := c.convoys(now, r)
-	return c.withdrawEach(now, func(prefix netip.Prefix, m *move) string {
-		d, all := r.byPrefix[prefix], convoys[pair{m.from, m.to}]
-		old := d.way(m.from).pooled
-		if all == nil || !worse(all.new, all.old.current()) || !old.whole().answered() || old.current().plainlyAbove(d.way(m.to).pooled.recent()) {
-			return ""
-		}
-		m.lossy = true
-		return fmt.Sprintf("%s loses %s of all that was moved to it, and %s %s", m.to, percent(all.new.recent()), m.from, percent(all.old.current()))
-	})
+	return !w.noRoute && w.paused() && m.loss.rate() >= deadLoss && !d.way(m.from).pooled.recent().answered()
 }
 
 // fails says why a way is no place for traffic that could take the old one, or gives "".
-func fails(w, old *way) string {
-	before := old.pooled.current()
+func fails(w *way, before count) string {
 	switch {
 	case w.noRoute:
 		return "has no route to it"
@@ -185,46 +205,4 @@ func worse(h history, old count) bool {
 // slower is for moves round a delay. One way's loss still outweighs the other's delay.
 func slower(w, old *way) bool {
 	return old.rttMs > 0 && w.rttMs > old.rttMs+slowerByMs && !lossy(old.pooled)
-}
-
-// needless says why the old way will do again, or gives "". The convoy may be nil.
-func (m *move) needless(now clock.Time, r *reading, d *destination, all *convoy) string {
-	old := d.way(m.from)
-	probes := old.pooled.whole()
-	elapsed := now.Sub(m.oldSeen)
-	if probes.sent > 0 {
-		m.oldSeen = now
-	}
-	// A verdict that has lost its name is not repaired.
-	_, open := r.faults[m.fault.ID]
-	well := old.pooled.current().rate() <= d.way(m.to).pooled.current().rate()+mendedWithin
-	switch {
-	case open || len(old.crosses) > 0 || !well:
-		m.oldWell = 0
-		return ""
-	case probes.sent == 0:
-		// Agents give up flows that are never answered, so silence is a repair only on a verdict's word.
-		m.oldWell = 0
-		if r.answers(m.from) && (m.fault.ID != "" && m.loss < deadLoss || now.Sub(m.oldSeen) > forgetAfter) {
-			return fmt.Sprintf("no fault is seen on %s", m.from)
-		}
-		return ""
-	case m.oldWell == 0:
-		m.oldWell, m.sinceWell = now, count{}
-	default:
-		m.sinceWell = m.sinceWell.plus(old.pooled.last(elapsed))
-	}
-	if now.Sub(m.oldWell) < mendedFor || !m.showsRepair(all) {
-		return ""
-	}
-	return m.from + " is well again"
-}
-
-// showsRepair weighs only the probes since the old way has seemed well. Its windows may still hold the calm before the fault.
-// While it loses for the others that left it, a few prefixes will seem well by luck, so that takes more.
-func (m *move) showsRepair(all *convoy) bool {
-	if all != nil && lossy(all.old) {
-		return m.sinceWell.below(all.old.current().rate()) >= sure
-	}
-	return m.fault.ID != "" || m.sinceWell.below(m.loss) >= plain
 }

@@ -21,5 +21,6 @@ type Set interface {
 	Insert(netip.Prefix)
 	Contains(netip.Addr) bool
 	Subnets(netip.Prefix) iter.Seq[netip.Prefix]
+	Supernets(netip.Prefix) iter.Seq[netip.Prefix]
 	LookupPrefixLPM(netip.Prefix) (netip.Prefix, bool)
 }

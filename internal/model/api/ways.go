@@ -26,7 +26,7 @@ type SiteWays struct {
 	Astray []string `json:"astray,omitempty"`
 	// Faults has every open verdict, whether or not this site meets it.
 	Faults []Fault `json:"faults"`
-	// Prefixes has those that some egress probes, heaviest first.
+	// Prefixes has those that some egress probes, and the probed ones inside them, heaviest first.
 	Prefixes []PrefixWays `json:"prefixes"`
 }
 
@@ -43,6 +43,9 @@ type PrefixWays struct {
 	Prefix netip.Prefix `json:"prefix"`
 	// Share is its part of the site's traffic.
 	Share float64 `json:"share"`
+	// Inside counts the site's other listed prefixes that a route to this one would carry, and InsideShare is their part.
+	Inside      int     `json:"inside,omitempty"`
+	InsideShare float64 `json:"inside_share,omitempty"`
 	// LastRouter is equal for prefixes behind one router, and unset if that is silent.
 	LastRouter netip.Addr `json:"last_router,omitzero"`
 	// Traffic has the agents' own probes, which go as traffic does. InUse is the egress that their newest trace took, if it shows one.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gaissmai/bart"
+
 	"hopscope/internal/engine"
 	"hopscope/internal/model/api"
 )
@@ -77,6 +79,7 @@ func (v *View) Ways(site string) (api.SiteWays, error) {
 }
 
 // hurtOnly keeps the prefixes behind each last router to which traffic meets a fault, or has lately lost more than the usual.
+// Those inside them stay too, since a move would carry them.
 func hurtOnly(rows []api.PrefixWays) []api.PrefixWays {
 	const usualLoss = 0.01
 	hurt := map[netip.Addr]bool{}
@@ -89,5 +92,13 @@ func hurtOnly(rows []api.PrefixWays) []api.PrefixWays {
 			hurt[row.LastRouter] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(rows), func(row api.PrefixWays) bool { return !hurt[row.LastRouter] && !suffers(row) })
+	var outer bart.Lite
+	for _, row := range rows {
+		if row.Inside > 0 && (hurt[row.LastRouter] || suffers(row)) {
+			outer.Insert(row.Prefix)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row api.PrefixWays) bool {
+		return !hurt[row.LastRouter] && !suffers(row) && !outer.LookupPrefix(row.Prefix)
+	})
 }
