@@ -49,7 +49,7 @@ func (c *steerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	run := steering{site: c.Site, policy: policy, cluster: cluster, controller: steer.New(policy)}
+	run := steering{site: c.Site, policy: policy, cluster: cluster, controller: steer.New(policy), neighbors: len(sessions.Neighbors)}
 	if !c.Apply {
 		slog.Info("this is a dry run; give --apply to announce the moves")
 		return run.loop(ctx)
@@ -63,7 +63,7 @@ func (c *steerCommand) Run(ctx context.Context) error {
 }
 
 func (c *steerCommand) policy() (steer.Config, error) {
-	policy := steer.Config{NextHops: map[string][]netip.Addr{}, MaxPrefixes: int(c.MaxPrefixes), MaxShare: c.MaxShare, DryRun: !c.Apply}
+	policy := steer.Config{NextHops: map[string][]netip.Addr{}, MaxPrefixes: int(c.MaxPrefixes), MaxShare: c.MaxShare}
 	if !(c.MaxShare > 0 && c.MaxShare <= 1) || policy.MaxPrefixes < 1 {
 		return policy, errors.New("--max-share must be above 0 and at most 1, and --max-prefixes at least 1")
 	}

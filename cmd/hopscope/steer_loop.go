@@ -34,6 +34,7 @@ type steering struct {
 	cluster    *client.Client
 	controller *steer.Controller
 	routers    *speaker.Speaker
+	neighbors  int
 	// trouble is the last that was logged.
 	trouble string
 }
@@ -92,15 +93,30 @@ func (s *steering) step(ctx context.Context, got steerReading) error {
 	if s.routers != nil {
 		defer exitIfStuck()()
 	}
-	for _, d := range s.controller.Step(clock.Now(), got.ways) {
+	now, reach := clock.Now(), s.reach(ctx)
+	s.controller.SetReach(now, reach)
+	for _, d := range s.controller.Step(now, got.ways) {
 		if err := s.carryOut(ctx, d); err != nil {
 			return fmt.Errorf("%s %v: %w", d.Action, d.Prefix, err)
 		}
 	}
 	if got != (steerReading{}) && ctx.Err() == nil {
-		s.logTrouble(s.findTrouble(ctx, got.ways, got.err))
+		s.logTrouble(s.findTrouble(reach, got.ways, got.err))
 	}
 	return nil
+}
+
+func (s *steering) reach(ctx context.Context) steer.Reach {
+	if s.routers == nil {
+		return steer.NoRouter
+	}
+	switch up, err := s.routers.Established(ctx); {
+	case err != nil || up == 0:
+		return steer.NoRouter
+	case up < s.neighbors:
+		return steer.SomeRouters
+	}
+	return steer.AllRouters
 }
 
 // exitIfStuck ends the process if a step blocks, as on output that nobody reads. The sessions would keep its routes, unwatched.
@@ -144,7 +160,7 @@ func (s *steering) carryOut(ctx context.Context, d steer.Decision) (err error) {
 }
 
 // findTrouble says what keeps the controller from working, or gives "".
-func (s *steering) findTrouble(ctx context.Context, ways *api.SiteWays, readErr error) string {
+func (s *steering) findTrouble(reach steer.Reach, ways *api.SiteWays, readErr error) string {
 	if refusal, ok := errors.AsType[*api.Error](readErr); ok && (refusal.Code == api.Stale || refusal.Code == api.NoQuorum) {
 		return "the cluster refuses reads: " + string(refusal.Code) // Its message changes by the second.
 	}
@@ -161,12 +177,11 @@ func (s *steering) findTrouble(ctx context.Context, ways *api.SiteWays, readErr 
 	switch {
 	case unknown != nil:
 		return fmt.Sprintf("--via names %v, but the site's agents probe by %v", unknown, ways.Egresses)
+	case reach == steer.SomeRouters:
+		return "some BGP sessions are down, and routers that disagree can loop traffic, so nothing is moved"
 	case ways.Astray != nil:
 		return fmt.Sprintf("the egresses %v are astray", ways.Astray)
-	case s.routers == nil:
-		return ""
-	}
-	if up, err := s.routers.Established(ctx); err != nil || up == 0 {
+	case reach == steer.NoRouter && s.routers != nil:
 		return "no BGP session is up, so no move takes effect"
 	}
 	return ""

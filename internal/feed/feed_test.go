@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/osrg/gobgp/v3/pkg/packet/bmp"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"hopscope/internal/base/roomy"
@@ -131,8 +132,8 @@ func TestAStrangerAndAStreamOutOfStepAreCutOff(t *testing.T) {
 		if m.of[router] != nil {
 			counter = m.of[router].malformed[protocolBMP]
 		}
-		if valueOf(counter) != 1 || len(s.announcements()) > 0 {
-			t.Errorf("%s: counted %v times, and left %v", name, valueOf(counter), s.announcements())
+		if left, _ := s.announcements(); valueOf(counter) != 1 || len(left) > 0 {
+			t.Errorf("%s: counted %v times, and left %v", name, valueOf(counter), left)
 		}
 	}
 }
@@ -158,6 +159,91 @@ func TestARestartLosesNothingAndALargeLossWaits(t *testing.T) {
 	if r.restart(12); lines() != 13 || r.held == nil {
 		t.Errorf("after a line is added by hand, %d are listed", lines())
 	}
+}
+
+func TestARefusedRouteOfAHalfSentTableOwnsNothing(t *testing.T) {
+	r, m := newRig(t), testMetrics()
+	p := &publisher{Config: r.Config, metrics: m, station: newStation(r.Routers, m, quiet)}
+	const sound = "198.18.0.0/15 AS1\n"
+	update := func() string {
+		eventually(t, "an update", func() bool {
+			err := p.updateNetworks(t.Context())
+			return err == nil || errors.Is(err, errWaiting)
+		})
+		return r.entries("networks")
+	}
+	for n := range 2 {
+		s := p.station.begin(router, nil)
+		_ = s.table.take(announce(peerAt("192.0.2.1", 0), pathTo(1), "198.18.0.0/15"))
+		_ = s.table.take(announce(peerAt("192.0.2.1", 0), pathTo(666), "198.18.9.0/24"))
+		// Nothing in its first session says that more is to come.
+		if got := update(); n > 0 && got != sound {
+			t.Errorf("between the two tables: %s", got)
+		}
+		_ = s.table.take(announce(peerAt("192.0.2.1", bmp.BMP_PEER_FLAG_POST_POLICY), pathTo(1), "198.18.0.0/15"))
+		if got := update(); got != sound {
+			t.Errorf("after session %d: %s", n, got)
+		}
+		delete(p.station.sessions, router)
+	}
+}
+
+// weigh has a new feed make one list of targets, from traffic at ams to 20 prefixes.
+func (r *rig) weigh(file string) string {
+	m := testMetrics()
+	p := &publisher{Config: r.Config, metrics: m, traffic: newTraffic(nil, nil, m)}
+	p.Targets = func() ([]plan.Target, error) { return listfile.Targets("", strings.NewReader(file)) }
+	p.route(nil)
+	r.held = nil
+	eventually(r.t, "an update", func() bool {
+		for i := range 20 {
+			p.traffic.add("ams", []record{{dst: netip.AddrFrom4([4]byte{198, 18, byte(i), 1}), bytes: 1000}})
+		}
+		p.weighed = time.Now().Add(-time.Minute)
+		return p.updateTargets(r.t.Context()) == nil
+	})
+	return r.entries("targets")
+}
+
+func linesAt(sites ...string) string {
+	text := "prefix,site,weight\n"
+	for _, site := range sites {
+		for i := range 20 {
+			text += fmt.Sprintf("198.18.%d.0/24,%s,100\n", i, site)
+		}
+	}
+	return text
+}
+
+func TestAFeedChangesOnlyTheLinesThatItOwns(t *testing.T) {
+	r := newRig(t)
+	r.call(http.MethodPut, "targets", []byte(linesAt("ams", "fra")))
+	if got := r.weigh(""); strings.Count(got, "fra") != 20 || r.held == nil {
+		t.Fatalf("the operator's lines for a silent site became %s", got)
+	}
+	if got := r.weigh(linesAt("fra")); strings.Count(got, ",fra,100") != 20 || r.held != nil {
+		t.Fatalf("the lines of the file became %s", got)
+	}
+	edited := strings.Replace(strings.TrimSuffix(linesAt("fra"), "198.18.19.0/24,fra,100\n"), ",100", ",5000", 1)
+	if got := r.weigh(edited); strings.Count(got, ",fra,") != 19 || !strings.Contains(got, "198.18.0.0/24,,fra,5000") {
+		t.Errorf("after an edit of the file: %s", got)
+	}
+}
+
+func TestAListThatGutsOneSiteNeedsAnOperatorsWord(t *testing.T) {
+	r := newRig(t)
+	sites := []string{"fra", "lon", "mad", "par", "rom"}
+	r.weigh(linesAt(sites...))
+	if r.weigh(linesAt(sites[1:]...)); r.held == nil {
+		t.Fatal("the feed does not hold it")
+	}
+	eventually(t, "a refusal", func() bool {
+		err := r.Cluster.Do(t.Context(), http.MethodPut, api.PathSettings+"targets", r.held, nil)
+		if err == nil {
+			t.Fatal("the cluster takes it")
+		}
+		return strings.Contains(err.Error(), `"fra" would go from 20 targets to 0`)
+	})
 }
 
 func TestRoutersAreAddressesWithOrWithoutSites(t *testing.T) {

@@ -52,12 +52,18 @@ func (p *publisher) read(ctx context.Context, name api.Setting) (inForce, error)
 	return list, err
 }
 
+// change counts the entries of the list in force, and those that the next one lacks. It guts the list if some site loses much.
+type change struct {
+	had, lost int
+	guts      bool
+}
+
 // replace sets even a list that is unchanged, which tells the cluster that it is still current.
 // It holds one back that would lose much, or anything that a person has listed.
-func (p *publisher) replace(ctx context.Context, old inForce, body []byte, had, lost int) error {
+func (p *publisher) replace(ctx context.Context, old inForce, body []byte, c change) error {
 	text := append(heading(body), body...)
 	held := p.metrics.held.WithLabelValues(string(old.name))
-	if listfile.LosesMuch(had, lost) || lost > 0 && !old.fed {
+	if c.guts || listfile.LosesMuch(c.had, c.lost) || c.lost > 0 && !old.fed {
 		held.Set(1)
 		confirm, err := p.Hold(string(old.name), text)
 		if err != nil {
@@ -67,7 +73,7 @@ func (p *publisher) replace(ctx context.Context, old inForce, body []byte, had, 
 		if !old.fed {
 			why = fmt.Sprintf("it would lose lines that no feed made; give those to keep as --%s", old.name)
 		}
-		p.Log.Warn("a new list waits for a confirmation, as "+why, "list", old.name, "entries", had, "lost", lost, "to_confirm", confirm)
+		p.Log.Warn("a new list waits for a confirmation, as "+why, "list", old.name, "entries", c.had, "lost", c.lost, "to_confirm", confirm)
 		return nil
 	}
 	held.Set(0)
@@ -89,7 +95,7 @@ func (p *publisher) replace(ctx context.Context, old inForce, body []byte, had, 
 	if bytes.Equal(text, old.text) {
 		return nil
 	}
-	p.Log.Info("changed a list", "list", old.name, "entries", saved.Entries, "lost", lost)
+	p.Log.Info("changed a list", "list", old.name, "entries", saved.Entries, "lost", c.lost)
 	if len(saved.UnknownSites) > 0 {
 		p.Log.Warn("no agent has reported from these sites, so their weights are spread over all", "sites", saved.UnknownSites)
 	}

@@ -16,6 +16,8 @@ type origins map[key]owned
 
 type owned struct {
 	asn uint32
+	// offered is set if no router that tells what it accepts has had the route.
+	offered bool
 	// absent is how long the routers have been without it.
 	absent time.Duration
 }
@@ -42,17 +44,25 @@ func (o origins) update(routes []announcement, elapsed, keep time.Duration) (add
 	var votes []uint32
 	for len(routes) > 0 {
 		prefix := routes[0].prefix
+		offered := true
 		for votes = votes[:0]; len(routes) > 0 && routes[0].prefix == prefix; routes = routes[1:] {
 			votes = append(votes, routes[0].origin)
+			offered = offered && routes[0].offered
 		}
 		was, known := o[prefix]
 		if !known {
 			added++
 		}
-		o[prefix] = owned{asn: elect(votes, was.asn)}
+		asn := elect(votes, was.asn)
+		o[prefix] = owned{asn: asn, offered: offered && (asn != was.asn || was.offered)}
 	}
 	maps.DeleteFunc(o, func(_ key, is owned) bool { return is.absent > keep })
 	return added
+}
+
+// forgetOffered drops the owners that may be from routes which a router has refused.
+func (o origins) forgetOffered() {
+	maps.DeleteFunc(o, func(_ key, is owned) bool { return is.offered })
 }
 
 // elect leaves a prefix with its owner in a tie, so that one with two origins does not flap.

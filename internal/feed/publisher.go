@@ -87,7 +87,10 @@ func (p *publisher) updateNetworks(ctx context.Context) error {
 			p.route(listed)
 		}
 	}
-	routes := p.station.announcements()
+	routes, misled := p.station.announcements()
+	if misled {
+		p.origins.forgetOffered()
+	}
 	if len(routes) == 0 {
 		return errWaiting
 	}
@@ -100,7 +103,7 @@ func (p *publisher) updateNetworks(ctx context.Context) error {
 	if !filling {
 		p.route(next)
 	}
-	err = p.replace(ctx, old, networksText(next), len(listed), lostNetworks(listed, next))
+	err = p.replace(ctx, old, networksText(next), change{had: len(listed), lost: lostNetworks(listed, next)})
 	if err == nil && filling {
 		return errWaiting
 	}
@@ -121,16 +124,16 @@ func (p *publisher) updateTargets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	own, err := p.Targets()
+	file, err := p.Targets()
 	if err != nil {
 		return err
 	}
 	targets, _ := listfile.StoredTargets(string(old.name), bytes.NewReader(old.text))
-	listed := linesOf(targets)
+	listed, own := linesOf(targets), linesOf(file)
 	// Any other list has its weights in units of its own.
 	var fed []line
 	if old.fed {
-		fed = listed
+		fed = measuredLines(old.text, listed, own)
 	}
 	if p.weights == nil {
 		p.weights = weightsIn(fed, slices.Collect(maps.Values(p.Routers)))
@@ -140,7 +143,6 @@ func (p *publisher) updateTargets(ctx context.Context) error {
 		return errWaiting
 	}
 	p.weights.update(sent, elapsed, p.Keep, p.MaxTargets)
-	next := p.weights.list(linesOf(own), fed)
-	had, lost := lostTargets(listed, next)
-	return p.replace(ctx, old, targetsText(next), had, lost)
+	next, measured := p.weights.list(own, fed)
+	return p.replace(ctx, old, targetsText(next, measured), lostTargets(listed, next, own))
 }

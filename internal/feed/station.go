@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/osrg/gobgp/v3/pkg/packet/bmp"
 )
@@ -20,6 +21,8 @@ const (
 	longestMessage = 256 << 10
 	// maxRoutes are about twenty full tables, and take 1 GiB.
 	maxRoutes = 20_000_000
+	// tablesArriveIn is how long a new session may take to send its accepted routes, after all that were offered.
+	tablesArriveIn = 30 * time.Minute
 )
 
 // station takes routers' BMP sessions.
@@ -32,15 +35,18 @@ type station struct {
 	sessions map[netip.Addr]*session
 	// routes counts those of all sessions.
 	routes int
+	// filters says of each router whether it told what it accepts, when its routes were last taken.
+	filters map[netip.Addr]bool
 }
 
 type session struct {
 	conn  net.Conn
+	began time.Time
 	table table
 }
 
 func newStation(routers Routers, m *metrics, log *slog.Logger) *station {
-	return &station{routers: routers, metrics: m, log: log, sessions: map[netip.Addr]*session{}}
+	return &station{routers: routers, metrics: m, log: log, sessions: map[netip.Addr]*session{}, filters: map[netip.Addr]bool{}}
 }
 
 func (s *station) serve(ctx context.Context, listener net.Listener) error {
@@ -89,7 +95,7 @@ func (s *station) begin(router netip.Addr, conn net.Conn) *session {
 	if last := s.sessions[router]; last != nil {
 		last.conn.Close()
 	}
-	s.sessions[router] = &session{conn: conn}
+	s.sessions[router] = &session{conn: conn, began: time.Now()}
 	s.log.Info("a BMP session has begun", "router", router)
 	return s.sessions[router]
 }
@@ -158,13 +164,18 @@ func nextMessage(stream *bufio.Reader) ([]byte, error) {
 	return slices.Clip(message), err
 }
 
-// announcements returns one for each route that any router has now.
-func (s *station) announcements() []announcement {
+// announcements returns one for each route that any router has now. Only accepted routes count from a router that tells which those are.
+// Misled says that an earlier call took the offered routes of such a router, before that was known.
+func (s *station) announcements() (all []announcement, misled bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all := make([]announcement, 0, s.routes)
-	for _, session := range s.sessions {
-		all = session.table.appendTo(all)
+	all = make([]announcement, 0, s.routes)
+	for router, session := range s.sessions {
+		filtered, known := s.filters[router]
+		filters := session.table.filters || filtered && time.Since(session.began) < tablesArriveIn
+		misled = misled || known && !filtered && filters
+		s.filters[router] = filters
+		all = session.table.appendTo(all, filters)
 	}
-	return all
+	return all, misled
 }

@@ -1,25 +1,29 @@
 package feed
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
 	"github.com/osrg/gobgp/v3/pkg/packet/bgp"
 	"github.com/osrg/gobgp/v3/pkg/packet/bmp"
-
-	"hopscope/internal/offline/mrtdump"
 )
 
-// maxPeers is more than the largest exchange's route server has.
-const maxPeers = 16_384
+const (
+	// maxPeers is more than the largest exchange's route server has.
+	maxPeers = 16_384
+	// Most messages fit only one way, so few ever wait.
+	maxWaiting = 64
+)
 
 // table holds the origin of each route that one router has told of.
 type table struct {
 	peers map[peerID]*peer
 	size  int
+	// filters is set once it has told of a route that it accepted.
+	filters bool
 }
 
 type peerID struct {
@@ -29,11 +33,23 @@ type peerID struct {
 }
 
 type peer struct {
-	// options say in which families its routes have path ids.
-	options []*bgp.MarshallingOption
+	// pathIDs has the families in which the two ends agreed on ADD-PATH.
+	pathIDs map[bgp.RouteFamily]bgp.BGPAddPathMode
 	// offered routes are as the peer sent them, and accepted ones have passed the router's filters.
-	offered, accepted map[route]uint32
+	offered, accepted view
 }
+
+// view is one of a peer's tables.
+type view struct {
+	routes map[route]uint32
+	// Some routers leave out the path ids that they agreed on. withIDs counts the messages that fit only with them, less those that fit only without.
+	withIDs int
+	// waiting has both readings of the messages that fit either way, while that count is 0.
+	waiting []readings
+}
+
+// readings are of one message, with path ids and without.
+type readings struct{ with, without update }
 
 type route struct {
 	prefix key
@@ -41,8 +57,9 @@ type route struct {
 }
 
 type announcement struct {
-	prefix key
-	origin uint32
+	prefix  key
+	origin  uint32
+	offered bool
 }
 
 func idOf(h *bmp.BMPPeerHeader) peerID {
@@ -50,15 +67,16 @@ func idOf(h *bmp.BMPPeerHeader) peerID {
 	return peerID{addr, h.PeerType}
 }
 
-// take changes nothing if it fails.
+// take changes no route if it fails.
 func (t *table) take(data []byte) error {
 	var header bmp.BMPHeader
 	_ = header.DecodeFromBytes(data) // It has been framed.
 	if !slices.Contains([]uint8{bmp.BMP_MSG_ROUTE_MONITORING, bmp.BMP_MSG_PEER_UP_NOTIFICATION, bmp.BMP_MSG_PEER_DOWN_NOTIFICATION}, header.Type) {
 		return nil
 	}
-	message, err := bmp.ParseBMPMessageWithOptions(data, t.optionsOf)
-	if err != nil {
+	message, err := bmp.ParseBMPMessage(data)
+	// GoBGP returns the header of an UPDATE that it cannot read, which may only need its path ids.
+	if message == nil {
 		return err
 	}
 	from := &message.PeerHeader
@@ -72,20 +90,13 @@ func (t *table) take(data []byte) error {
 	switch body := message.Body.(type) {
 	case *bmp.BMPPeerUpNotification:
 		// A router may send one for each family and view, so the routes stay.
-		t.peer(from).options = pathIDs(from, body)
+		maps.Copy(t.peer(from).pathIDs, pathIDs(from, body))
 	case *bmp.BMPPeerDownNotification:
 		p := t.peer(from)
-		t.size -= len(p.offered) + len(p.accepted)
+		t.size -= len(p.offered.routes) + len(p.accepted.routes)
 		delete(t.peers, idOf(from))
 	case *bmp.BMPRouteMonitoring:
-		return t.monitor(from, body.BGPUpdate)
-	}
-	return nil
-}
-
-func (t *table) optionsOf(h bmp.BMPPeerHeader) []*bgp.MarshallingOption {
-	if p := t.peers[idOf(&h)]; p != nil {
-		return p.options
+		return t.monitor(from, data, readUpdate(message, err))
 	}
 	return nil
 }
@@ -96,20 +107,20 @@ func (t *table) peer(h *bmp.BMPPeerHeader) *peer {
 	}
 	id := idOf(h)
 	if t.peers[id] == nil {
-		t.peers[id] = &peer{offered: map[route]uint32{}, accepted: map[route]uint32{}}
+		t.peers[id] = &peer{pathIDs: map[bgp.RouteFamily]bgp.BGPAddPathMode{}}
 	}
 	return t.peers[id]
 }
 
 // pathIDs finds the families in which the two ends agreed on ADD-PATH. For the router's own table, it is enough that it lists them (RFC 9069).
-func pathIDs(from *bmp.BMPPeerHeader, up *bmp.BMPPeerUpNotification) []*bgp.MarshallingOption {
+func pathIDs(from *bmp.BMPPeerHeader, up *bmp.BMPPeerUpNotification) map[bgp.RouteFamily]bgp.BGPAddPathMode {
 	agreed, theirs := map[bgp.RouteFamily]bgp.BGPAddPathMode{}, addPathModes(up.ReceivedOpenMsg)
 	for family, own := range addPathModes(up.SentOpenMsg) {
 		if from.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB || own&bgp.BGP_ADD_PATH_RECEIVE != 0 && theirs[family]&bgp.BGP_ADD_PATH_SEND != 0 {
 			agreed[family] = bgp.BGP_ADD_PATH_RECEIVE
 		}
 	}
-	return []*bgp.MarshallingOption{{AddPath: agreed}}
+	return agreed
 }
 
 func addPathModes(message *bgp.BGPMessage) map[bgp.RouteFamily]bgp.BGPAddPathMode {
@@ -138,103 +149,85 @@ func only[T, Any any](items []Any) (some []T) {
 	return some
 }
 
-func (t *table) monitor(from *bmp.BMPPeerHeader, message *bgp.BGPMessage) error {
-	body, isUpdate := message.Body.(*bgp.BGPUpdate)
-	if !isUpdate {
-		return errors.New("a route monitoring message holds no UPDATE")
+// monitor takes an UPDATE, which has been read without path ids.
+func (t *table) monitor(from *bmp.BMPPeerHeader, data []byte, plain update) error {
+	p, accepted := t.peer(from), from.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB || from.IsPostPolicy()
+	v := &p.offered
+	if accepted {
+		v = &p.accepted
 	}
-	u := readUpdate(body)
-	if len(u.announced) > 0 && !u.hasPath {
-		return errors.New("an UPDATE announces routes with no AS_PATH")
+	updates, err := []update{plain}, plain.err
+	if len(p.pathIDs) > 0 {
+		options := func(bmp.BMPPeerHeader) []*bgp.MarshallingOption {
+			return []*bgp.MarshallingOption{{AddPath: p.pathIDs}}
+		}
+		updates, err = v.choose(readings{readUpdate(bmp.ParseBMPMessageWithOptions(data, options)), plain})
 	}
-	routes := t.peer(from).offered
-	if from.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB || from.IsPostPolicy() {
-		routes = t.peer(from).accepted
+	if err != nil {
+		return err
 	}
-	t.size -= len(routes)
-	for _, r := range u.withdrawn {
-		delete(routes, r)
+	t.size -= len(v.routes)
+	for _, u := range updates {
+		v.apply(u)
 	}
-	for _, r := range u.announced {
-		// A route with an empty path began in the peer's own network.
-		routes[r] = cmp.Or(u.origin, from.PeerAS)
-	}
-	t.size += len(routes)
+	t.size += len(v.routes)
+	t.filters = t.filters || accepted && len(v.routes) > 0
 	return nil
 }
 
-// update is the part of a BGP UPDATE that bears on unicast origins.
-type update struct {
-	announced, withdrawn []route
-	origin               uint32
-	hasPath              bool
-}
+var errTwoReadings = errors.New("an UPDATE fits both with path ids and without, and waits for one that shows which the router sends")
 
-func readUpdate(body *bgp.BGPUpdate) update {
-	u := update{announced: appendRoutes(nil, body.NLRI), withdrawn: appendRoutes(nil, body.WithdrawnRoutes)}
-	var wideOrigin uint32
-	for _, attribute := range body.PathAttributes {
-		switch a := attribute.(type) {
-		case *bgp.PathAttributeAsPath:
-			u.origin, u.hasPath = originOf(a.Value), true
-		case *bgp.PathAttributeAs4Path:
-			wideOrigin = originOf(a.Value)
-		case *bgp.PathAttributeMpReachNLRI:
-			if a.SAFI == bgp.SAFI_UNICAST {
-				u.announced = appendRoutes(u.announced, a.Value)
-			}
-		case *bgp.PathAttributeMpUnreachNLRI:
-			if a.SAFI == bgp.SAFI_UNICAST {
-				u.withdrawn = appendRoutes(u.withdrawn, a.Value)
-			}
+// choose returns the reading that the peer's other messages bear out, after those of the messages that waited for this one.
+func (v *view) choose(both readings) (updates []update, _ error) {
+	with, without := both.with.err == nil, both.without.err == nil && !both.without.repeats()
+	switch {
+	case !with && !without:
+		return nil, both.with.err
+	case with && without && both.with.equal(both.without):
+		return []update{both.with}, nil
+	case !without:
+		v.withIDs++
+	case !with:
+		v.withIDs--
+	}
+	if v.withIDs == 0 {
+		if with && without && len(v.waiting) < maxWaiting {
+			v.waiting = append(v.waiting, both)
 		}
+		return nil, errTwoReadings
 	}
-	if u.origin == bgp.AS_TRANS {
-		u.origin = cmp.Or(wideOrigin, u.origin)
-	}
-	return u
-}
-
-func originOf[S bgp.AsPathParamInterface](path []S) (origin uint32) {
-	for _, segment := range path {
-		origin = cmp.Or(mrtdump.OriginIn(segment), origin)
-	}
-	return origin
-}
-
-func appendRoutes[N bgp.AddrPrefixInterface](routes []route, prefixes []N) []route {
-	for _, nlri := range prefixes {
-		var addr netip.Addr
-		var bits uint8
-		switch p := any(nlri).(type) {
-		case *bgp.IPAddrPrefix:
-			addr, _ = netip.AddrFromSlice(p.Prefix.To4())
-			bits = p.Length
-		case *bgp.IPv6AddrPrefix:
-			addr, _ = netip.AddrFromSlice(p.Prefix)
-			bits = p.Length
+	for _, r := range append(v.waiting, both) {
+		if v.withIDs < 0 {
+			r.with = r.without
 		}
-		if k, wanted := keyOf(netip.PrefixFrom(addr, int(bits))); wanted {
-			routes = append(routes, route{k, nlri.PathIdentifier()})
-		}
+		updates = append(updates, r.with)
 	}
-	return routes
+	v.waiting = nil
+	return updates, updates[len(updates)-1].err
 }
 
-// appendTo leaves out the routes that were only offered, if the router tells which it has accepted. A hijack is among the rest.
-func (t *table) appendTo(all []announcement) []announcement {
-	filtered := false
+func (v *view) apply(u update) {
+	if v.routes == nil {
+		v.routes = map[route]uint32{}
+	}
+	for _, r := range u.withdrawn {
+		delete(v.routes, r)
+	}
+	for _, r := range u.announced {
+		v.routes[r] = u.origin
+	}
+}
+
+// appendTo adds the accepted routes, or else those that were offered. A hijack may be among the latter.
+func (t *table) appendTo(all []announcement, accepted bool) []announcement {
 	for _, p := range t.peers {
-		filtered = filtered || len(p.accepted) > 0
-	}
-	for _, p := range t.peers {
-		routes := p.offered
-		if filtered {
-			routes = p.accepted
+		routes := p.offered.routes
+		if accepted {
+			routes = p.accepted.routes
 		}
 		for r, origin := range routes {
 			if origin != 0 {
-				all = append(all, announcement{r.prefix, origin})
+				all = append(all, announcement{r.prefix, origin, !accepted})
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func TestWeightsFollowTrafficAndWaitForASilentRouter(t *testing.T) {
 			t.Fatalf("after %d updates with no traffic, it is listed: %v", n, kept)
 		}
 	}
-	if got := string(targetsText(w.list(nil, nil))); got != "prefix,address,site,weight\n198.51.100.0/24,,ams,5000\n203.0.113.0/24,,fra,70\n" {
+	if got := string(targetsText(w.list(nil, nil))); got != "# Measured at: ams fra\nprefix,address,site,weight\n198.51.100.0/24,,ams,5000\n203.0.113.0/24,,fra,70\n" {
 		t.Error(got)
 	}
 }
@@ -59,13 +59,13 @@ func TestAListChangesOnlyWhereItsTrafficHas(t *testing.T) {
 	own := linesIn("198.51.100.9/24 3\n203.0.113.0/24 0.5\n")
 	w := weightsIn(fed, []string{"ams"})
 	w.update(counts{"ams": {keyFor("192.0.2.0/24"): atRate(1500), keyFor("198.51.100.0/24"): atRate(9000)}}, quarter, time.Hour, 10)
-	next := w.list(own, fed)
-	want := "prefix,address,site,weight\n192.0.2.0/24,,ams,1000\n192.0.2.0/24,,lon,7\n198.51.100.0/24,198.51.100.9,ams,3000\n203.0.113.0/24,,,0.5\n"
-	if got := string(targetsText(next)); got != want {
+	next, measured := w.list(own, fed)
+	want := "# Measured at: ams lon\nprefix,address,site,weight\n192.0.2.0/24,,ams,1000\n192.0.2.0/24,,lon,7\n198.51.100.0/24,198.51.100.9,ams,3000\n203.0.113.0/24,,,0.5\n"
+	if got := string(targetsText(next, measured)); got != want {
 		t.Error(got)
 	}
-	if had, lost := lostTargets(next, fed); had != 3 || lost != 2 {
-		t.Errorf("going back loses %d of %d", lost, had)
+	if c := lostTargets(next, fed, nil); c.had != 4 || c.lost != 2 {
+		t.Errorf("going back loses %d of %d", c.lost, c.had)
 	}
 }
 
@@ -75,10 +75,19 @@ func TestAnySiteAndWeightAreReadBack(t *testing.T) {
 		for i := range lines {
 			lines[i].site = site
 		}
-		body := targetsText(lines)
-		got, err := listfile.Targets("", bytes.NewReader(append(heading(body), body...)))
-		if err != nil || !slices.Equal(linesOf(got), lines) {
+		body := targetsText(lines, []string{site})
+		text := append(heading(body), body...)
+		got, err := listfile.Targets("", bytes.NewReader(text))
+		if err != nil || !slices.Equal(measuredLines(text, linesOf(got), nil), lines) {
 			t.Errorf("%q: %v, %v", site, linesOf(got), err)
 		}
+	}
+}
+
+func TestAListWithNoHeadingIsMeasuredWhereItDiffersFromTheFile(t *testing.T) {
+	const text = "prefix,site,weight\n192.0.2.0/24,ams,1000\n192.0.2.0/24,lon,7\n"
+	listed := linesIn(text)
+	if got := measuredLines([]byte(text), listed, listed[1:]); !slices.Equal(got, listed[:1]) {
+		t.Error(got)
 	}
 }

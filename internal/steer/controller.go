@@ -37,8 +37,6 @@ type Config struct {
 	// These cap what is moved at once.
 	MaxPrefixes int
 	MaxShare    float64
-	// DryRun says that no router hears of the moves, so traffic says nothing of them.
-	DryRun bool
 }
 
 func (c *Config) nextHop(egress string, prefix netip.Prefix) netip.Addr {
@@ -98,6 +96,16 @@ type flaps struct {
 	ended pair
 }
 
+// Reach says which of the site's routers hear of the moves.
+type Reach int
+
+// With NoRouter, as in a dry run, traffic says nothing of the moves. With SomeRouters there are none, since routers that disagree can loop traffic.
+const (
+	AllRouters Reach = iota
+	SomeRouters
+	NoRouter
+)
+
 // Controller holds one site's moves.
 type Controller struct {
 	config Config
@@ -113,6 +121,9 @@ type Controller struct {
 	left       map[netip.Prefix]string
 	// measured is when the newest reading was true.
 	measured clock.Time
+	// reach has been as it is since reachSince.
+	reach      Reach
+	reachSince clock.Time
 }
 
 // New returns a controller with no moves. It needs no saved state, since a router drops the routes of one that has gone.
@@ -125,6 +136,13 @@ func New(config Config) *Controller {
 // Moved counts the prefixes that are away. While there are any, Step needs all prefixes, and not just the hurt ones.
 func (c *Controller) Moved() int { return len(c.moves) }
 
+// SetReach tells the next Step which routers have a session.
+func (c *Controller) SetReach(now clock.Time, reach Reach) {
+	if reach != c.reach {
+		c.reach, c.reachSince = reach, now
+	}
+}
+
 // Step takes a reading, or nil if there is none, and returns what to do. Call it about once a second.
 func (c *Controller) Step(now clock.Time, ways *api.SiteWays) []Decision {
 	maps.DeleteFunc(c.flaps, func(prefix netip.Prefix, f flaps) bool {
@@ -135,7 +153,11 @@ func (c *Controller) Step(now clock.Time, ways *api.SiteWays) []Decision {
 	}
 	if now.Sub(c.measured) >= blindFor {
 		c.lossySince = nil
-		return slices.Concat(c.withdrawAll(now, "the cluster gives no fresh probes"), c.release(nil))
+		return c.withdrawAll(now, "the cluster gives no fresh probes")
+	}
+	if c.reach == SomeRouters {
+		c.lossySince = nil
+		return c.withdrawAll(now, "some routers have no session, and could send its traffic back")
 	}
 	if ways == nil {
 		return nil
@@ -154,7 +176,7 @@ func (c *Controller) withdrawAll(now clock.Time, why string) (decisions []Decisi
 	for _, prefix := range c.movedPrefixes() {
 		decisions = append(decisions, c.withdraw(now, prefix, why))
 	}
-	return decisions
+	return append(decisions, c.release(nil)...)
 }
 
 // withdraw ends a move, and has its prefix rest.

@@ -123,10 +123,10 @@ func (m *move) oldLoss(measured clock.Time, d *destination) count {
 
 // movedTraffic has the traffic's probes since a move took effect. Flows that have yet to be traced again still hold the old way's loss from before.
 func (c *Controller) movedTraffic(m *move, d *destination) history {
-	if c.config.DryRun {
+	if c.reach == NoRouter {
 		return history{}
 	}
-	return d.traffic.pooled.since(c.measured.Sub(m.at) - takesEffectIn)
+	return d.traffic.pooled.since(c.measured.Sub(max(m.at, c.reachSince)) - takesEffectIn)
 }
 
 // movedLoss is what a moved prefix loses. Traffic that loses as it did may only show that no router has the route, so it counts if it is worse, or dead.

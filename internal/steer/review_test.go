@@ -96,9 +96,8 @@ func TestDoubtAboutAnEgressSendsNoTrafficBackToADeadWay(t *testing.T) {
 }
 
 func TestADryRunTakesNoWordFromTraffic(t *testing.T) {
-	config := toEach()
-	config.DryRun = true
-	w := newWorld(t, 1, config, 12)
+	w := newWorld(t, 1, toEach(), 12)
+	w.controller.SetReach(0, NoRouter)
 	w.dropsTraffic["b"] = 1
 	w.lose("a", 1)
 	w.reaches("b", all, 12)
@@ -106,4 +105,14 @@ func TestADryRunTakesNoWordFromTraffic(t *testing.T) {
 	if w.run(60); !maps.Equal(routes, w.routes) {
 		t.Errorf("%v became %v", routes, w.routes)
 	}
+}
+
+func TestNothingIsMovedWhileOnlySomeRoutersListen(t *testing.T) {
+	w := newWorld(t, 1, onlyToB(), 12)
+	moved(w)
+	w.controller.SetReach(0, SomeRouters)
+	w.reaches("a", all, 1)
+	w.stays("a", all, 60)
+	w.controller.SetReach(0, AllRouters)
+	w.reaches("b", all, 1)
 }

@@ -42,15 +42,17 @@ func commandOf(ctx *kong.Context) string {
 
 // takesOption keeps an operator's usual settings away from the emulator, whose
 // made-up evidence must never reach a real cluster by accident.
-// What a host says of itself is for its server, agent or credential: to other commands the same flags name what to act on.
+// What a host says of itself is for its server, agent or credential, and its AS for steer: to other commands the same flags name what to act on.
 func takesOption(ctx *kong.Context, flag *kong.Flag) bool {
 	switch commandOf(ctx) {
 	case "lab", "demo":
 		return false
 	case "server", "agent", "credential", "": // hopscope-agent has no commands.
 		return true
+	case "steer":
+		return flag.Name != "site"
 	}
-	return !slices.Contains([]string{"site", "name", "worker"}, flag.Name)
+	return !slices.Contains([]string{"site", "name", "worker", "asn"}, flag.Name)
 }
 
 // optionFile maps flags' names to their values, for every command that has them.

@@ -85,3 +85,22 @@ func TestNoFileThatIsNamedIsDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlySteerTakesTheOperatorsOwnASFromAFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "options.yaml")
+	if err := os.WriteFile(path, []byte("asn: 64496"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var root struct {
+		Globals
+		Steer, Verdicts struct {
+			ASN int `name:"asn"`
+		} `cmd:""`
+	}
+	for command, want := range map[string]int{"steer": 64496, "verdicts": 0} {
+		_, err := kong.Must(&root, optionSources()...).Parse([]string{command, "--config", path})
+		if got := map[string]int{"steer": root.Steer.ASN, "verdicts": root.Verdicts.ASN}[command]; err != nil || got != want {
+			t.Errorf("%s takes %d: %v", command, got, err)
+		}
+	}
+}

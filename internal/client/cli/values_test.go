@@ -57,12 +57,12 @@ func TestOptionsMeanWhatWasWritten(t *testing.T) {
 	t.Setenv("HOPSCOPE_ASN", "010")
 	for line, want := range map[string]commandFlags{
 		"agent":                       {ASN: 10, Site: "a", Name: "a-1", Worker: true},
-		"add":                         {ASN: 10},
+		"add":                         {},
 		"credential":                  {ASN: 10, Site: "a", Name: "a-1", Worker: true},
 		"add --asn 064500 --site 010": {ASN: 64500, Site: "010"},
 		"add --asn=09 --asn 9":        {ASN: 9},
 		"add --asn 00 --skew=-1h":     {Skew: -time.Hour},
-		"add --retain 2h --retain 1h": {ASN: 10, Retain: time.Hour},
+		"add --retain 2h --retain 1h": {Retain: time.Hour},
 	} {
 		if got, err := parseCommand(t, line, host); err != nil || got != want {
 			t.Errorf("%q gives %+v, %v", line, got, err)

@@ -53,7 +53,9 @@ func (s Setting) Text() ([]byte, error) {
 
 // Setting returns the setting in force.
 func (s *State) Setting(name api.Setting) Setting {
-	return Setting{Name: name, Packed: s.Settings[name].Packed}
+	setting := s.Settings[name]
+	setting.Name = name
+	return setting
 }
 
 // Upload replaces a setting through entries that must be applied in order. The

@@ -1,5 +1,12 @@
 package listfile
 
+import (
+	"maps"
+	"slices"
+
+	"hopscope/internal/model/plan"
+)
+
 const (
 	// A list that loses over mostShrinkage of its entries was more likely cut short than edited.
 	mostShrinkage = 0.25
@@ -10,4 +17,29 @@ const (
 // LosesMuch reports whether a change needs an operator's word.
 func LosesMuch(had, lost int) bool {
 	return lost > editedByHand && float64(lost) > mostShrinkage*float64(had)
+}
+
+// GuttedSite returns a site that loses much of the lines that it had, or "". A line for all sites stands in for one of its own.
+func GuttedSite(old, next []plan.Target) (site string, had, has int) {
+	before, _ := linesBySite(old)
+	after, everywhere := linesBySite(next)
+	for _, site := range slices.Sorted(maps.Keys(before)) {
+		if had, has := before[site], after[site]+everywhere; LosesMuch(had, had-has) {
+			return site, had, has
+		}
+	}
+	return "", 0, 0
+}
+
+func linesBySite(targets []plan.Target) (lines map[string]int, everywhere int) {
+	lines = map[string]int{}
+	for _, t := range targets {
+		if t.Sites == "" {
+			everywhere++
+		}
+		for site := range t.Sites.All() {
+			lines[site]++
+		}
+	}
+	return lines, everywhere
 }

@@ -4,11 +4,11 @@ package mrtdump
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"compress/bzip2"
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 
 	"github.com/klauspost/compress/gzip"
@@ -16,7 +16,6 @@ import (
 	"github.com/osrg/gobgp/v3/pkg/packet/mrt"
 
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/listfile"
 )
 
 // longestRecord holds one prefix from thousands of peers.
@@ -65,21 +64,19 @@ func Read(file *bufio.Reader, ownASN uint32) (Networks, error) {
 	}
 	defer plain.Close()
 	records := bufio.NewReader(plain)
-	var networks Networks
+	all := ballot{at: map[netip.Prefix]int{}}
 	for n := 1; ; n++ {
 		found, err := next(records, n == 1)
 		switch {
-		case errors.Is(err, io.EOF) && networks.Text == nil:
-			return Networks{}, errors.New("the dump has no route with an AS path")
 		case errors.Is(err, io.EOF):
-			return networks, nil
+			return all.networks(ownASN)
 		case err != nil:
 			return Networks{}, fmt.Errorf("record %d of the MRT dump: %w", n, err)
 		case found != nil && found.prefix.Bits() > 0:
-			networks.add(found, ownASN)
+			all.add(found)
 		}
-		if len(networks.Text) > api.MaxSettingBytes {
-			return Networks{}, fmt.Errorf("the dump's routes make a list of over %d MiB", api.MaxSettingBytes>>20)
+		if len(all.prefixes)*shortestLine > api.MaxSettingBytes {
+			return Networks{}, errTooLong
 		}
 	}
 }
@@ -130,25 +127,4 @@ func next(records io.Reader, first bool) (*routes, error) {
 		return nil, err
 	}
 	return parseRoutes(mrt.MRTSubTypeTableDumpv2(header.SubType), body)
-}
-
-// Commonest returns the origin that most of a prefix's routes have, or of those the first. It is 0 if there are none.
-func Commonest(origins []uint32) (origin uint32) {
-	votes := map[uint32]int{}
-	for _, asn := range origins {
-		votes[asn]++
-		if len(votes) == 1 || votes[asn] > votes[origin] {
-			origin = asn
-		}
-	}
-	return origin
-}
-
-func (n *Networks) add(r *routes, ownASN uint32) {
-	origin := cmp.Or(Commonest(r.origins), ownASN)
-	if origin == 0 {
-		n.Local++
-		return
-	}
-	n.Text = listfile.AppendNetwork(n.Text, listfile.Network{Prefix: r.prefix, ASN: origin})
 }

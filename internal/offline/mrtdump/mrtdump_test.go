@@ -5,10 +5,12 @@ import (
 	"bytes"
 	"compress/gzip"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/osrg/gobgp/v3/pkg/packet/mrt"
 )
 
 // bird.mrt is the two tables of testdata/bird.conf, as BIRD 2.0.12 dumps them with `mrt dump table "all*" to "bird.mrt"`.
@@ -78,4 +80,32 @@ func FuzzRead(f *testing.F) {
 			t.Errorf("got %q and %v", networks.Text, err)
 		}
 	})
+}
+
+// rib is a record of routes to 198.51.100.0/24, each given by its attributes.
+func rib(kind mrt.MRTSubTypeTableDumpv2, routes ...[]byte) []byte {
+	body := []byte{0, 0, 0, 0, 24, 198, 51, 100, 0, byte(len(routes))}
+	for _, attributes := range routes {
+		if kind == mrt.RIB_IPV4_UNICAST_ADDPATH {
+			body = append(body, 0, 0, 0, 0)
+		}
+		body = append(append(body, 0, 0, 0, 0, 0, 0, 0, byte(len(attributes))), attributes...)
+	}
+	return append([]byte{0, 0, 0, 0, 0, byte(mrt.TABLE_DUMPv2), 0, byte(kind), 0, 0, 0, byte(len(body))}, body...)
+}
+
+func TestAPrefixsRoutesAreCountedOverAllItsRecords(t *testing.T) {
+	from := func(asn byte) []byte { return []byte{0x40, 2, 6, 2, 1, 0, 0, 0, asn} }
+	networks, err := read(slices.Concat(dump(t), rib(mrt.RIB_IPV4_UNICAST, from(66)), rib(mrt.RIB_IPV4_UNICAST_ADDPATH, from(1), from(1))), 0)
+	if text := string(networks.Text); !strings.Contains(text, "198.51.100.0/24 AS1\n") || strings.Contains(text, "AS66") {
+		t.Errorf("got %q, %v", text, err)
+	}
+}
+
+func TestASteeredPrefixIsNotTheRoutersOwn(t *testing.T) {
+	emptyPathAndNoExport := []byte{0x40, 2, 0, 0xc0, 8, 4, 0xff, 0xff, 0xff, 1}
+	networks, err := read(slices.Concat(dump(t), rib(mrt.RIB_IPV4_UNICAST, emptyPathAndNoExport)), 64496)
+	if err != nil || strings.Contains(string(networks.Text), "198.51.100.0") {
+		t.Errorf("got %q, %v", networks.Text, err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/netip"
+	"slices"
 
 	"github.com/osrg/gobgp/v3/pkg/packet/bgp"
 	"github.com/osrg/gobgp/v3/pkg/packet/mrt"
@@ -11,12 +12,13 @@ import (
 )
 
 // GoBGP's own reader of these records refuses a whole dump for one attribute's flags, and BIRD leaves those unset where a filter wrote the attribute.
-// So this steps over all but the AS path, which GoBGP then decodes.
+// So this steps over all but communities and the AS path, which GoBGP then decodes.
 
-// routes are those to one prefix. Origins has one for each that has an AS path.
+// routes are those to one prefix. Origins has one for each that has an AS path, and local is set if another began in the router's own network.
 type routes struct {
 	prefix  netip.Prefix
 	origins []uint32
+	local   bool
 }
 
 var errDamaged = errors.New("it is damaged")
@@ -47,13 +49,14 @@ func parseRoutes(kind mrt.MRTSubTypeTableDumpv2, body cryptobyte.String) (*route
 	for range entries {
 		var attributes cryptobyte.String
 		whole = body.Skip(beforeAttributes) && body.ReadUint16LengthPrefixed(&attributes)
-		origin, err := originOf(attributes)
+		origin, communities, err := readAttributes(attributes)
 		if !whole || err != nil {
 			return nil, errDamaged
 		}
 		if origin != 0 {
 			r.origins = append(r.origins, origin)
 		}
+		r.local = r.local || origin == 0 && !StaysAtHome(communities)
 	}
 	if !body.Empty() {
 		return nil, errDamaged
@@ -61,9 +64,9 @@ func parseRoutes(kind mrt.MRTSubTypeTableDumpv2, body cryptobyte.String) (*route
 	return r, nil
 }
 
-// originOf returns 0 for a route with no AS path.
-func originOf(attributes cryptobyte.String) (uint32, error) {
-	for !attributes.Empty() {
+// readAttributes gives an origin of 0 for a route with no AS path.
+func readAttributes(attributes cryptobyte.String) (origin uint32, communities []uint32, err error) {
+	for !attributes.Empty() && origin == 0 && err == nil {
 		var flags, kind uint8
 		var value cryptobyte.String
 		readValue := attributes.ReadUint8LengthPrefixed
@@ -73,13 +76,23 @@ func originOf(attributes cryptobyte.String) (uint32, error) {
 		}
 		whole = whole && readValue(&value)
 		if !whole {
-			return 0, errDamaged
+			return 0, nil, errDamaged
 		}
-		if bgp.BGPAttrType(kind) == bgp.BGP_ATTR_TYPE_AS_PATH {
-			return lastOf(value)
+		switch bgp.BGPAttrType(kind) {
+		case bgp.BGP_ATTR_TYPE_AS_PATH:
+			origin, err = lastOf(value)
+		case bgp.BGP_ATTR_TYPE_COMMUNITIES:
+			for community := uint32(0); value.ReadUint32(&community); {
+				communities = append(communities, community)
+			}
 		}
 	}
-	return 0, nil
+	return origin, communities, err
+}
+
+// StaysAtHome reports whether a route is kept from other networks. One that has no AS path either only steers traffic, as hopscope steer's do.
+func StaysAtHome(communities []uint32) bool {
+	return slices.Contains(communities, uint32(bgp.COMMUNITY_NO_EXPORT))
 }
 
 func lastOf(path []byte) (origin uint32, err error) {

@@ -38,6 +38,35 @@ func TestAProvidersTicketHoldsOnlyWhatConcernsIt(t *testing.T) {
 	expectLines(t, theirs, "10.0.0.3 <== named", "udp 192.0.2.1:40001", "Going round it: 0 of 900", "a fault on link 10.0.0.1 -> 10.0.0.2", "the same packets from another way out")
 }
 
+func TestAProvidersTicketIsDiscreetInEveryState(t *testing.T) {
+	competitor, customer := netip.MustParseAddr("172.16.0.9"), netip.MustParsePrefix("203.0.113.0/24")
+	link := verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{{Near: near, Far: far}}}
+	theirs := verdict.Place{Scope: verdict.ScopeLink, Links: []verdict.Link{{Near: gateway, Far: competitor}}}
+	ends := verdict.Place{Scope: verdict.ScopeReturnPath, Sites: []string{"oslo"}, Prefixes: []netip.Prefix{customer}}
+	elsewhere := crossing
+	elsewhere.Site, elsewhere.Path = "oslo", []netip.Addr{gateway, competitor}
+	note, last := &verdict.Closing{By: "night-shift", Note: "they never answer"}, &verdict.LastNamed{Place: link}
+	for name, v := range map[string]verdict.Verdict{
+		"a suspect":   {Candidates: []verdict.Place{link, theirs, ends}},
+		"no suspect":  {Candidates: []verdict.Place{ends, theirs}},
+		"a site":      {Candidates: []verdict.Place{{Sites: ends.Sites}}},
+		"refuted":     {ReasonCode: verdict.Refuted, LastNamed: last, Candidates: []verdict.Place{theirs, ends}},
+		"closed":      {ReasonCode: verdict.ClosedByHand, LastNamed: last, Closed: note},
+		"never named": {ReasonCode: verdict.ClosedByHand, Candidates: []verdict.Place{link, ends}, Closed: note},
+	} {
+		v.ID, v.State, v.Evidence = "v-1", verdict.Undetermined, &verdict.Evidence{Flows: []verdict.FlowEvidence{crossing, elsewhere}}
+		ticket := Ticket(&api.Found{Verdict: v}, ForProvider)
+		for _, private := range []string{"oslo", customer.String(), competitor.String(), note.By, note.Note} {
+			if strings.Contains(ticket, private) {
+				t.Errorf("%s: %q is for the operator alone:\n%s", name, private, ticket)
+			}
+		}
+		if suspected := v.LastNamed != nil || v.Candidates[0].Links != nil; suspected != strings.Contains(ticket, far.String()) {
+			t.Errorf("%s: the provider's own link is wrong in:\n%s", name, ticket)
+		}
+	}
+}
+
 func TestATicketGivesTheAddressesOnTheLinkItself(t *testing.T) {
 	for ends, want := range map[[2]string]string{
 		{"10.0.0.9", "10.0.1.4"}:       "near end is 10.0.1.5 if it is a /31.",

@@ -25,7 +25,7 @@ func mayReplace(caller auth.Principal, name api.Setting, allowed url.Values) err
 
 // checkReplacement refuses a list that is unsound, or that looks like a mistake beside what the cluster has.
 func (n *Node) checkReplacement(name api.Setting, text []byte, allowed url.Values) (api.Saved, error) {
-	saved, err := n.checkList(name, text)
+	saved, targets, err := n.checkList(name, text)
 	if err != nil {
 		return saved, err
 	}
@@ -36,43 +36,47 @@ func (n *Node) checkReplacement(name api.Setting, text []byte, allowed url.Value
 	if emptied || allowed.Has(api.AllowShrink) {
 		return saved, nil
 	}
-	had := n.entriesIn(name)
+	had, old := n.entriesIn(name)
 	if listfile.LosesMuch(had, had-saved.Entries) {
 		return saved, api.Errorf(api.Invalid, "the %s list would go from %d entries to %d, so the file may be cut short; if that is meant, give --%s (or ?%[4]s)",
 			name, had, saved.Entries, api.AllowShrink)
+	}
+	if site, had, has := listfile.GuttedSite(old, targets); site != "" {
+		return saved, api.Errorf(api.Invalid, "the site %q would go from %d targets to %d, so the file may be cut short; if that is meant, give --%s (or ?%[4]s)",
+			site, had, has, api.AllowShrink)
 	}
 	return saved, nil
 }
 
 // entriesIn counts the list that is in force, as this node has parsed it. To parse a long one again would outlast the request for a short one.
-func (n *Node) entriesIn(name api.Setting) (entries int) {
+func (n *Node) entriesIn(name api.Setting) (entries int, targets []plan.Target) {
 	switch name {
 	case api.Names:
-		return len(n.Names())
+		return len(n.Names()), nil
 	case api.Maintenance:
 		n.inspect(func(s *state.State) { entries = len(s.Windows) })
-		return entries
+		return entries, nil
 	}
 	lists, err := n.host.Shop.Lists(tier.Settings{name: n.packedSetting(name)})
 	if err != nil {
-		return 0 // None was ever set.
+		return 0, nil // None was ever set.
 	}
-	return len(lists.Targets) + len(lists.Forbidden) + len(lists.Networks) + len(lists.Aliases) + len(lists.Exchanges())
+	return len(lists.Targets) + len(lists.Forbidden) + len(lists.Networks) + len(lists.Aliases) + len(lists.Exchanges()), lists.Targets
 }
 
-func (n *Node) checkList(name api.Setting, text []byte) (api.Saved, error) {
+func (n *Node) checkList(name api.Setting, text []byte) (api.Saved, []plan.Target, error) {
 	if name != api.Targets {
 		entries, err := state.CheckSetting(name, string(name), text)
-		return api.Saved{Entries: entries}, err
+		return api.Saved{Entries: entries}, nil, err
 	}
 	targets, err := listfile.Targets(string(name), bytes.NewReader(text))
 	if err != nil {
-		return api.Saved{}, api.Errorf(api.Invalid, "%v", err)
+		return api.Saved{}, nil, api.Errorf(api.Invalid, "%v", err)
 	}
 	var sites []string
 	n.inspect(func(s *state.State) { sites = slices.Sorted(maps.Keys(s.Sites)) })
 	unknown, err := unknownSites(targets, sites)
-	return api.Saved{Entries: len(targets), UnknownSites: unknown}, err
+	return api.Saved{Entries: len(targets), UnknownSites: unknown}, targets, err
 }
 
 // unknownSites returns the sites that have weights and no agent. They may be yet to start, unless they are a known site in other letter case.
