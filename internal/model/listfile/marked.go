@@ -81,14 +81,21 @@ func (f *reading) looksLikeARow(text string, lead []string) bool {
 	if term.MatchString(text) {
 		return false
 	}
+	// Doubt only refuses a new list, so there any number may be a ticket. In a stored one it would stop probes.
+	if !f.stored && slices.ContainsFunc(lead, mayBeTicket) {
+		return true
+	}
 	words := addressCell(text)
-	if ticket.MatchString(text) && !dateLike.MatchString(strings.Trim(lead[0], "#.:")) {
-		// Doubt only refuses a new list, but in a stored one it would stop probes.
+	if ticket.MatchString(text) && !isDate(lead[0]) {
 		return !f.stored || parted.MatchString(strings.Join(lead[1:], " ")) || words != nil && addressLike.MatchString(words[0])
 	}
 	prose := func(word string) bool { return !addressLike.MatchString(word) && !through.MatchString(word) }
 	return words != nil && !slices.ContainsFunc(words, prose) && !clause.MatchString(text)
 }
+
+func mayBeTicket(word string) bool { return strings.ContainsAny(word, "0123456789") && !isDate(word) }
+
+func isDate(word string) bool { return dateLike.MatchString(strings.Trim(word, "#.:")) }
 
 // addressCell returns the words of the cell that holds a line's first address, unless that is the first cell.
 func addressCell(text string) []string {

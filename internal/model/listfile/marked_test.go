@@ -1,12 +1,9 @@
 package listfile
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
-
-	"hopscope/internal/base/knownbug"
 )
 
 func TestARowThatStartsWithATicketIsNotTakenForAComment(t *testing.T) {
@@ -176,6 +173,7 @@ func TestNoShapeOfTicketDropsARowOfANewDoNotProbeList(t *testing.T) {
 		"INC#4411,", "INC#4411 ", "Ticket #4411: ", "Acme #2,", "Acme,Ticket # INC4411,", "2026-01-03 #INC4411 ",
 		"[#INC4411] ", "(#4411) ", "#INC4411.2 ", "#INC4411/2 ", "#RT 4411 ", "#4411:",
 		"Acme Networks #2,", "Subnet #1: ", "Host #3 ", "#AS 64500,", "#VLAN 10,",
+		"#Jira 4411 ", "#INC4411/A ", "#4411(abuse) ", "#ServiceNow RITM0012 ", "#Zendesk no. 77: ",
 	} {
 		for _, text := range []string{lead + row + other, other + lead + row, "ticket,prefix\n" + lead + row + other} {
 			if got := reader(Forbidden)(text); !strings.HasPrefix(got, "f:") && !strings.Contains(got, "192.0.2.0/24") {
@@ -187,15 +185,5 @@ func TestNoShapeOfTicketDropsARowOfANewDoNotProbeList(t *testing.T) {
 		if got := reader(Forbidden)(first + row); got != "[192.0.2.0/24]" {
 			t.Errorf("%q: %s", first, got)
 		}
-	}
-}
-
-func TestKnownATicketOfAnUnusualShapeHidesADoNotProbeRow(t *testing.T) {
-	for _, lead := range []string{"#Jira 4411 ", "#INC4411/A ", "#4411(abuse) "} {
-		var dropped error
-		if got := reader(Forbidden)(lead + "192.0.2.0/24\n"); got == "[]" {
-			dropped = errors.New("the row is taken for a comment")
-		}
-		knownbug.Shows(t, `the row is taken for a comment`, dropped)
 	}
 }
