@@ -22,7 +22,7 @@ func TestEachTargetAtAnAddressHasItsRow(t *testing.T) {
 			return
 		}
 		before = e.Ways("s0", nil)
-		inner := plan.Target{Prefix: sc.Prefixes[0].Prefix, Addr: sc.Prefixes[0].Hosts[0].Addr, Weight: 1}
+		inner := plan.Target{Prefix: sc.Prefixes[0].Prefix, Addr: sc.Prefixes[0].Target, Weight: 1}
 		outer = plan.Target{Prefix: netip.PrefixFrom(inner.Addr, inner.Prefix.Bits()-1).Masked(), Addr: inner.Addr, Weight: 2}
 		elsewhere = plan.Target{Prefix: netip.MustParsePrefix("192.0.2.0/24"), Addr: inner.Addr, Weight: 1}
 		e.SetTargets([]plan.Target{outer, inner, elsewhere})

@@ -7,7 +7,7 @@ import (
 
 // Each event lasts long enough to be answered, and the faults are large enough for a second's probes to show.
 func TestNoPrefixIsLongWorseOffOnRandomDays(t *testing.T) {
-	const events, promised = 40, 10
+	const events = 40
 	for seed := range 3 * *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			config := toEach()
@@ -21,21 +21,26 @@ func TestNoPrefixIsLongWorseOffOnRandomDays(t *testing.T) {
 				event := w.disturb()
 				for range 15 + w.dice.IntN(60) {
 					w.step()
-					for _, p := range w.prefixes {
-						worseFor[p]++
-						if w.trafficLoss(p, p.row.InUse) <= w.trafficLoss(p, w.ownChoice) {
-							worseFor[p] = 0
-						}
-						if worseFor[p] > promised {
-							t.Fatalf("at second %d, after %s, %v takes %s and not %s, with losses %v and %v", w.second, event, p.row.Prefix, p.row.InUse, w.ownChoice, p.loss, w.dropsTraffic)
-						}
-					}
-					if len(w.routes) > config.MaxPrefixes || w.shareOff("a") > config.MaxShare+1e-6 {
-						t.Fatalf("at second %d, %d routes move a share of %v", w.second, len(w.routes), w.shareOff("a"))
-					}
+					w.checkPromises(event, worseFor)
 				}
 			}
 		})
+	}
+}
+
+func (w *world) checkPromises(event string, worseFor map[*truth]int) {
+	const promised = 10
+	for _, p := range w.prefixes {
+		worseFor[p]++
+		if w.trafficLoss(p, p.row.InUse) <= w.trafficLoss(p, w.ownChoice) {
+			worseFor[p] = 0
+		}
+		if worseFor[p] > promised {
+			w.t.Fatalf("at second %d, after %s, %v takes %s, with losses %v and %v", w.second, event, p.row.Prefix, p.row.InUse, p.loss, w.dropsTraffic)
+		}
+	}
+	if caps := w.controller.config; len(w.routes) > caps.MaxPrefixes || w.movedShare() > caps.MaxShare+1e-6 {
+		w.t.Fatalf("at second %d, %d routes move a share of %v", w.second, len(w.routes), w.movedShare())
 	}
 }
 

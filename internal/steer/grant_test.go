@@ -11,9 +11,9 @@ func nest(w *world) (outer *truth, inner []*truth) {
 	return w.prefixes[0], w.prefixes[1:8]
 }
 
-func (w *world) shareOff(egress string) (share float64) {
+func (w *world) movedShare() (share float64) {
 	for _, p := range w.prefixes {
-		if p.row.InUse != egress {
+		if p.row.InUse != "a" {
 			share += p.row.Share
 		}
 	}
@@ -83,8 +83,8 @@ func TestCarriedPrefixesCountTowardsTheCaps(t *testing.T) {
 			w.weigh(inner[:2]...)
 			w.lose("a", 0.1)
 			for range 60 {
-				if w.step(); w.shareOff("a") > config.MaxShare+1e-6 || max(len(w.routes), all-w.on("a")) > config.MaxPrefixes {
-					w.t.Fatalf("%d prefixes with a share of %v are moved by %v", all-w.on("a"), w.shareOff("a"), w.routes)
+				if w.step(); w.movedShare() > config.MaxShare+1e-6 || max(len(w.routes), all-w.on("a")) > config.MaxPrefixes {
+					w.t.Fatalf("%d prefixes with a share of %v are moved by %v", all-w.on("a"), w.movedShare(), w.routes)
 				}
 			}
 			if w.on("a") == all {
@@ -101,8 +101,8 @@ func TestTheCapOnSharesFollowsNewWeights(t *testing.T) {
 	w.lose("a", 1)
 	w.reaches("b", 8, 12)
 	w.weigh(w.prefixes[:3]...)
-	if w.step(); w.shareOff("a") > config.MaxShare || w.prefixes[0].row.InUse != "b" {
-		t.Errorf("%v of the traffic is moved", w.shareOff("a"))
+	if w.step(); w.movedShare() > config.MaxShare || w.prefixes[0].row.InUse != "b" {
+		t.Errorf("%v of the traffic is moved", w.movedShare())
 	}
 }
 
@@ -112,7 +112,7 @@ func TestTheHeaviestGetTheirPlacesBackAfterAnOutage(t *testing.T) {
 	play(t, config, func(w *world) {
 		w.weigh(w.prefixes[5:8]...)
 		w.lose("a", 0.1)
-		heaviest := func() bool { return w.shareOff("a") > 0.89 }
+		heaviest := func() bool { return w.movedShare() > 0.89 }
 		w.until(30, "the heaviest to move", heaviest)
 		w.refused = true
 		w.reaches("a", all, 8)
