@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -174,7 +175,11 @@ func TestTheManualNeverLosesTheLastSavedBans(t *testing.T) {
 func TestTheManualBacksUpNoVoterThatLacksHistory(t *testing.T) {
 	t.Parallel()
 	m := newManual(t)
-	m.check(os.MkdirAll(m.path("node0/HISTORY"), 0o700))
+	// A lock stands in for a short disk, which takes root to make. Either keeps the node from writing its file.
+	m.check(os.Mkdir(m.path("node0"), 0o700))
+	file := must(os.Create(m.path("node0/HISTORY")))
+	defer file.Close()
+	m.check(syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
 	m.startAll()
 	m.expect("status --server "+m.addrs[0], 0, "")
 	if out, err := m.try(drain); err == nil || !strings.Contains(out, "history") {
