@@ -10,7 +10,7 @@
 A listed voter that is silent is given up after 10 s if another has a log. If none has, the command fails after a minute. It ends by saying how many results were kept.
 The survivor can still stall after the roll. So in the core, empty voters do not go on without one that had a log and that the order named.
 
-To fail whenever a listed voter is silent would be simpler, but 0.1.1477 and later promise success with lost voters in `--server`.
+To fail whenever a listed voter is silent would be simpler, but 0.1.1294 and later promise success with lost voters in `--server`.
 The nodes cannot apply the whole rule themselves: to them a voter that is opening looks like one that is lost. So `POST /v1/recover` alone has only the core's half.
 
 **Tests.** `TestRecoverWaitsForTheVotersWithLogs`, `TestEmptyVotersDoNotRecoverWithoutASlowSurvivor`, and `TestARestoreLetsInEveryLawfulAgentAndNoOther` with each voter slow in turn.
