@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http/httptrace"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"hopscope/internal/model/api"
@@ -22,43 +24,50 @@ const (
 	refusalTime = 2 * time.Second
 )
 
-type outcome[T any] struct {
-	index int
+// attempt is a call's request to one node.
+type attempt[T any] struct {
+	node   string
+	cancel context.CancelCauseFunc
+	// sent is set once all of the request has left.
+	sent atomic.Bool
+	// passedOver is set if the next node was asked because this one was slow.
+	passedOver bool
+
+	// These may be read once it has been delivered.
 	value T
 	err   error
 	took  time.Duration
+}
+
+// contest is one call's attempts.
+type contest[T any] struct {
+	nodes   *rota
+	timeout time.Duration
+	ask     func(context.Context, string) (T, error)
+	running []*attempt[T]
+	ended   chan *attempt[T]
 }
 
 // race asks the nodes in turn, moving on when one fails or is slow. A slow node
 // is not abandoned: the first answer from any of them wins. On success the
 // caller must call release, which ends the winner's context.
 func race[T any](ctx context.Context, nodes *rota, timeout, firstPatience time.Duration, ask func(context.Context, string) (T, error)) (value T, release func(), err error) {
+	if ctx.Err() != nil {
+		return value, nil, context.Cause(ctx)
+	}
 	order, patience := nodes.next(time.Now())
-	outcomes := make(chan outcome[T], len(order))
-	var cancels []context.CancelCauseFunc
-	winner, ended := -1, make([]bool, len(order))
-	defer func() {
-		for i, cancel := range cancels {
-			switch {
-			case i == winner:
-			case ended[i]:
-				cancel(nil)
-			default:
-				// Cancelling closes the connection, and a busy node is made busier by the handshake for the next.
-				time.AfterFunc(refusalTime, func() { cancel(nil) })
-			}
-		}
-	}()
+	c := contest[T]{nodes: nodes, timeout: timeout, ask: ask, ended: make(chan *attempt[T], len(order))}
+	defer c.leave(ctx)
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	var failures failures
-	// Once a node has said that there is no quorum, silent ones are not worth the whole timeout.
-	overdue := false
-	for len(failures.causes) < len(order) && (!overdue || failures.noQuorum == nil) {
-		if index := len(cancels); index < len(order) {
-			attemptCtx, cancel := context.WithCancelCause(ctx)
-			cancels = append(cancels, cancel)
-			switch len(cancels) {
+	var latest *attempt[T]
+	// Once a node has refused, silent ones are not worth the whole timeout.
+	asked, overdue := 0, false
+	for len(failures.causes) < len(order) && (!overdue || failures.refusal == nil) {
+		if asked < len(order) {
+			latest = c.start(ctx, order[asked])
+			switch asked++; asked {
 			case len(order):
 				timer.Reset(patience + refusalTime)
 			case 1:
@@ -66,55 +75,111 @@ func race[T any](ctx context.Context, nodes *rota, timeout, firstPatience time.D
 			default:
 				timer.Reset(patience)
 			}
-			go func() {
-				began := time.Now()
-				limit := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no answer in %v", timeout)) })
-				value, err := ask(attemptCtx, order[index])
-				limit.Stop()
-				outcomes <- outcome[T]{index, value, err, time.Since(began)}
-			}()
 		}
 		select {
-		case o := <-outcomes:
-			if ended[o.index] = true; o.err == nil {
-				winner = o.index
-				nodes.answered(order[0], order[winner], o.took, time.Now())
-				return o.value, func() { cancels[winner](nil) }, nil
+		case a := <-c.ended:
+			c.finish(a)
+			if a.err == nil {
+				nodes.answered(order[0], a.node, a.took, time.Now())
+				stop := context.AfterFunc(ctx, func() { a.cancel(context.Cause(ctx)) })
+				return a.value, func() { stop(); a.cancel(nil) }, nil
 			}
-			if failures.add(order[o.index], o.err) {
-				nodes.answered(order[0], order[o.index], o.took, time.Now())
-				return value, nil, o.err
+			a.cancel(nil)
+			if failures.add(a.node, a.err) || isBusy(a.err) && !nodes.mayRetry(time.Now()) {
+				nodes.answered(order[0], a.node, a.took, time.Now())
+				return value, nil, a.err
 			}
 		case <-timer.C:
-			overdue = len(cancels) == len(order)
+			overdue = asked == len(order)
+			latest.passedOver = !overdue
 		case <-ctx.Done():
 			return value, nil, context.Cause(ctx)
 		}
 	}
+	if isBusy(failures.refusal) {
+		nodes.retriedInVain(time.Now())
+	}
 	return value, nil, failures.err()
+}
+
+func (c *contest[T]) start(ctx context.Context, node string) *attempt[T] {
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	a := &attempt[T]{node: node, cancel: cancel}
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { a.sent.Store(true) }})
+	c.running = append(c.running, a)
+	go func() {
+		began := time.Now()
+		limit := time.AfterFunc(c.timeout, func() { cancel(fmt.Errorf("no answer in %v", c.timeout)) })
+		a.value, a.err = c.ask(ctx, node)
+		limit.Stop()
+		a.took = time.Since(began)
+		c.ended <- a
+	}()
+	return a
+}
+
+func (c *contest[T]) finish(a *attempt[T]) {
+	c.running = slices.DeleteFunc(c.running, func(other *attempt[T]) bool { return other == a })
+	if a.passedOver && a.err == nil {
+		c.nodes.retriedInVain(time.Now())
+	}
+}
+
+// leave lets the requests that have been sent run to their answers, unless the caller has called them off.
+// To cancel one closes its connection, and a busy node is made busier by the handshake for the next.
+func (c *contest[T]) leave(ctx context.Context) {
+	if len(c.running) == 0 {
+		return
+	}
+	left := slices.Clone(c.running)
+	for _, a := range left {
+		if !a.sent.Load() || errors.Is(ctx.Err(), context.Canceled) {
+			a.cancel(nil)
+		}
+	}
+	limit := time.AfterFunc(defaultTimeout, func() {
+		for _, a := range left {
+			a.cancel(nil)
+		}
+	})
+	go func() {
+		defer limit.Stop()
+		for range left {
+			a := <-c.ended
+			c.finish(a)
+			a.cancel(nil)
+		}
+	}()
 }
 
 // failures collects why nodes gave no answer.
 type failures struct {
-	causes   []string
-	noQuorum error
+	causes []string
+	// refusal is the last that was about its node alone.
+	refusal error
 }
 
 // add reports whether err is the cluster's answer, which no other node would change.
 func (f *failures) add(node string, err error) bool {
 	if refused, ok := errors.AsType[*api.Error](err); ok {
-		if refused.Code != api.NoQuorum {
+		if refused.Code != api.NoQuorum && !refused.ThisNode {
 			return true
 		}
-		f.noQuorum = err
+		f.refusal = err
 	}
 	f.causes = append(f.causes, node+": "+err.Error())
 	return false
 }
 
+// isBusy reports whether a node has refused for its own load.
+func isBusy(err error) bool {
+	refused, ok := errors.AsType[*api.Error](err)
+	return ok && refused.ThisNode
+}
+
 func (f *failures) err() error {
-	if f.noQuorum != nil {
-		return f.noQuorum
+	if f.refusal != nil {
+		return f.refusal
 	}
 	slices.Sort(f.causes)
 	return fmt.Errorf("%w (%s)", ErrUnreachable, strings.Join(f.causes, "; "))

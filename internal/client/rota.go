@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -16,6 +18,12 @@ const (
 	slowRun    = 4
 	// A node is held to have that speed for this long. So if all are slow, each costs a client one handshake in this time.
 	speedKnownFor = 3 * time.Minute
+	// A second attempt is in vain if the first node answers after all, or if every node is busy. A client may make vainRetries
+	// of those, and then one in each vainRetryEvery. To leave a node that is down costs nothing.
+	vainRetries    = 4
+	vainRetryEvery = 5 * time.Second
+	// One stall holds up all the calls that are under way, so those within oneStall count once.
+	oneStall = time.Second
 )
 
 // rota orders the nodes. Each client has its own shuffle, so a fleet spreads
@@ -33,6 +41,9 @@ type rota struct {
 	// run holds the times of the current node's answers since its speed was last noted.
 	run    []time.Duration
 	speeds []speed
+	// retries is the budget of second attempts that are in vain.
+	retries  *rate.Limiter
+	lastVain time.Time
 }
 
 // speed is the quickest answer of a node's last run.
@@ -51,7 +62,7 @@ func (s speed) asOf(now time.Time) time.Duration {
 
 func newRota(addrs []string) *rota {
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return &rota{addrs: addrs, speeds: make([]speed, len(addrs))}
+	return &rota{addrs: addrs, speeds: make([]speed, len(addrs)), retries: rate.NewLimiter(rate.Every(vainRetryEvery), vainRetries)}
 }
 
 func (r *rota) next(now time.Time) (order []string, patience time.Duration) {
@@ -60,7 +71,23 @@ func (r *rota) next(now time.Time) (order []string, patience time.Duration) {
 	if r.current != r.home && now.Sub(r.moved) > homeAfter && !r.outpaced(r.home, r.current, now) {
 		r.move(r.home, now)
 	}
-	return slices.Concat(r.addrs[r.current:], r.addrs[:r.current]), min(max(3*r.usual, minPatience), maxPatience)
+	patience = maxPatience
+	if r.mayRetry(now) {
+		patience = min(max(3*r.usual, minPatience), maxPatience)
+	}
+	return slices.Concat(r.addrs[r.current:], r.addrs[:r.current]), patience
+}
+
+// mayRetry reports whether a node that is only slow or busy may be passed over.
+func (r *rota) mayRetry(now time.Time) bool { return r.retries.TokensAt(now) >= 1 }
+
+func (r *rota) retriedInVain(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now.Sub(r.lastVain) >= oneStall {
+		r.lastVain = now
+		r.retries.AllowN(now, 1)
+	}
 }
 
 // answered notes which node won a request that went first to asked.

@@ -57,7 +57,7 @@ const (
 	AboutWays
 )
 
-// Question is one step of a look-up. Every shard is asked it.
+// Question is one step of a look-up. Every shard that it concerns is asked it.
 type Question struct {
 	Topic  Topic
 	Query  api.Query
@@ -85,6 +85,11 @@ type Question struct {
 	Prefixes []netip.Prefix
 	Sites    []string
 	Dests    []topo.IP
+}
+
+// Concerns reports whether a shard can have anything to say. Those that cannot need not be asked.
+func (q *Question) Concerns(shard int) bool {
+	return q.Topic != AboutWays || Of(q.Query.Site) == shard
 }
 
 // Finding is one shard's part of the answer, as of its last cut.

@@ -127,6 +127,8 @@ type Error struct {
 	Code         Code   `json:"error"`
 	Message      string `json:"message"`
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
+	// ThisNode marks a throttling that is about one node's load, so that another may answer at once.
+	ThisNode bool `json:"this_node,omitempty"`
 }
 
 // Errorf makes an Error.

@@ -192,3 +192,10 @@ func throttled(pressure float64, format string, args ...any) *api.Error {
 	err.RetryAfterMs = min(minRetry+time.Duration(pressure*float64(time.Second)), maxRetry).Milliseconds()
 	return err
 }
+
+// busy is throttled for a load that other nodes may not have.
+func busy(pressure float64, format string, args ...any) *api.Error {
+	err := throttled(pressure, format, args...)
+	err.ThisNode = true
+	return err
+}

@@ -118,7 +118,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit bodyLimit, paid *pai
 // never sends an invalid batch again.
 func unreadable(err error) error {
 	if errors.Is(err, errNoRoom) {
-		return throttled(0, "%v", err)
+		return busy(0, "%v", err)
 	}
 	if _, ok := errors.AsType[net.Error](err); ok || errors.Is(err, io.ErrUnexpectedEOF) {
 		return throttled(0, "the body did not arrive whole: %v", err)

@@ -79,7 +79,7 @@ func (g *glances) take(v *View, key string, look func(engine.Lookup) any) (seen 
 	var cost time.Duration
 	if key != atlasKey {
 		if !g.awaitTurn() {
-			return seen, throttled(1, "this node has too many look-ups waiting")
+			return seen, busy(1, "this node has too many look-ups waiting")
 		}
 		defer func() { time.AfterFunc(v.node.classes.lookups.spend(cost, time.Now()), func() { <-g.turn }) }()
 	}

@@ -81,7 +81,7 @@ type Node struct {
 	ledger  *ledger.Ledger
 	web     *http.Server
 	serving sync.WaitGroup
-	peers   *http.Transport
+	peers   peers
 	metrics *metrics
 	trip    *trip
 
@@ -138,7 +138,7 @@ func Open(config Config) (*Node, error) {
 	connections := newConnections()
 	n := &Node{
 		config: config, log: config.Log, mux: http.NewServeMux(),
-		peers: &http.Transport{DialContext: connections.dial, TLSHandshakeTimeout: dialTimeout, WriteBufferSize: ledger.WriteBuffer, MaxIdleConnsPerHost: 8},
+		peers: newPeers(connections),
 		state: state.New(), checkpoints: checkpoints{started: make(chan checkpoint, 1)}, glances: newGlances(),
 		faults: make(chan error, 1), running: make(chan struct{}), closing: make(chan struct{}),
 	}
@@ -164,13 +164,15 @@ func Open(config Config) (*Node, error) {
 		ledgerConfig.Listen = listener.Addr().String()
 	}
 	listener = rounds.Listener{Listener: listener}
+	n.web = n.newWebServer()
+	acceptLooks(n.web, serverTLS)
 	if serverTLS != nil {
+		paceHandshakes(serverTLS, handshakesPerCore*config.Engine.Shards)
 		listener = tls.NewListener(listener, serverTLS)
 	}
-	n.web = n.newWebServer()
 	connections.bound(n.web)
 	n.serving.Go(func() { n.fail(rounds.Serve(n.web, listener)) })
-	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers, serverTLS != nil, n.log
+	ledgerConfig.Transport, ledgerConfig.TLS, ledgerConfig.Logger = n.peers.streams, serverTLS != nil, n.log
 	ledgerConfig.Admit, ledgerConfig.Revoked, ledgerConfig.Revokes = n.host.Admit, n.lapsed, state.Revokes
 	ledgerConfig.AwaitSpare = func(ctx context.Context, addr string) error { return n.archive.AwaitSpare(ctx, addr) }
 	ledgerConfig.Clock = n.clocks.now
@@ -222,7 +224,7 @@ func (n *Node) secure() (serverTLS *tls.Config, err error) {
 		return nil, err
 	}
 	n.guard.Now, n.guard.Enrolled = n.clocks.median, n.enrolled
-	n.peers.TLSClientConfig = n.guard.PeerTLS()
+	n.peers.secure(n.guard.PeerTLS())
 	return n.guard.ServerTLS(append([]string{"localhost", "127.0.0.1", "::1"}, n.config.hosts()...)...)
 }
 
@@ -263,7 +265,7 @@ func (n *Node) Run(ctx context.Context) error {
 	err = errors.Join(err, n.stopServing())
 	close(n.closing)
 	jobs.Wait()
-	defer n.peers.CloseIdleConnections()
+	defer n.peers.close()
 	return errors.Join(err, n.ledger.Close())
 }
 

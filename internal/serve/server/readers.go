@@ -25,8 +25,8 @@ const (
 	costMemory = 8
 )
 
-// firstClass lists the reads that no crowd may keep out: the verdicts, and what tells whether a node is well.
-var firstClass = []string{api.PathVerdicts, api.PathWatch, api.PathStatus, api.PathSettle, api.PathReplica, "/metrics", "/static/{file}"}
+// firstClass lists the reads that no crowd may keep out: the verdicts, controllers' readings, and what tells whether a node is well.
+var firstClass = []string{api.PathVerdicts, api.PathWatch, api.PathEgresses, api.PathStatus, api.PathSettle, api.PathReplica, "/metrics", "/static/{file}"}
 
 // rationed reports whether a route's requests come out of the readers' allowance.
 func rationed(pattern string, role auth.Role) bool {
@@ -48,7 +48,7 @@ func ration(readers *allowance, handle Handler) Handler {
 	return func(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
 		delay, booked := readers.book(time.Duration(m.cost.Load()), readerPatience, time.Now())
 		if !booked {
-			return throttled(fullPressure, "this node has more readers than it can serve; %s is always served", api.PathVerdicts)
+			return busy(fullPressure, "this node has more readers than it can serve; %s is always served", api.PathVerdicts)
 		}
 		if delay > 0 && !wait.Sleep(r.Context(), delay) {
 			return r.Context().Err()

@@ -20,7 +20,7 @@ import (
 func (n *Node) newHost() *host.Host {
 	return host.New(host.Config{
 		Memory: n.config.Memory.Share,
-		Engine: n.config.Engine, Peers: n.peers, ConnOf: connOf, Scheme: n.config.Credential.Scheme(), Log: n.log,
+		Engine: n.config.Engine, Peers: n.peers.streams, Looks: n.peers.looks, ConnOf: connOf, Scheme: n.config.Credential.Scheme(), Log: n.log,
 		Latest: n.latest, Current: n.clocks.caughtUp.Load, Tamper: n.config.Tamper, TamperReplay: n.config.TamperReplay,
 		Behind: n.behindTheLog, Past: n.archive,
 		Settings: func() (settings tier.Settings) {

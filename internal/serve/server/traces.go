@@ -211,7 +211,7 @@ func (n *Node) relayTrace(ctx context.Context, addr string, held *heldTrace) {
 		return
 	}
 	defer peer.Close()
-	peer.Intercept(func(http.RoundTripper) http.RoundTripper { return n.peers })
+	peer.Intercept(func(http.RoundTripper) http.RoundTripper { return n.peers.streams })
 	for again := true; again; again = wait.Sleep(ctx, time.Second) {
 		var result []byte
 		if peer.Call(ctx, client.Request{Method: http.MethodPost, Path: api.PathTraceOrders, Body: body, Timeout: held.Lasts + api.TraceGrace}, &result) == nil {

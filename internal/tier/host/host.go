@@ -32,9 +32,9 @@ const complainEvery = 10 * time.Second
 type Config struct {
 	// Engine's Shards bounds the site shards that work at one time.
 	Engine engine.Config
-	// Peers reaches the other nodes, by URLs of this Scheme.
-	Peers  http.RoundTripper
-	Scheme string
+	// Peers reaches the other nodes, by URLs of this Scheme. So does Looks, where a request that is called off must keep its connection.
+	Peers, Looks http.RoundTripper
+	Scheme       string
 	// ConnOf returns the connection that a request came by.
 	ConnOf func(*http.Request) net.Conn
 	// Latest returns the committed answer, and Settings the lists in force.

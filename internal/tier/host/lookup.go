@@ -82,6 +82,9 @@ func (h *Host) askAll(ctx context.Context, cut clock.Time, haste Haste, q *shard
 	}
 	var asking sync.WaitGroup
 	for i, id := range ids {
+		if !q.Concerns(int(id)) {
+			continue
+		}
 		own := func(ctx context.Context) (answer, error) { return h.ownAnswer(ctx, id, cut, q) }
 		asking.Go(func() { answers[i], errs[i] = fromAnyCopy(ctx, h, id, cut, haste, own, "answer", body, read) })
 	}
@@ -151,7 +154,7 @@ func fromAnyCopy[T any](ctx context.Context, h *Host, id tier.ID, cut clock.Time
 		if addr == h.self {
 			r.value, r.err = own(ctx)
 		} else {
-			r.err = h.call(ctx, addr, fmt.Sprintf("%v/%s?cut=%d", id, topic, int64(cut)), body(), func(response *http.Response) (err error) {
+			r.err = h.callBy(ctx, h.Looks, addr, fmt.Sprintf("%v/%s?cut=%d", id, topic, int64(cut)), body(), func(response *http.Response) (err error) {
 				r.value, err = read(response.Body)
 				return err
 			})

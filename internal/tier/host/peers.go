@@ -66,13 +66,17 @@ func writeBytes(w http.ResponseWriter, body []byte) {
 }
 
 func (h *Host) call(ctx context.Context, addr, path string, body []byte, read func(*http.Response) error) error {
+	return h.callBy(ctx, h.Peers, addr, path, body, read)
+}
+
+func (h *Host) callBy(ctx context.Context, network http.RoundTripper, addr, path string, body []byte, read func(*http.Response) error) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.Scheme+"://"+addr+PathPrefix+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header.Set(headerCluster, h.cluster())
 	h.stampApplied(request.Header)
-	response, err := h.Peers.RoundTrip(request)
+	response, err := network.RoundTrip(request)
 	if err != nil {
 		return fmt.Errorf("%s: %w", addr, err)
 	}
