@@ -149,9 +149,7 @@ func (s *Shard) addLive(b *evidence.Batch, date dating, route Route, before uint
 	order := s.noteNumber(agent, b, date)
 	s.noteDoubt(b, date)
 	s.unshelve(agent, b)
-	for i := range b.Flows {
-		s.topo.Define(agent, b.ID.Incarnation, &b.Flows[i])
-	}
+	b = s.define(agent, b)
 	if current := s.planner.Incarnation(b.ID.Agent); current != before || current != b.ID.Incarnation && len(b.Flows) > 0 {
 		s.topo.Lead(agent, current)
 	}

@@ -104,6 +104,8 @@ type own struct {
 	Obeyed  clock.Time
 	Standby Standby
 	Chores  Chores
+	// Rationed is how many rows the table of flows had when memory became short, or 0 if it is not.
+	Rationed int
 }
 
 // New returns a shard that has seen nothing.
@@ -221,6 +223,9 @@ func (s *Shard) grant() {
 }
 
 func (s *Shard) owns(site string) bool { return Of(site) == s.config.Index }
+
+// Lacks reports whether a site is this shard's, and not on its map.
+func (s *Shard) Lacks(site string) bool { return s.owns(site) && s.topo.FindSite(site) == 0 }
 
 // view sums up the paths for the resolver of aliases, if that is due: every second, or less often on a large map.
 func (s *Shard) view() {

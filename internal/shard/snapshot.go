@@ -117,6 +117,7 @@ func (s *Saved) Start(config Config, lists *Lists) *Shard {
 		func() { shard.planner.Restore(s.Planner, lists.Forbidden) },
 	)
 	m := shard.topo
+	m.Ration = shard.Rationed
 	shard.tally = tally.New(m, s.Tally)
 	shard.Routers = cloneRouters(s.Own.Routers)
 	shard.countWaitingReplies()

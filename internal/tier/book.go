@@ -145,12 +145,24 @@ type Fitness struct {
 	Strained bool `json:"strained,omitempty"`
 	// Full is set while it has no memory to spare.
 	Full bool `json:"full,omitempty"`
+	// Short is set while it is so near its memory limit that its shards' maps must not grow.
+	Short bool `json:"short,omitempty"`
 }
 
 // Ready reports whether a host has said that its copy runs.
 func (b *Book) Ready(id ID, h Host) bool {
 	p := b.Nodes[h.Addr]
 	return p.Ready.Has(id) && p.Version >= h.Since
+}
+
+// Short returns the site shards that have a host which is short of memory.
+func (b *Book) Short() (short Set) {
+	for id := range Solver {
+		if slices.ContainsFunc(b.Shards[id].Hosts, func(h Host) bool { return b.Nodes[h.Addr].Short }) {
+			short |= 1 << id
+		}
+	}
+	return short
 }
 
 // Host finds a node among the line's hosts.
@@ -175,6 +187,8 @@ type Item struct {
 	Earlier bool
 	// Disputed has a shard whose copies differ, and Settled those for which that has been decided.
 	Disputed, Settled Set
+	// Short goes with a cut, and has the shards that have a host which is short of memory. All copies must refuse the same flows.
+	Short Set
 
 	Batch    []byte
 	Offset   time.Duration
@@ -231,7 +245,7 @@ func (b *Book) Apply(index uint64, s *state.State, out *state.Outcome) Item {
 		b.Shards[it.Route.First()].Given += s.Acknowledged().Results - before
 	case w.Cut != nil:
 		b.Cuts++
-		it.Cut, it.For = w.Cut, everyShard
+		it.Cut, it.For, it.Short = w.Cut, everyShard, b.Short()
 	case w.Setting != nil:
 		it.Settings, it.For = maps.Clone(s.Settings), everyShard
 	case w.Tier != nil:

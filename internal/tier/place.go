@@ -22,6 +22,8 @@ const (
 	// While a busy cluster lacks a node, a site shard's lost twin is replaced only where the copies then take under twinShare of the cores.
 	// The lost node's agents need the rest.
 	twinShare = 0.55
+	// A copy counts this many times on a node that is short of memory, so that balance moves it to any that has room.
+	shortCost = 32
 )
 
 // Node is a member that is up, as the leader sees it.
@@ -101,12 +103,15 @@ func (p *placer) weight(id ID) float64 {
 	return idleCores + p.Shards[id].Cores
 }
 
-// cost is a copy's weight on one node, which is higher if that is slower than the rest, or has fewer cores.
+// cost is a copy's weight on one node, which is higher if that is slower than the rest, has fewer cores, or is short of memory.
 func (p *placer) cost(id ID, addr string) float64 {
 	node := p.Nodes[addr]
 	cost := p.weight(id) * max(node.Slowness, 1)
 	if node.Cores > 0 {
 		cost *= float64(p.mostCores) / float64(node.Cores)
+	}
+	if node.Short {
+		cost *= shortCost
 	}
 	return cost
 }

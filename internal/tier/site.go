@@ -2,7 +2,6 @@ package tier
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/gob"
 	"errors"
 	"io"
@@ -37,13 +36,10 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 		r := must(it.Output.asRuling())
 		s.shard.Obey(&r.Directive)
 	case it.Cut != nil:
+		s.shard.Ration(it.Short.Has(ID(s.config.Index)))
 		counted, series := s.shard.CutSeries(it.Cut.Time)
 		r, o := &report{Report: *counted}, &Output{Cut: it.Cut.Time, SeriesBytes: len(series)}
-		// The cut knows which sites are expected. Any other would only be logged at every cut.
-		r.Report.Sites = slices.DeleteFunc(r.Report.Sites, func(site topo.Site) bool {
-			_, lags := slices.BinarySearchFunc(it.Cut.Lagging, site.Name, func(s state.SiteTime, name string) int { return cmp.Compare(s.Site, name) })
-			return !lags
-		})
+		r.Report.Sites = s.lagging(it.Cut, r.Report.Sites)
 		var crash error
 		if r.Report.Crash != "" {
 			// Its stack differs between copies.
@@ -56,9 +52,22 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 	return nil, nil
 }
 
+// lagging picks the sites that the cut expects and that are late, and adds those that the shard has never heard of.
+// Any other would only be logged at every cut.
+func (s *siteCore) lagging(cut *state.Cut, known []topo.Site) []topo.Site {
+	late := slices.DeleteFunc(known, func(site topo.Site) bool { return !cut.Lags(site.Name, site.Newest) })
+	for _, site := range cut.Fleet {
+		if s.shard.Lacks(site.Site) {
+			late = append(late, topo.Site{Name: site.Site})
+		}
+	}
+	return late
+}
+
 // overhear obeys too, since rulings bring the ways back whose replies it counts.
 func (s *siteCore) overhear(it *Item) error {
 	if it.Cut != nil {
+		s.shard.Ration(it.Short.Has(ID(s.config.Index)))
 		s.shard.CutSeries(it.Cut.Time)
 		return nil
 	}

@@ -105,11 +105,22 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		}
 	}
 	found, directive, crash := step(plain)
-	offer := s.Heir.rule(cut, found, &ruling{Directive: *directive})
+	offer := s.Heir.rule(watched(cut, plain), found, &ruling{Directive: *directive})
 	if offer.Answer != nil {
 		offer.Answer.Unlisted = s.hub.Unlisted
 	}
 	return []Offer{offer}, crash
+}
+
+// watched dates the cut's sites by what their shards have placed.
+func watched(cut *state.Cut, reports []*shard.Report) *state.Cut {
+	placed := map[string]clock.Time{}
+	for _, r := range reports {
+		for _, site := range r.Sites {
+			placed[site.Name] = site.Newest
+		}
+	}
+	return new(cut.AsWatched(placed))
 }
 
 // overhear skips all. The reports answer orders that this solver has not given.

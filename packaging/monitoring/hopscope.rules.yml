@@ -57,6 +57,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is throttling agents, so verdicts come later."
+      - alert: HopscopeMemoryShort
+        expr: hopscope_memory_short == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is near its memory limit, so its shards watch few new flows. Add nodes or memory."
       - alert: HopscopeMapFull
         expr: hopscope_maps_full > 0
         labels: {severity: warning}

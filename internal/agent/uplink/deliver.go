@@ -26,12 +26,15 @@ func (u *Uplink) deliver(ctx context.Context, l *lane, p *pending) {
 	}
 	data, err := u.load(p)
 	if err == nil {
-		err = u.client.Call(ctx, client.Request{
-			Method: http.MethodPost, Path: api.PathBatches, Body: data, Header: u.stamp(sender), Answered: u.hear,
-			Patience: electionPatience,
-		}, &ack)
+		err = u.introduce(ctx, p)
+	}
+	if err == nil {
+		err = u.post(ctx, data, sender, &ack)
 	}
 	code := codeOf(err)
+	if code == api.Denied && p.hello && !u.admitted.Load() {
+		u.deniedHello.Store(&data)
+	}
 	rejected := code == api.Invalid || code == api.TooLarge || code == api.Conflict || errors.Is(err, ErrDamaged) ||
 		code == api.Denied && p.submitted.IsZero() && u.admitted.Load()
 	if rejected {
@@ -82,6 +85,31 @@ func (u *Uplink) deliver(ctx context.Context, l *lane, p *pending) {
 	if u.stats.Pending--; u.stats.Pending == 0 {
 		u.drained.Raise()
 	}
+}
+
+func (u *Uplink) post(ctx context.Context, data []byte, sender api.Sender, ack *api.Ack) error {
+	return u.client.Call(ctx, client.Request{
+		Method: http.MethodPost, Path: api.PathBatches, Body: data, Header: u.stamp(sender), Answered: u.hear,
+		Patience: electionPatience,
+	}, ack)
+}
+
+// introduce keeps this process's batches back for as long as its hello is denied.
+// Those that name no site would be acknowledged, and lost, since no shard knows their flows.
+func (u *Uplink) introduce(ctx context.Context, p *pending) error {
+	hello := u.deniedHello.Load()
+	if hello == nil || p.hello || p.submitted.IsZero() {
+		return nil
+	}
+	err := u.post(ctx, *hello, api.Sender{Backlog: true, Version: cli.Version()}, new(api.Ack))
+	switch codeOf(err) {
+	case api.Invalid, api.TooLarge, api.Conflict:
+		err = nil // That is the hello's own fate, and must not be this batch's.
+	}
+	if err == nil {
+		u.deniedHello.Store(nil)
+	}
+	return err
 }
 
 func codeOf(err error) api.Code {

@@ -71,6 +71,8 @@ type Uplink struct {
 	// admitted is set once the cluster has taken this process's name and site. The credential is then the right one,
 	// and will never be good for what an earlier process left under others.
 	admitted atomic.Bool
+	// deniedHello is this process's hello, while the cluster denies it.
+	deniedHello atomic.Pointer[[]byte]
 
 	mu     sync.Mutex
 	closed bool

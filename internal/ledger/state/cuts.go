@@ -45,6 +45,8 @@ type Cut struct {
 	Lagging []SiteTime `json:"lagging,omitempty"`
 	// Blind lists the sites whose agents say that they cannot measure, by name.
 	Blind []api.BlindSite `json:"blind,omitempty"`
+	// Fleet lists the sites with agents, by name, as far as their results are acknowledged. It is for AsWatched.
+	Fleet []SiteTime `json:"-"`
 	// Forked marks the first cut after an accepted loss.
 	Forked bool `json:"forked,omitzero"`
 	// Closed tells the solver of the verdicts that an operator has closed.
@@ -138,12 +140,14 @@ func (s *State) applyCut(body []byte) Outcome {
 		all = append(all, site.Newest)
 		if site.Live {
 			live = append(live, site.Newest)
+			cut.Fleet = append(cut.Fleet, SiteTime{name, site.Newest})
 		}
 		if age > laggingAfter {
 			cut.Lagging = append(cut.Lagging, SiteTime{name, site.Newest})
 		}
 	}
-	slices.SortFunc(cut.Lagging, func(a, b SiteTime) int { return cmp.Compare(a.Site, b.Site) })
+	slices.SortFunc(cut.Lagging, bySite)
+	slices.SortFunc(cut.Fleet, bySite)
 	// Where there is a fleet, imports speak neither for nor against it.
 	voting := live
 	if live == nil {

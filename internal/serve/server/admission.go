@@ -23,10 +23,6 @@ const (
 	// An agent floods a node when it sends this many times what the others do. Trials at most treble its batches.
 	floodFactor = 8
 
-	// From these shares of the memory limit, the map may not grow: first by imports and new agents, and then by any new flow.
-	strangerMemory = 0.75
-	fullMemory     = 0.85
-
 	// usageMemory is the time over which an agent's use fades by a factor of e.
 	usageMemory = 2 * time.Second
 	// requestCost is what a request costs besides its body, in bytes.
@@ -54,12 +50,9 @@ type offer struct {
 	agent   string
 	size    int
 	backlog bool
-	// grows is set if it adds flows to the map. Links do not count: after a restart a node takes them all for new.
-	grows bool
 	// shard counts it, or is the solver if the cluster does not know its sender.
-	shard tier.ID
-	// memory is the share of its limit that the node holds.
-	pressure, memory float64
+	shard    tier.ID
+	pressure float64
 }
 
 // usages holds what each agent has lately sent of one kind of batch.
@@ -102,8 +95,6 @@ func (a *admission) admit(o offer, now clock.Time) error {
 	switch {
 	case u.bytes > maxAgentRate*usageMemory.Seconds() || u.requests >= maxAgentRequests:
 		return throttled(0, "agent %q is sending too fast", o.agent)
-	case o.grows && (o.memory >= fullMemory || o.memory >= strangerMemory && o.shard == tier.Solver):
-		return throttled(fullPressure, "the node is near its --memory-limit, so the map takes no new flows")
 	case o.agent == importer && o.pressure >= importPressure:
 		return throttled(o.pressure, "fresh evidence goes first")
 	case !o.backlog && o.pressure >= floodPressure && lane.floods(u):

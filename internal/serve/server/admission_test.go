@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"hopscope/internal/model/clock"
-	"hopscope/internal/tier"
 	"hopscope/internal/tier/host"
 )
 
@@ -95,23 +94,5 @@ func TestABacklogCostsNoFreshBatchItsShare(t *testing.T) {
 	}
 	if err := send("1", true, 0.5); err == nil {
 		t.Error("a busy node took a backlog")
-	}
-}
-
-func TestANodeThatIsShortOfMemoryStopsTheMapAndNotTheResults(t *testing.T) {
-	for _, c := range []struct {
-		offer
-		taken bool
-	}{
-		{offer{grows: true, shard: tier.Solver, memory: 0.7}, true},
-		{offer{grows: true, shard: tier.Solver, memory: 0.8}, false},
-		{offer{grows: true, memory: 0.8}, true},
-		{offer{grows: true, memory: 0.9}, false},
-		{offer{memory: 1.1}, true},
-	} {
-		c.agent = "ams"
-		if err := new(admission).admit(c.offer, clock.Time(time.Hour)); (err == nil) != c.taken {
-			t.Errorf("%+v: %v", c.offer, err)
-		}
 	}
 }

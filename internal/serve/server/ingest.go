@@ -119,7 +119,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	var out state.Outcome
 	awaitPlan := n.findPlan(w, receipt.ID, from)
 	if entry != nil {
-		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog, grows: receipt.Growth.Flows > 0}
+		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog}
 		o.shard, o.pressure = n.pressureOn(receipt.ID)
 		out, err = n.saveEvidence(r.Context(), caller, o, ticket, entry)
 		if err != nil {
@@ -163,7 +163,6 @@ func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, o offer,
 		return state.Outcome{}, errDraining
 	}
 	o.size = len(entry)
-	o.memory = n.config.Memory.Share()
 	if err := n.admission.admit(o, clock.Now()); err != nil {
 		return state.Outcome{}, err
 	}
@@ -259,11 +258,14 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		} else if err != nil {
 			return err
 		}
+		if err := n.memoryForImports(); err != nil {
+			return err
+		}
 		entry = state.ChunkEntry(ticket, &chunk, b, now)
 		return n.chargeImport(b, now)
 	})
 	if err == nil && entry != nil {
-		o := offer{agent: importer, backlog: true, grows: true, shard: tier.Solver, pressure: n.pressure()}
+		o := offer{agent: importer, backlog: true, shard: tier.Solver, pressure: n.pressure()}
 		out, err = n.saveEvidence(r.Context(), caller, o, ticket, entry)
 	}
 	if err != nil {

@@ -1,14 +1,12 @@
 package server
 
 import (
-	"net/netip"
 	"strings"
 	"testing"
 
 	"hopscope/internal/base/memory"
 	"hopscope/internal/model/api"
-	"hopscope/internal/model/clock"
-	"hopscope/internal/model/evidence"
+	"hopscope/internal/tier"
 )
 
 func TestAnAuditEndsBeforeItFillsTheNode(t *testing.T) {
@@ -25,27 +23,24 @@ func TestAnAuditEndsBeforeItFillsTheNode(t *testing.T) {
 	}
 }
 
-// A node forgets at a restart which links it has seen, and nearly every batch has a trace.
-func TestAFullNodeTakesResultsOnKnownFlowsThoughTheyComeWithATrace(t *testing.T) {
-	c := startCluster(t, 1, Config{})
-	traced := func(seq uint64) *evidence.Batch {
-		b := testBatch("ams", seq, 0)
-		b.Traces = []evidence.Trace{{Time: clock.Now(), Hops: []evidence.Hop{{TTL: 1, Addr: netip.MustParseAddr("198.18.5.1")}}}}
-		return b
+func TestAFullNodeTakesEveryBatchAndSaysThatItIsShort(t *testing.T) {
+	c := startCluster(t, 1, Config{Memory: memory.New(1)})
+	eventually(t, "the log to hold the shortage", func() (short bool) {
+		c[0].host.Inspect(func(b *tier.Book) { short = b.Short() != 0 })
+		return short
+	})
+	c.do(post(testBatch("ams", 1, 0)), nil)
+	mixed := testBatch("ams", 2, 0)
+	mixed.Flows[0].Ref, mixed.Flows[0].Flow.SrcPort = 1, 1
+	c.do(post(mixed), nil)
+	if status := c.settle(); status.ResultsCounted != 20 || status.ResultsUnplaced != 0 {
+		t.Errorf("%d results are counted, and %d unplaced", status.ResultsCounted, status.ResultsUnplaced)
 	}
-	c.do(post(traced(1)), nil)
-	c[0].stop()
-	c[0].settings.Memory = memory.New(1)
-	c.start().settle()
-
-	known := traced(2)
-	known.Flows = nil
-	if err := c.try(post(known), nil); err != nil {
-		t.Errorf("results on a known flow: %v", err)
+	var metrics []byte
+	if c.do(get("/metrics"), &metrics); !strings.Contains(string(metrics), "hopscope_memory_short 1") {
+		t.Error("its metrics do not say that it is short")
 	}
-	other := traced(3)
-	other.Flows[0].Flow.SrcPort++
-	if err := c.try(post(other), nil); codeOf(err) != api.Throttled {
-		t.Errorf("a new flow: %v", err)
+	if err := c[0].memoryForImports(); codeOf(err) != api.Throttled {
+		t.Errorf("an import gets %v", err)
 	}
 }

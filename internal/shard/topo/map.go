@@ -41,9 +41,9 @@ type Map struct {
 	State
 	// Space holds the large tables, and those that others keep beside them.
 	Space *flat.Space
-	// MostFlows bounds the map. Refused is set when it turns a flow away, and is for the reader to clear.
-	MostFlows int
-	Refused   bool
+	// MostFlows bounds the map, and so does Ration unless it is 0. Refused is set when it turns a flow away, and is for the reader to clear.
+	MostFlows, Ration int
+	Refused           bool
 
 	sites  map[string]SiteID
 	agents map[string]AgentID

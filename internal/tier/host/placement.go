@@ -188,10 +188,8 @@ func (h *Host) fitness() tier.Fitness {
 	}
 	cores := max(1, h.Engine.Shards)
 	h.strain.note(h.Busy(), usual, cores, time.Now())
-	if h.Memory != nil {
-		h.strain.noteMemory(h.Memory())
-	}
-	return tier.Fitness{Cores: cores, Slowness: h.strain.slowness, Strained: h.strain.strained, Full: h.strain.full}
+	h.weighMemory()
+	return tier.Fitness{Cores: cores, Slowness: h.strain.slowness, Strained: h.strain.strained, Full: h.strain.full, Short: h.strain.short}
 }
 
 // watch is a node's memory of the members, for when it leads.

@@ -12,6 +12,8 @@ const (
 	strainMemory                 = 5 * time.Second
 	// It is full once it holds fullShare of its memory limit, and until that falls under roomyShare. Past that the collector takes a core.
 	fullShare, roomyShare = 0.65, 0.55
+	// It is short from shortShare until relievedMemory. The rest is the room of the collector, and of the flows that are still taken.
+	shortShare, relievedMemory = 0.85, 0.8
 	// slownessMemory is that of the shards' own loads in the book.
 	slownessMemory = 30 * time.Second
 	// Below measurableCores, a machine's speed cannot be told from noise, and does not matter.
@@ -28,7 +30,7 @@ type strain struct {
 	// recent and lasting are the cores that its copies keep busy. usual is what the log says that those shards take.
 	recent, lasting, usual float64
 
-	strained, full bool
+	strained, full, short bool
 	// slowness is 0 unless it takes longer over the same work than the twins that speak.
 	slowness float64
 }
@@ -63,6 +65,7 @@ func (s *strain) note(worked time.Duration, usual float64, cores int, now time.T
 
 func (s *strain) noteMemory(share float64) {
 	s.full = share > fullShare || s.full && share > roomyShare
+	s.short = share > shortShare || s.short && share > relievedMemory
 }
 
 func fading(span, memory time.Duration) float64 {
