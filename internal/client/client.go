@@ -110,7 +110,7 @@ type Request struct {
 	Header func(http.Header)
 	// Answered, if set, sees the headers of each 200. It may run concurrently, and after the call.
 	Answered func(http.Header)
-	// Timeout bounds each node's attempt. The default grows with Body from 8 s.
+	// Timeout bounds each node's attempt, and starts again while a long answer comes. The default grows with Body from 8 s.
 	Timeout time.Duration
 	// Patience, if longer than the usual, is how long the first node is left to answer alone.
 	Patience time.Duration
@@ -127,13 +127,13 @@ func (c *Client) Call(ctx context.Context, r Request, out any) error {
 	if r.Timeout == 0 {
 		r.Timeout = defaultTimeout + time.Duration(len(r.Body)/slowestBytesPerSecond)*time.Second
 	}
-	body, release, err := race(ctx, c.nodes, r.Timeout, r.Patience, func(ctx context.Context, node string) ([]byte, error) {
+	body, release, err := race(ctx, c.nodes, r.Timeout, r.Patience, func(ctx context.Context, node string, advance func()) ([]byte, error) {
 		body, err := c.open(ctx, node, r)
 		if err != nil {
 			return nil, err
 		}
 		defer body.Close()
-		return io.ReadAll(io.LimitReader(body, maxAnswerBytes))
+		return io.ReadAll(&advancing{Reader: io.LimitReader(body, maxAnswerBytes), advance: advance})
 	})
 	if err != nil {
 		return err
@@ -155,9 +155,26 @@ func (c *Client) Call(ctx context.Context, r Request, out any) error {
 	return nil
 }
 
+// advancing tells of each piece of an answer. A trickle of bytes must not hold a client for ever.
+type advancing struct {
+	io.Reader
+	advance func()
+	untold  int
+}
+
+func (a *advancing) Read(into []byte) (int, error) {
+	const piece = 8 << 10
+	n, err := a.Reader.Read(into)
+	if a.untold += n; a.untold >= piece {
+		a.untold = 0
+		a.advance()
+	}
+	return n, err
+}
+
 // Stream opens a GET whose answer goes on until ctx ends or it is closed.
 func (c *Client) Stream(ctx context.Context, path string) (io.ReadCloser, error) {
-	body, release, err := race(ctx, c.nodes, defaultTimeout, 0, func(ctx context.Context, node string) (io.Reader, error) {
+	body, release, err := race(ctx, c.nodes, defaultTimeout, 0, func(ctx context.Context, node string, _ func()) (io.Reader, error) {
 		return c.open(ctx, node, Request{Method: http.MethodGet, Path: path})
 	})
 	if err != nil {

@@ -30,6 +30,8 @@ type attempt[T any] struct {
 	cancel context.CancelCauseFunc
 	// sent is set once all of the request has left.
 	sent atomic.Bool
+	// advanced is when more of a long answer last came, or nil.
+	advanced atomic.Pointer[time.Time]
 	// passedOver is set if the next node was asked because this one was slow.
 	passedOver bool
 
@@ -39,11 +41,14 @@ type attempt[T any] struct {
 	took  time.Duration
 }
 
+// asker makes one attempt. It calls advance each time that a good piece of the answer has come.
+type asker[T any] func(ctx context.Context, node string, advance func()) (T, error)
+
 // contest is one call's attempts.
 type contest[T any] struct {
 	nodes   *rota
 	timeout time.Duration
-	ask     func(context.Context, string) (T, error)
+	ask     asker[T]
 	running []*attempt[T]
 	ended   chan *attempt[T]
 }
@@ -51,7 +56,7 @@ type contest[T any] struct {
 // race asks the nodes in turn, moving on when one fails or is slow. A slow node
 // is not abandoned: the first answer from any of them wins. On success the
 // caller must call release, which ends the winner's context.
-func race[T any](ctx context.Context, nodes *rota, timeout, firstPatience time.Duration, ask func(context.Context, string) (T, error)) (value T, release func(), err error) {
+func race[T any](ctx context.Context, nodes *rota, timeout, firstPatience time.Duration, ask asker[T]) (value T, release func(), err error) {
 	if ctx.Err() != nil {
 		return value, nil, context.Cause(ctx)
 	}
@@ -63,9 +68,11 @@ func race[T any](ctx context.Context, nodes *rota, timeout, firstPatience time.D
 	var failures failures
 	var latest *attempt[T]
 	// Once a node has refused, silent ones are not worth the whole timeout.
-	asked, overdue := 0, false
+	asked, overdue, arriving := 0, false, false
 	for len(failures.causes) < len(order) && (!overdue || failures.refusal == nil) {
-		if asked < len(order) {
+		if arriving {
+			timer.Reset(patience)
+		} else if asked < len(order) {
 			latest = c.start(ctx, order[asked])
 			switch asked++; asked {
 			case len(order):
@@ -85,13 +92,16 @@ func race[T any](ctx context.Context, nodes *rota, timeout, firstPatience time.D
 				return a.value, func() { stop(); a.cancel(nil) }, nil
 			}
 			a.cancel(nil)
+			arriving = false
 			if failures.add(a.node, a.err) || isBusy(a.err) && !nodes.mayRetry(time.Now()) {
 				nodes.answered(order[0], a.node, a.took, time.Now())
 				return value, nil, a.err
 			}
 		case <-timer.C:
-			overdue = asked == len(order)
-			latest.passedOver = !overdue
+			// Another copy of a long answer would only share the link with this one.
+			arriving = c.advancedWithin(patience)
+			overdue = asked == len(order) && !arriving
+			latest.passedOver = asked < len(order) && !arriving
 		case <-ctx.Done():
 			return value, nil, context.Cause(ctx)
 		}
@@ -110,12 +120,22 @@ func (c *contest[T]) start(ctx context.Context, node string) *attempt[T] {
 	go func() {
 		began := time.Now()
 		limit := time.AfterFunc(c.timeout, func() { cancel(fmt.Errorf("no answer in %v", c.timeout)) })
-		a.value, a.err = c.ask(ctx, node)
+		a.value, a.err = c.ask(ctx, node, func() {
+			a.advanced.Store(new(time.Now()))
+			limit.Reset(c.timeout)
+		})
 		limit.Stop()
 		a.took = time.Since(began)
 		c.ended <- a
 	}()
 	return a
+}
+
+func (c *contest[T]) advancedWithin(span time.Duration) bool {
+	return slices.ContainsFunc(c.running, func(a *attempt[T]) bool {
+		at := a.advanced.Load()
+		return at != nil && time.Since(*at) < span
+	})
 }
 
 func (c *contest[T]) finish(a *attempt[T]) {
@@ -125,7 +145,7 @@ func (c *contest[T]) finish(a *attempt[T]) {
 	}
 }
 
-// leave lets the requests that have been sent run to their answers, unless the caller has called them off.
+// leave lets the requests that have been sent run to their answers, unless those are long or the caller has called them off.
 // To cancel one closes its connection, and a busy node is made busier by the handshake for the next.
 func (c *contest[T]) leave(ctx context.Context) {
 	if len(c.running) == 0 {
@@ -133,7 +153,7 @@ func (c *contest[T]) leave(ctx context.Context) {
 	}
 	left := slices.Clone(c.running)
 	for _, a := range left {
-		if !a.sent.Load() || errors.Is(ctx.Err(), context.Canceled) {
+		if !a.sent.Load() || a.advanced.Load() != nil || errors.Is(ctx.Err(), context.Canceled) {
 			a.cancel(nil)
 		}
 	}

@@ -4,11 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"hopscope/internal/base/wait"
 	"hopscope/internal/model/api"
 )
 
@@ -131,3 +134,33 @@ func TestACallThatIsCalledOffHangsUp(t *testing.T) {
 		t.Error("the node worked on")
 	}
 }
+
+func TestAnAnswerThatIsStillArrivingIsNeitherRepeatedNorCutOff(t *testing.T) {
+	const pieces, piece, timeout = 100, 16 << 10, 2 * time.Second
+	var asked atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		c := inOrder(t, "127.0.0.1:1", "127.0.0.1:2")
+		c.Intercept(func(http.RoundTripper) http.RoundTripper {
+			return roundTripper(func(r *http.Request) (*http.Response, error) {
+				asked.Add(1)
+				body, link := io.Pipe()
+				go func() {
+					for i := 0; i < pieces && wait.Sleep(r.Context(), minPatience/4); i++ {
+						_, _ = link.Write(make([]byte, piece))
+					}
+					link.CloseWithError(r.Context().Err())
+				}()
+				return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+			})
+		})
+		var answer []byte
+		err := c.Call(t.Context(), Request{Method: http.MethodGet, Path: api.PathPlan, Timeout: timeout}, &answer)
+		if len(answer) != pieces*piece || asked.Load() != 1 {
+			t.Errorf("it asked %d nodes, and got %d bytes and %v", asked.Load(), len(answer), err)
+		}
+	})
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }

@@ -62,6 +62,10 @@ func (s speed) asOf(now time.Time) time.Duration {
 
 func newRota(addrs []string) *rota {
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return rotaOf(addrs)
+}
+
+func rotaOf(addrs []string) *rota {
 	return &rota{addrs: addrs, speeds: make([]speed, len(addrs)), retries: rate.NewLimiter(rate.Every(vainRetryEvery), vainRetries)}
 }
 

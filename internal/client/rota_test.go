@@ -7,7 +7,7 @@ import (
 
 // ask makes four requests a second for ten minutes, and returns how many each node got and how often the client moved. A node with no time is down.
 func ask(took map[string]time.Duration, addrs ...string) (got map[string]int, moves int) {
-	return askBy(&rota{addrs: addrs, speeds: make([]speed, len(addrs))}, took)
+	return askBy(rotaOf(addrs), took)
 }
 
 func askBy(r *rota, took map[string]time.Duration) (got map[string]int, moves int) {
@@ -59,7 +59,7 @@ func TestAClientGoesHomeUnlessThatIsSlowOrDown(t *testing.T) {
 		"down":     {map[string]time.Duration{"a": quick, "c": quick}, 1, 10},
 		"far down": {map[string]time.Duration{"a": slow, "c": slow}, 1, 20},
 	} {
-		r := &rota{addrs: []string{"a", "b", "c"}, speeds: make([]speed, 3)}
+		r := rotaOf([]string{"a", "b", "c"})
 		r.prefer("b")
 		r.prefer("a stranger")
 		if got, _ := askBy(r, c.took); got["b"] < c.least || got["b"] > c.most {

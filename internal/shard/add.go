@@ -162,6 +162,7 @@ func (s *Shard) addLive(b *evidence.Batch, date dating, route Route, before uint
 	for i := range b.Probes {
 		s.ids = append(s.ids, refs.Get(b.Probes[i].Flow))
 	}
+	s.noteSight(agent, s.ids)
 	for i, id := range s.ids {
 		switch p := &b.Probes[i]; {
 		case id == 0 || date.Doubt > 0:

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/shard/topo"
@@ -19,6 +21,28 @@ func (s *Shard) Ration(short bool) {
 		s.Rationed = len(s.topo.Flows)
 	}
 	s.topo.Ration = s.Rationed
+}
+
+// makeRoom has a map that is nearly full forget early the flows that are retired, or that an agent had before it restarted.
+func (s *Shard) makeRoom() {
+	const freeParts, clearFor = 16, 30 * time.Second
+	room := min(cmp.Or(s.Rationed, s.topo.MostFlows), s.topo.MostFlows)
+	if s.topo.FlowCount() >= room-1-room/freeParts {
+		s.ClearUntil = s.tally.Now.Add(clearFor)
+	}
+	s.tally.Disused = nil
+	if s.tally.Now < s.ClearUntil {
+		s.tally.Disused = s.disused
+	}
+}
+
+func (s *Shard) disused(id topo.FlowID) bool {
+	f := &s.topo.Flows[id]
+	if f.Recorded || s.tally.Flows[id].Followed {
+		return false
+	}
+	running := s.planner.Incarnation(s.topo.Agents[f.Agent].Name)
+	return f.Retired || running != 0 && running != f.Incarnation
 }
 
 // rationFor opens half of the reserve to an agent with no more flows than the mean, and all to a flow that a verdict rests on.

@@ -67,3 +67,43 @@ func TestShortMemoryUsesTheRowsThatHaveFallenFree(t *testing.T) {
 		t.Errorf("a new agent got %d of the 3000 free rows", a.flowsOf("new"))
 	}
 }
+
+func TestAFewWatchedFlowsAmongManyRefusedKeepNoSiteFresh(t *testing.T) {
+	a := newAbsence(t)
+	a.topo.MostFlows, a.config.Index = 8, Of("ams")
+	var seq uint64
+	ageWith := func(flows int) time.Duration {
+		a.wait(time.Minute, time.Second, func() {
+			b := a.flowsAndProbes(0, flows)
+			seq++
+			a.send(seq, b)
+		})
+		return a.now.Sub(a.Cut(a.now).Sites[0].Newest)
+	}
+	if age := ageWith(12); age > time.Second {
+		t.Errorf("with 8 flows of 12 on the map, the site is %v old", age)
+	}
+	if age := ageWith(20); age < time.Minute {
+		t.Errorf("with 8 flows of 20 on the map, the site is %v old", age)
+	}
+	if age := ageWith(8); age > time.Second {
+		t.Errorf("with all on the map again, the site is %v old", age)
+	}
+}
+
+func TestShortMemoryGivesARestartedAgentTheRowsOfItsLastStart(t *testing.T) {
+	a := newAbsence(t)
+	a.sendAs("a", 1, 0, 3000)
+	a.Ration(true)
+	restated := func(seq uint64) {
+		b := a.flowsAndProbes(3000, 6000)
+		b.ID, b.Hello = evidence.BatchID{Agent: "a", Incarnation: 2, Seq: seq}, a.first.Hello
+		a.Add(&b, 0, 1)
+	}
+	restated(1)
+	a.wait(10*time.Second, time.Second, func() {})
+	restated(2)
+	if refs := a.topo.Refs(a.topo.FindAgent("a"), 2); refs.Get(5999) == 0 || len(a.topo.Flows) > 3002+3002/reserveParts+leastReserve {
+		t.Errorf("its last flow is %d, in a table of %d", refs.Get(5999), len(a.topo.Flows))
+	}
+}

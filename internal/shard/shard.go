@@ -106,6 +106,9 @@ type own struct {
 	Chores  Chores
 	// Rationed is how many rows the table of flows had when memory became short, or 0 if it is not.
 	Rationed int
+	// ClearUntil is when disused flows are again kept for the usual time.
+	ClearUntil clock.Time
+	Dim        map[string]Dimness
 }
 
 // New returns a shard that has seen nothing.
@@ -140,6 +143,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	s.tally.Grow()
 	s.desk.CatchUp()
 	s.desk.FindPinned()
+	s.makeRoom()
 	s.tally.Cut(now)
 	s.noteRefusals()
 	overdue = append(overdue, s.markUnsure()...)
@@ -150,12 +154,7 @@ func (s *Shard) Cut(now clock.Time) *Report {
 	r := &Report{Now: s.tally.Now, Results: s.Results, Probes: s.tally.Probes, Unplaced: s.tally.CountUnplaced(), Stirs: s.topo.Stirs(), Mirrors: s.Mirrors}
 	r.Report, s.Mirrors, s.mirrored = s.desk.Report(func() { s.doIfSmall(looking) }), nil, nil
 	r.Flows, r.Policed, r.Errands, s.desk.Errands = s.desk.Rates.Flows, s.desk.Counted, s.desk.Errands, nil
-	r.Idle, r.Obeyed = s.desk.Rates.Idle, s.Obeyed
-	for _, site := range s.topo.Sites[1:] {
-		if site.Name != "" && s.owns(site.Name) {
-			r.Sites = append(r.Sites, site)
-		}
-	}
+	r.Idle, r.Obeyed, r.Sites = s.desk.Rates.Idle, s.Obeyed, s.ownSites()
 	s.tryPlanner(func() {
 		for _, a := range overdue {
 			s.planner.Restate(a.Agent, a.Incarnation)
@@ -223,9 +222,6 @@ func (s *Shard) grant() {
 }
 
 func (s *Shard) owns(site string) bool { return Of(site) == s.config.Index }
-
-// Lacks reports whether a site is this shard's, and not on its map.
-func (s *Shard) Lacks(site string) bool { return s.owns(site) && s.topo.FindSite(site) == 0 }
 
 // view sums up the paths for the resolver of aliases, if that is due: every second, or less often on a large map.
 func (s *Shard) view() {

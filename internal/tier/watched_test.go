@@ -15,7 +15,7 @@ import (
 // report commits one probe from a site's agent, on a flow that it may define.
 func (s *sim) report(site string, incarnation uint64, ref evidence.Ref, defines bool) {
 	b := &evidence.Batch{
-		ID:     evidence.BatchID{Agent: site, Incarnation: incarnation, Seq: uint64(len(s.log))},
+		ID:     evidence.BatchID{Agent: site, Incarnation: incarnation, Seq: uint64(len(s.log)) + 1},
 		Probes: []evidence.Probes{{Flow: ref, Time: s.now, Sent: 1, RTTs: []time.Duration{time.Millisecond}}},
 	}
 	if defines {

@@ -26,6 +26,14 @@ func (a *allowance) spend(cost time.Duration, now time.Time) time.Duration {
 	return a.debt(now)
 }
 
+// spendAtMost is for work that goes on in debt. It forgives all that would take longer than limit to earn.
+func (a *allowance) spendAtMost(cost, limit time.Duration, now time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.charge(cost, now)
+	a.paid = a.paid.Add(-max(0, a.debt(now)-limit))
+}
+
 // book spends in advance, and returns how long to wait before starting. It spends nothing if that is longer than patience.
 func (a *allowance) book(cost, patience time.Duration, now time.Time) (delay time.Duration, booked bool) {
 	a.mu.Lock()

@@ -15,6 +15,8 @@ const (
 	lookupShare   = 0.1
 	crossingShare = 0.1
 	readerShare   = 0.25
+	// Controllers read for ever, and past this get older readings.
+	controllerShare = 0.025
 	// A scrape comes every few seconds for ever, and its figures are means over 30 s.
 	scrapeShare = 0.005
 
@@ -28,6 +30,8 @@ const (
 // classes holds an allowance for each kind of work that somebody asks for. No verdict waits for any of it.
 type classes struct {
 	surveys, suspects, lookups, crossings, readers, scrapes allowance
+
+	controllers allowance
 }
 
 func newClasses(cores int) *classes {
@@ -39,12 +43,15 @@ func newClasses(cores int) *classes {
 		crossings: allowance{cores: crossingShare * all, burst: askedBurst},
 		readers:   allowance{cores: readerShare * all, burst: readerBurst},
 		scrapes:   allowance{cores: scrapeShare * all, burst: scrapeBurst},
+
+		controllers: allowance{cores: controllerShare * all, burst: scrapeBurst},
 	}
 }
 
 func (c *classes) addMetrics(add promauto.Factory) {
 	named := map[string]*allowance{
 		"surveys": &c.surveys, "suspects": &c.suspects, "lookups": &c.lookups, "filters": &c.crossings, "readers": &c.readers, "scrapes": &c.scrapes,
+		"controllers": &c.controllers,
 	}
 	for work, a := range named {
 		add.NewCounterFunc(prometheus.CounterOpts{

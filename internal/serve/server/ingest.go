@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -200,7 +201,21 @@ func (n *Node) writeAck(w http.ResponseWriter, id evidence.BatchID, ack api.Ack,
 	}
 	shard, pressure := n.pressureOn(id)
 	api.SetThin(w.Header(), n.admission.thin(shard, pressure, clock.Now()))
-	writeBody(w, contentBinary, ack.Append(nil))
+	writeToAgent(w, ack.Append(nil))
+}
+
+// writeToAgent goes on for as long as the agent reads. A plan may hold a long do-not-probe list, which must get over any link.
+func writeToAgent(w http.ResponseWriter, body []byte) {
+	setContentType(w, contentBinary)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	for piece := range slices.Chunk(body, smallBody) {
+		if len(body) > smallBody {
+			extend(w, transferDeadline(smallBody))
+		}
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+	}
 }
 
 func (n *Node) getPlan(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {

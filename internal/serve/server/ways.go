@@ -1,31 +1,14 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
-	"hopscope/internal/engine"
 	"hopscope/internal/model/api"
 )
-
-// waysLife bounds the shards' work at one look a second for each site, however many read.
-// A glance would not do: it may be 10 s old, and waits its turn behind pages, while a controller has 10 s to undo a move.
-const waysLife = 900 * time.Millisecond
-
-// keptWays holds the last look at each site.
-type keptWays struct {
-	sites sync.Map
-}
-
-type siteLook struct {
-	mu    sync.Mutex
-	taken time.Time
-	ways  api.SiteWays
-	err   error
-}
 
 func getEgresses(r *http.Request, v *View) (any, error) {
 	values, err := parameters(r)
@@ -41,7 +24,7 @@ func getEgresses(r *http.Request, v *View) (any, error) {
 	case q.Site == "" || only != "" && only != "hurt":
 		return nil, api.Errorf(api.Invalid, "give a site, and optionally only=hurt")
 	}
-	ways, err := v.Ways(q.Site)
+	ways, err := v.ways(r.Context(), q.Site, only != "")
 	if only != "" {
 		ways.Prefixes = hurtOnly(ways.Prefixes)
 	}
@@ -50,6 +33,11 @@ func getEgresses(r *http.Request, v *View) (any, error) {
 
 // Ways says how each prefix fares from a site by each egress. The rows are shared.
 func (v *View) Ways(site string) (api.SiteWays, error) {
+	return v.ways(context.Background(), site, true)
+}
+
+// ways may give an older answer to a reader that is only watching, and so has no move to undo.
+func (v *View) ways(ctx context.Context, site string, watching bool) (api.SiteWays, error) {
 	if err := v.Fresh(); err != nil {
 		return api.SiteWays{}, err
 	}
@@ -60,20 +48,9 @@ func (v *View) Ways(site string) (api.SiteWays, error) {
 		return api.SiteWays{Site: site, AsOf: v.Time, Egresses: []string{}, Faults: []api.Fault{}, Prefixes: []api.PrefixWays{}}, nil
 	}
 	asked := time.Now()
-	kept, _ := v.node.glances.ways.sites.LoadOrStore(site, new(siteLook))
-	last := kept.(*siteLook)
-	last.mu.Lock()
-	defer last.mu.Unlock()
-	if asked.Sub(last.taken) > waysLife {
-		last.taken = time.Now()
-		_, last.err = v.node.look(v.Time, func(e engine.Lookup) { last.ways = e.Ways(site, v.Verdicts) })
-	}
-	ways := last.ways
-	if ways.AsOf == 0 {
-		ways.AsOf = v.Time
-	}
+	ways, err := v.node.glances.ways.read(ctx, v, site, watching)
 	ways.AgeS = max(0, v.Now.Add(time.Since(asked)).Sub(ways.AsOf).Seconds())
-	return ways, last.err
+	return ways, err
 }
 
 // hurtOnly keeps the prefixes behind each last router to which traffic meets a fault, or has lately lost more than the usual.

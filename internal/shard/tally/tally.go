@@ -19,6 +19,8 @@ const (
 	keepIdle, keepRetired = 900, Horizon
 	// sweepSeconds is how long one pass over all flows takes.
 	sweepSeconds = 32
+	// While room is needed, a pass takes crowdedSweepSeconds, and a disused flow is kept only for its last results.
+	crowdedSweepSeconds, keepDisused = 4, 3
 )
 
 // State is all that a checkpoint must hold. Its tables parallel those of the map.
@@ -72,6 +74,8 @@ type Tally struct {
 	News News
 	// KeepRecorded spares recorded flows from being forgotten.
 	KeepRecorded bool
+	// Disused is set while the map needs room. It reports whether a flow's agent is done with it.
+	Disused func(topo.FlowID) bool
 	// Leaving, if set, is shown each flow before it is forgotten.
 	Leaving func(topo.FlowID)
 	// Awaited, if set, reports whether a backlog or a file may still bring old evidence of the flow.
@@ -142,8 +146,11 @@ func (t *Tally) excuse(lastCut Second) {
 
 // expire visits a share of the flows for each second that has passed.
 func (t *Tally) expire(seconds Second) {
-	now := SecondOf(t.Now)
-	for range (len(t.Flows)/sweepSeconds + 1) * int(min(seconds, sweepSeconds)) {
+	now, pass := SecondOf(t.Now), sweepSeconds
+	if t.Disused != nil {
+		pass = crowdedSweepSeconds
+	}
+	for range (len(t.Flows)/pass + 1) * int(min(seconds, Second(pass))) {
 		t.Sweep = (t.Sweep + 1) % len(t.Flows)
 		id, flow, f := topo.FlowID(t.Sweep), &t.m.Flows[t.Sweep], &t.Flows[t.Sweep]
 		t.tidySpill(f)
@@ -155,7 +162,7 @@ func (t *Tally) expire(seconds Second) {
 			f.Active = uint32(now)
 		case flow.Retired && !f.Retired && idle <= keepRetired:
 			f.Retired, f.Active = true, uint32(now)
-		case idle > keepIdle || flow.Retired && idle > keepRetired:
+		case idle > keepIdle, flow.Retired && idle > keepRetired, idle > keepDisused && t.Disused != nil && t.Disused(id):
 			if t.Leaving != nil {
 				t.Leaving(id)
 			}

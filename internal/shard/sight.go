@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"hopscope/internal/model/clock"
+	"hopscope/internal/shard/topo"
+)
+
+// mostUnseen bounds the results that an agent must make up for, to some seconds' worth.
+const mostUnseen = 2000
+
+// Dimness is kept for an agent most of whose results are on flows that the map has no room for. The few others keep no site fresh.
+type Dimness struct {
+	// Unseen is by how many they lately outnumber the others.
+	Unseen int
+	Since  clock.Time
+}
+
+// noteSight is given the flows of a batch's results, with 0 for those that the map lacks.
+func (s *Shard) noteSight(agent topo.AgentID, flows []topo.FlowID) {
+	a, crowded := &s.topo.Agents[agent], s.Rationed > 0 || s.topo.FlowCount() >= s.topo.MostFlows
+	dim, was := s.Dim[a.Name]
+	if !was && !crowded {
+		return
+	} else if !was {
+		dim.Since = a.Newest
+	}
+	for _, id := range flows {
+		if id == 0 {
+			dim.Unseen++
+		} else {
+			dim.Unseen--
+		}
+	}
+	if dim.Unseen <= 0 {
+		delete(s.Dim, a.Name)
+		return
+	}
+	if s.Dim == nil {
+		s.Dim = map[string]Dimness{}
+	}
+	s.Dim[a.Name] = Dimness{min(dim.Unseen, mostUnseen), dim.Since}
+}
+
+// ownSites lists the shard's sites, each as of the newest result from an agent that is mostly watched.
+func (s *Shard) ownSites() (sites []topo.Site) {
+	dimmed := map[topo.SiteID]clock.Time{}
+	for name := range s.Dim {
+		if id := s.topo.FindAgent(name); id != 0 {
+			dimmed[s.topo.Agents[id].Site] = 0
+		} else {
+			delete(s.Dim, name)
+		}
+	}
+	for i := 1; len(dimmed) > 0 && i < len(s.topo.Agents); i++ {
+		a := &s.topo.Agents[i]
+		seen := a.Newest
+		if dim, is := s.Dim[a.Name]; is {
+			seen = dim.Since
+		}
+		if newest, is := dimmed[a.Site]; is {
+			dimmed[a.Site] = max(newest, seen)
+		}
+	}
+	for id, site := range s.topo.Sites {
+		if newest, is := dimmed[topo.SiteID(id)]; is {
+			site.Newest = newest
+		}
+		if site.Name != "" && s.owns(site.Name) {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// Lacks reports whether a site is this shard's, and not on its map.
+func (s *Shard) Lacks(site string) bool { return s.owns(site) && s.topo.FindSite(site) == 0 }
