@@ -49,7 +49,7 @@ func (c *steerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	run := steering{site: c.Site, policy: policy, cluster: cluster, controller: steer.New(policy)}
+	run := steering{site: c.Site, policy: policy, cluster: cluster, controller: steer.New(policy), neighbors: len(sessions.Neighbors)}
 	if !c.Apply {
 		slog.Info("this is a dry run; give --apply to announce the moves")
 		return run.loop(ctx)
