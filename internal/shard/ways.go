@@ -6,6 +6,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+	"github.com/gaissmai/bart"
+
 	"hopscope/internal/model/api"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard/tally"
@@ -27,8 +30,6 @@ type prefixSum struct {
 	last     topo.AddrID
 	newest   *topo.Flow
 	newestID topo.FlowID
-	// byEgress is set if one probes the prefix, even one that is astray.
-	byEgress bool
 }
 
 // siteWays reads the flows of one site, so its cost does not grow with the list or the fleet. It returns nil if that has no egress here.
@@ -45,11 +46,7 @@ func (s *Shard) siteWays(q *Question) *api.SiteWays {
 	if ways.Egresses == nil {
 		return nil
 	}
-	sums := all.sumByPrefix(site, q)
-	for prefix, sum := range sums {
-		if !sum.byEgress && !s.liesInProbed(prefix, sums) {
-			continue
-		}
+	for prefix, sum := range all.sumByPrefix(site, q) {
 		row := api.PrefixWays{Prefix: prefix, By: map[string]api.Way{}}
 		for e, way := range sum.ways {
 			if e == nil {
@@ -70,41 +67,29 @@ func (s *Shard) siteWays(q *Question) *api.SiteWays {
 	return ways
 }
 
-// liesInProbed reports whether a route to some prefix that an egress probes would carry this one.
-func (s *Shard) liesInProbed(prefix netip.Prefix, sums map[netip.Prefix]*prefixSum) bool {
-	if s.lists.prefixes == nil {
-		return false
-	}
-	for outer := range s.lists.prefixes.Supernets(prefix) {
-		if sum := sums[outer]; sum != nil && sum.byEgress {
-			return true
-		}
-	}
-	return false
-}
-
+// sumByPrefix covers the prefixes that an egress probes, even one that is astray, and those that a route to them would carry.
+// Most of a site's flows go to others, and controllers ask every second, so each destination is looked up once.
 func (all egresses) sumByPrefix(site topo.SiteID, q *Question) map[netip.Prefix]*prefixSum {
+	var faulty bitset.BitSet
 	faults := map[topo.LinkID][]string{}
 	for i, place := range q.Places {
 		for _, link := range all.linksOf(place) {
 			faults[link] = append(faults[link], q.IDs[i])
+			faulty.Set(uint(link))
 		}
 	}
-	line := all.tally.Timeline()
-	sums := map[netip.Prefix]*prefixSum{}
-	for _, id := range all.topo.SiteList(site) {
-		flow, counts := &all.topo.Flows[id], &all.tally.Flows[id]
-		// A flow that was never answered may only have met a filter.
-		if !all.live(flow) || flow.Reflects || counts.Peer || !counts.Answered {
-			continue
-		}
-		for _, prefix := range all.lists.standsFor(flow.Tuple.Dst.Addr()) {
-			if sums[prefix] == nil {
-				sums[prefix] = &prefixSum{ways: map[*egress]*waySum{}}
+	line, flows := all.tally.Timeline(), all.answeredFlows(site)
+	sums, byDest := all.sumsFor(flows)
+	for _, id := range flows {
+		flow := &all.topo.Flows[id]
+		for _, sum := range byDest[flow.Dest] {
+			way := all.note(sum, id)
+			if way == nil {
+				continue
 			}
-			if way := all.note(sums[prefix], id); way != nil {
-				way.count(line, counts)
-				for _, link := range flow.Path.Links() {
+			way.count(line, &all.tally.Flows[id])
+			for _, link := range flow.Path.Links() {
+				if faulty.Test(uint(link)) {
 					way.Crosses = append(way.Crosses, faults[link]...)
 				}
 			}
@@ -113,11 +98,55 @@ func (all egresses) sumByPrefix(site topo.SiteID, q *Question) map[netip.Prefix]
 	return sums
 }
 
+// answeredFlows lists a site's live flows to targets. One that was never answered may only have met a filter.
+func (s *Shard) answeredFlows(site topo.SiteID) (flows []topo.FlowID) {
+	for ids := range slices.Chunk(s.topo.SiteList(site), warmAhead) {
+		s.warm(ids)
+		for _, id := range ids {
+			flow, counts := &s.topo.Flows[id], &s.tally.Flows[id]
+			if counts.Answered && !counts.Peer && !flow.Reflects && s.live(flow) {
+				flows = append(flows, id)
+			}
+		}
+	}
+	return flows
+}
+
+// sumsFor makes an empty sum for each prefix to be covered, and says which of them each destination counts for.
+func (all egresses) sumsFor(flows []topo.FlowID) (map[netip.Prefix]*prefixSum, map[topo.DestID][]*prefixSum) {
+	var seen, bound bitset.BitSet
+	for _, id := range flows {
+		flow := &all.topo.Flows[id]
+		if seen.Set(uint(flow.Dest)); all.byAgent[flow.Agent] != nil {
+			bound.Set(uint(flow.Dest))
+		}
+	}
+	standsFor := func(dest uint) []netip.Prefix { return all.lists.standsFor(all.topo.Dests[dest].IP.Addr()) }
+	var probed bart.Lite
+	for dest := range bound.EachSet() {
+		for _, prefix := range standsFor(dest) {
+			probed.Insert(prefix)
+		}
+	}
+	sums, byDest := map[netip.Prefix]*prefixSum{}, map[topo.DestID][]*prefixSum{}
+	for dest := range seen.EachSet() {
+		for _, prefix := range standsFor(dest) {
+			if !probed.LookupPrefix(prefix) {
+				continue
+			}
+			if sums[prefix] == nil {
+				sums[prefix] = &prefixSum{ways: map[*egress]*waySum{}}
+			}
+			byDest[topo.DestID(dest)] = append(byDest[topo.DestID(dest)], sums[prefix])
+		}
+	}
+	return sums, byDest
+}
+
 // note takes in a flow's path, and returns the way that its probes count for, or nil if they speak for none.
 func (all egresses) note(sum *prefixSum, id topo.FlowID) *waySum {
 	flow := &all.topo.Flows[id]
 	by := all.byAgent[flow.Agent]
-	sum.byEgress = sum.byEgress || by != nil
 	if by != nil && by.leavesBy != nil {
 		return nil
 	}
