@@ -83,7 +83,7 @@ func TestSecondAttemptsInVainMakeAClientPatient(t *testing.T) {
 // heldNode answers when it is told to, and reports whether the caller was still there.
 func heldNode(t *testing.T, arrived func()) (addr string, answer func() (heard bool)) {
 	release, heard := make(chan struct{}), make(chan bool, 1)
-	addr = serve(t, func(w http.ResponseWriter, r *http.Request) {
+	addr = serve(t, func(_ http.ResponseWriter, r *http.Request) {
 		arrived()
 		select {
 		case <-release:

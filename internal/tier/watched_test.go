@@ -41,12 +41,12 @@ func TestASiteIsFreshOnlyByResultsThatAreOnTheMap(t *testing.T) {
 		}
 		return s.State.Latest()
 	}
-	a := pass(state.StaleAfter+5*time.Second)
+	a := pass(state.StaleAfter + 5*time.Second)
 	if behind := a.Answer(s.now).SitesBehind; !slices.Equal(behind, []string{"fra", "lon"}) || a.Stale(s.now) == "" {
 		t.Errorf("with one site of three on the map, %v are behind, and reads are refused for %q", behind, a.Stale(s.now))
 	}
 	s.report("fra", 2, 1, true)
-	a = pass(4*time.Second)
+	a = pass(4 * time.Second)
 	if behind := a.Answer(s.now).SitesBehind; !slices.Equal(behind, []string{"lon"}) || a.Stale(s.now) != "" {
 		t.Errorf("with two on the map, %v are behind, and reads are refused for %q", behind, a.Stale(s.now))
 	}
