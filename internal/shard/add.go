@@ -149,9 +149,7 @@ func (s *Shard) addLive(b *evidence.Batch, date dating, route Route, before uint
 	order := s.noteNumber(agent, b, date)
 	s.noteDoubt(b, date)
 	s.unshelve(agent, b)
-	for i := range b.Flows {
-		s.topo.Define(agent, b.ID.Incarnation, &b.Flows[i])
-	}
+	b = s.define(agent, b)
 	if current := s.planner.Incarnation(b.ID.Agent); current != before || current != b.ID.Incarnation && len(b.Flows) > 0 {
 		s.topo.Lead(agent, current)
 	}
@@ -164,6 +162,7 @@ func (s *Shard) addLive(b *evidence.Batch, date dating, route Route, before uint
 	for i := range b.Probes {
 		s.ids = append(s.ids, refs.Get(b.Probes[i].Flow))
 	}
+	s.noteSight(agent, s.ids)
 	for i, id := range s.ids {
 		switch p := &b.Probes[i]; {
 		case id == 0 || date.Doubt > 0:
