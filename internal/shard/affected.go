@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/gaissmai/bart"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/plan"
 	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard/tally"
@@ -35,9 +37,9 @@ func (s *Shard) current(id topo.FlowID, since clock.Time) bool {
 
 func (r *courses) ends(id topo.FlowID, from *origins, egress string, since clock.Time) Ends {
 	flow := &r.topo.Flows[id]
-	ends := Ends{r.goal(flow), from.number(r.topo.Sites[flow.Site].Name, egress), r.tally.Flows[id].Newest >= tally.SecondOf(since)}
+	ends := Ends{r.goal(flow), from.number(flow.Site, egress), r.tally.Flows[id].Newest >= tally.SecondOf(since)}
 	if r.toAgent(flow) {
-		ends.Dest, ends.Site = topo.IP{}, from.number(r.topo.Sites[flow.Site].Name, "")
+		ends.Dest, ends.Site = topo.IP{}, from.number(flow.Site, "")
 	}
 	return ends
 }
@@ -153,7 +155,7 @@ func (s *Shard) across(links map[topo.LinkID][]int) *roaring.Bitmap {
 
 // crossing finds the flows that meet the places, and the branches that lead across them.
 func (s *Shard) crossing(f *Finding, q *Question) {
-	index, r, from := s.indexFaults(q.Places), s.courses(), origins{numbers: map[[2]string]uint32{}}
+	index, r, from := s.indexFaults(q.Places), s.courses(), s.origins()
 	links := index.byLink
 	if q.Back {
 		links = index.byReverse
@@ -165,47 +167,60 @@ func (s *Shard) crossing(f *Finding, q *Question) {
 	if q.IntoSilence {
 		flows = s.intoSilence(q.Places)
 	}
-	if !q.Back && len(index.byPrefix)+len(index.bySite) > 0 {
-		for id := range topo.FlowID(len(s.topo.Flows)) {
-			index.visit(&s.topo.Flows[id], func(int) { flows.Add(uint32(id)) })
-		}
+	if !q.Back {
+		s.addEnds(flows, index)
 	}
+	wanted := s.destsFor(q.Prefixes)
 	for id := range s.warmed(flows) {
-		if way := r.egresses.wayOut(&s.topo.Flows[id]); way.bound {
+		flow := &s.topo.Flows[id]
+		switch way := r.egresses.wayOut(flow); {
+		case way.bound:
 			f.Found = true
-		} else if s.current(id, q.Since) {
+		case !s.current(id, q.Since):
+		case q.Prefixes != nil && !wanted[flow.Dest]:
+			from.number(flow.Site, way.egress)
+		default:
 			f.Ends = append(f.Ends, r.ends(id, &from, way.egress, q.Since))
 		}
 	}
-	f.Vicinity, f.Sites = r.vicinity(links, q.Since), from.names
+	if f.Sites = from.names; !q.Bare {
+		f.Vicinity = r.vicinity(links, q.Since, sprayedHops)
+	}
 }
 
-// beside finds the flows that a hash could have sent across the fault.
-func (s *Shard) beside(f *Finding, q *Question) {
-	r, from := s.courses(), origins{numbers: map[[2]string]uint32{}}
-	forkOf := q.Vicinity.forks()
-	for id := range s.warmed(r.downstream(q.Vicinity)) {
-		flow := &s.topo.Flows[id]
-		if r.egresses.bound(flow) || !s.current(id, q.Since) {
-			continue
-		}
-		// A branch from the site itself may leave it by another egress than this flow does.
-		if fork := forkOf(r.of(flow)); fork == 0 {
-			f.Ends = append(f.Ends, r.ends(id, &from, "", q.Since))
-		} else if fork > 0 {
-			f.Ends = append(f.Ends, r.ends(id, &from, r.egresses.wayOut(flow).egress, q.Since))
+// addEnds adds the flows of the places that are only sites or prefixes.
+func (s *Shard) addEnds(flows *roaring.Bitmap, index placeIndex) {
+	for site := range index.bySite {
+		if id := s.topo.FindSite(site); id != 0 {
+			flows.Or(s.topo.SiteFlows(id))
 		}
 	}
-	f.Sites = from.names
+	for dest := range s.destsFor(slices.Collect(maps.Keys(index.byPrefix))) {
+		for _, id := range s.topo.DestFlows(dest) {
+			index.visit(&s.topo.Flows[id], func(int) { flows.Add(uint32(id)) })
+		}
+	}
 }
 
-// downstream returns the flows that pass a router which a way across the fault may lead to.
-func (r *courses) downstream(v *Vicinity) *roaring.Bitmap {
-	var after [][]topo.FlowID
-	for id := topo.AddrID(1); int(id) < len(r.topo.Addrs); id++ {
-		after = r.rejoining(after, v, id)
+// destsFor returns the destinations that lie in some prefixes, or stand for them.
+func (s *Shard) destsFor(prefixes []netip.Prefix) map[topo.DestID]bool {
+	if len(prefixes) == 0 {
+		return nil
 	}
-	return r.topo.Union(after...)
+	asked, around := map[netip.Prefix]bool{}, slices.Clone(prefixes)
+	for _, prefix := range prefixes {
+		asked[prefix.Masked()] = true
+	}
+	for addr, targets := range s.lists.shared {
+		if slices.ContainsFunc(targets, func(t plan.Target) bool { return asked[t.Prefix.Masked()] }) {
+			around = append(around, s.lists.Around(addr))
+		}
+	}
+	dests := map[topo.DestID]bool{}
+	for _, id := range s.destsIn(around) {
+		dests[id] = true
+	}
+	return dests
 }
 
 // endingAt returns the flows whose last router is one of those given.
@@ -220,18 +235,15 @@ func (r *courses) endingAt(lasts []Node) *roaring.Bitmap {
 	return r.topo.Union(lists...)
 }
 
-// goalsOf gives the goals of the question's destinations, of those in its prefixes, and of those behind its last routers.
+// goalsOf gives the goals of the question's destinations, and of those in its prefixes.
 func (s *Shard) goalsOf(q *Question) []Goal {
 	r, dests := s.courses(), s.destsIn(q.Prefixes)
 	for _, dest := range q.Dests {
 		dests = append(dests, s.topo.FindDest(dest.Addr()))
 	}
-	if len(q.Lasts) > 0 {
-		for id := range s.warmed(r.endingAt(q.Lasts)) {
-			if flow := &s.topo.Flows[id]; s.current(id, q.Since) && !s.toAgent(flow) {
-				dests = append(dests, flow.Dest)
-			}
-		}
+	if q.OnlyHosts {
+		host := func(id topo.FlowID) bool { return s.current(id, q.Since) && !s.toAgent(&s.topo.Flows[id]) }
+		dests = slices.DeleteFunc(dests, func(id topo.DestID) bool { return !slices.ContainsFunc(s.topo.DestFlows(id), host) })
 	}
 	slices.Sort(dests)
 	return r.goals(slices.Compact(dests))

@@ -124,15 +124,33 @@ func (s *Shard) toAgent(f *topo.Flow) bool {
 
 // origins numbers the sites and egresses of one finding.
 type origins struct {
+	sites   []topo.Site
 	names   []string
-	numbers map[[2]string]uint32
+	numbers map[origin]uint32
+	// plain has one more than the number of each site with no egress, which most flows are.
+	plain []uint32
 }
 
-func (o *origins) number(site, egress string) uint32 {
-	n, known := o.numbers[[2]string{site, egress}]
+type origin struct {
+	site   topo.SiteID
+	egress string
+}
+
+func (s *Shard) origins() origins {
+	return origins{sites: s.topo.Sites, numbers: map[origin]uint32{}, plain: make([]uint32, len(s.topo.Sites))}
+}
+
+func (o *origins) number(site topo.SiteID, egress string) uint32 {
+	if egress == "" && o.plain[site] > 0 {
+		return o.plain[site] - 1
+	}
+	n, known := o.numbers[origin{site, egress}]
 	if !known {
-		n, o.names = uint32(len(o.names)), append(o.names, evidence.Origin.Join(site, egress))
-		o.numbers[[2]string{site, egress}] = n
+		n, o.names = uint32(len(o.names)), append(o.names, evidence.Origin.Join(o.sites[site].Name, egress))
+		o.numbers[origin{site, egress}] = n
+	}
+	if egress == "" {
+		o.plain[site] = n + 1
 	}
 	return n
 }

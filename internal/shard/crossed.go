@@ -12,8 +12,8 @@ import (
 
 // crossed finds the flows that met the places between two times, on paths that they may since have left, and the branches that lead across them.
 func (s *Shard) crossed(f *Finding, q *Question) {
-	links, r, from := s.indexFaults(q.Places).byLink, s.courses(), origins{numbers: map[[2]string]uint32{}}
-	f.Vicinity = r.vicinity(links, q.Since)
+	links, r, from := s.indexFaults(q.Places).byLink, s.courses(), s.origins()
+	f.Vicinity = r.vicinity(links, q.Since, sprayedHops)
 	for id, then := range r.taken(s.across(links), q) {
 		if at := slices.IndexFunc(then.Path.Links(), func(l topo.LinkID) bool { return links[l] != nil }); at >= 0 {
 			f.Ends = append(f.Ends, r.ends(id, &from, "", q.Since))
@@ -27,8 +27,8 @@ func (s *Shard) crossed(f *Finding, q *Question) {
 
 // wasBeside is beside for the paths of that time. One with a hole at the fault is among them.
 func (s *Shard) wasBeside(f *Finding, q *Question) {
-	r, from := s.courses(), origins{numbers: map[[2]string]uint32{}}
-	for id, then := range r.taken(r.downstream(q.Vicinity), q) {
+	r, from := s.courses(), s.origins()
+	for id, then := range r.taken(r.junctions(q.Vicinity).flows(), q) {
 		// Surveys have seen a flow that was there before the fault, and never moved.
 		seen := len(s.tally.Pasts[id].Stints) == 0 && s.topo.Flows[id].PathFrom() <= q.Since
 		if !seen && q.Vicinity.Fork(r.of(then)) >= 0 {

@@ -42,7 +42,7 @@ type WayOut struct {
 
 func (s *Shard) detours(f *Finding, q *Question) {
 	r, index, wanted := s.courses(), s.indexFaults(q.Places), map[topo.SiteID]bool{}
-	f.Vicinity = r.vicinity(r.mayHold(index, q), q.Since)
+	f.Vicinity = r.vicinity(r.mayHold(index, q), q.Since, farHops)
 	// A fault on a link that an egress leaves by may meet any of its flows, as one member of a bundle does.
 	faultyExit := map[*egress]bool{}
 	for _, name := range q.Sites {

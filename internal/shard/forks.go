@@ -3,12 +3,8 @@ package shard
 import (
 	"maps"
 	"math"
-	"math/bits"
 	"slices"
 
-	"github.com/bits-and-blooms/bitset"
-
-	"hopscope/internal/base/flat"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard/topo"
 )
@@ -58,14 +54,17 @@ func lower(distances map[Node]uint8, node Node, hops uint8) bool {
 	return true
 }
 
-// vicinity goes by all flows across the links, by whatever egress.
-func (r *courses) vicinity(links map[topo.LinkID][]int, since clock.Time) *Vicinity {
+// A walk of farHops from a fault covers most of the map. A list of traffic needs it only where packets are sprayed, which is over few hops.
+const sprayedHops, farHops = 3, 8
+
+// vicinity goes by all flows across the links, by whatever egress, and by the map for so many hops each way.
+func (r *courses) vicinity(links map[topo.LinkID][]int, since clock.Time, farthest uint8) *Vicinity {
 	v := NewVicinity()
 	if len(links) == 0 {
 		return v
 	}
-	r.spread(v.Before, links, true)
-	r.spread(v.After, links, false)
+	r.spread(v.Before, links, farthest, true)
+	r.spread(v.After, links, farthest, false)
 	for id := range r.warmed(r.across(links)) {
 		if !r.current(id, since) {
 			continue
@@ -103,8 +102,7 @@ func (r *courses) mistraced(id topo.LinkID) bool {
 }
 
 // spread walks the map away from the links, upstream or downstream.
-func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, upstream bool) {
-	const farthest = 8
+func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, farthest uint8, upstream bool) {
 	var queue []Node
 	// Most links lead to an address that was reached as soon before. This has one more than the hops of that time.
 	reached := make([]uint8, len(r.topo.Addrs))
@@ -173,34 +171,16 @@ func (v *Vicinity) cross(c Course, ttl uint8) {
 // Fork returns the last node of a course from which a way leads across the fault to a later one, or -1.
 // Such a way is one that a flow has taken, or one that just fits where its packets are sprayed.
 func (v *Vicinity) Fork(c Course) int {
-	return v.fork(c, func(b Branch) bool { return v.Branches[b] })
-}
-
-// forks returns Fork for many courses.
-func (v *Vicinity) forks() func(Course) int {
-	hash := func(b Branch) uint32 { return flat.Hash(uint64(b[0]), uint64(b[1]), 0) }
-	// Most pairs of nodes are no branch, which a bit for each hash shows far sooner than the map does.
-	const bitsEach = 32
-	mask := uint32(1)<<bits.Len(uint(bitsEach*len(v.Branches))) - 1
-	hashes := bitset.New(uint(mask) + 1)
-	for b := range v.Branches {
-		hashes.Set(uint(hash(b) & mask))
-	}
-	has := func(b Branch) bool { return hashes.Test(uint(hash(b)&mask)) && v.Branches[b] }
-	return func(c Course) int { return v.fork(c, has) }
-}
-
-func (v *Vicinity) fork(c Course, has func(Branch) bool) int {
 	fork := -1
 	for j := len(c) - 1; j > fork+1; j-- {
 		if c[j].Sprayed && v.fitsSprayed(c[j-1], c[j]) {
 			return j - 1
 		}
-		if !has(Branch{anywhere, c[j].Node}) {
+		if !v.endsAt(c[j].Node) {
 			continue
 		}
 		for i := j - 1; i > fork; i-- {
-			if has(Branch{c[i].Node, c[j].Node}) {
+			if v.Branches[Branch{c[i].Node, c[j].Node}] {
 				fork = i
 			}
 		}
@@ -221,21 +201,6 @@ func (v *Vicinity) mayLeadTo(node Node) bool {
 // fitsSprayed reports whether a way across the fault just fits between two hops.
 func (v *Vicinity) fitsSprayed(from, to Hop) bool {
 	return v.hops(from.Node, to.Node) == int(to.TTL-from.TTL) && v.mayLeadTo(to.Node)
-}
-
-// rejoining appends lists that hold every flow which has a Fork that leads to an address.
-func (r *courses) rejoining(lists [][]topo.FlowID, v *Vicinity, addr topo.AddrID) [][]topo.FlowID {
-	if !v.mayLeadTo(r.router(addr)) {
-		return lists
-	}
-	ends := v.endsAt(r.router(addr))
-	for _, l := range r.topo.In(addr) {
-		// Sprayed hops are hidden.
-		if ends || r.topo.Links[l].Hidden > 0 {
-			lists = append(lists, r.topo.LinkFlows(l))
-		}
-	}
-	return lists
 }
 
 // Ties reports whether the map has a way across the fault between two nodes of a course that takes just as many hops, and so may cost the same.

@@ -31,9 +31,9 @@ const (
 	_
 	_
 	// AboutCrossing asks for the flows that meet Places, or if Back is set their links' other direction: Ends, Sites and Vicinity.
-	// It leaves out those that are bound to an egress, and sets Found if there are any.
+	// It leaves out those that are bound to an egress, and sets Found if there are any. With Prefixes, Ends has only the flows to those.
 	// AboutBeside asks for those that a hash could send across the fault of Vicinity: Ends and Sites.
-	// AboutBehind asks where the flows end that go to Dests, into Prefixes, or to any host behind Lasts: Goals. All three read Since.
+	// AboutBehind asks where the flows end that go to Dests, or into Prefixes: Goals. All three read Since.
 	AboutCrossing
 	AboutBeside
 	AboutBehind
@@ -74,7 +74,11 @@ type Question struct {
 	// Owners has the networks of the addresses that the operator's list gives to another.
 	Owners map[netip.Addr]uint32
 
-	Back     bool
+	Back bool
+	// Bare leaves out the Vicinity, which takes a walk over the map.
+	Bare bool
+	// OnlyHosts leaves out agents, and the hosts that no trace has shown for long.
+	OnlyHosts bool
 	Vicinity *Vicinity
 	Lasts    []Node
 	// Since is when a fault began, and Until when it ended.

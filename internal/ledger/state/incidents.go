@@ -27,6 +27,7 @@ func (s *State) follow(offered []verdict.Verdict) []verdict.Verdict {
 	current := byID(verdicts)
 	for i := range verdicts {
 		v := &verdicts[i]
+		s.countImpact(v)
 		old := gone[v.ID]
 		if delete(gone, v.ID); !s.beforeVersion5() {
 			s.Arrears = s.Arrears.Following(old, v, s.Affected)

@@ -91,7 +91,7 @@ func TestARecordHoldsExactlyWhatItsSurveysFound(t *testing.T) {
 }
 
 func TestOnlyABetterNameDropsWhatWasFound(t *testing.T) {
-	first, second := Row{Site: "ams", Prefix: netip.MustParsePrefix("10.1.0.0/24")}, Row{Site: "ams", Prefix: netip.MustParsePrefix("10.2.0.0/24")}
+	first, second := Row{Site: "ams", Prefix: netip.MustParsePrefix("10.1.0.0/24")}, Row{Site: "ams", Prefix: netip.MustParsePrefix("10.2.0.0/24"), Measured: true}
 	for name, c := range map[string]struct {
 		was, is *verdict.Verdict
 		after   time.Duration

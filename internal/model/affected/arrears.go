@@ -130,27 +130,24 @@ func (r *Record) AsSurveyed(v *verdict.Verdict) *verdict.Verdict {
 // Any new row ends its claim to be whole, since the prefixes behind a past route's last router are not inferred.
 func Review(id string, old *Record, crossed *Set, cut clock.Time) []Update {
 	next := Update{ID: id, After: old.Revision(), Record: *old}
-	if next.Blocks, next.Reviewed, next.Partial = nil, cut, old.Partial || crossed.Partial; len(crossed.cells) == 0 {
+	if next.Blocks, next.Reviewed, next.Partial = nil, cut, old.Partial || crossed.Partial; len(crossed.entries) == 0 {
 		return []Update{next}
 	}
 	// A past route's egress is not known, so a row of its site by any egress stands for it.
-	all, origins := old.Set(), map[string]Sites{}
+	all, origins, news := old.Set(), map[string]Sites{}, new(Set)
 	for _, name := range all.names {
 		origins[siteOf(name)] = origins[siteOf(name)].Or(all.Site(name))
 	}
-	grew := false
-	for prefix, c := range crossed.cells {
-		for i := range c.all.each() {
-			if own := origins[siteOf(crossed.names[i])]; own.without(all.cells[prefix].all) == own {
-				all.Add(all.Site(crossed.names[i]), prefix, false)
-				grew = true
+	for _, e := range crossed.inOrder() {
+		for i := range e.all.each() {
+			if own := origins[siteOf(crossed.names[i])]; own.without(all.cellOf(e.prefix).all) == own {
+				news.Add(news.Site(crossed.names[i]), e.prefix, false)
 			}
 		}
 	}
-	if !grew {
+	if len(news.entries) == 0 {
 		return []Update{next}
 	}
-	blocks := all.absorb(old)
-	next.Summary, next.Partial = all.Summary(), true
-	return next.carrying(blocks)
+	next.Summary, next.Partial = news.subtract(old), true
+	return next.carrying(news.blocks())
 }

@@ -3,6 +3,7 @@ package affected
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"net/netip"
 	"slices"
 
@@ -27,8 +28,8 @@ type Block struct {
 }
 
 func (s *Set) blocks() (blocks []Block) {
-	for prefixes := range slices.Chunk(s.keys(), blockPrefixes) {
-		blocks = append(blocks, s.block(prefixes))
+	for entries := range slices.Chunk(s.inOrder(), blockPrefixes) {
+		blocks = append(blocks, s.block(entries))
 	}
 	return blocks
 }
@@ -37,27 +38,30 @@ func appendText[T ~string | ~[]byte](dst []byte, text T) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }
 
-func (s *Set) block(prefixes []netip.Prefix) Block {
-	b, numbers := Block{From: prefixes[0].Addr()}, map[Sites]int{}
-	var sets, lines, last []byte
+func (s *Set) block(entries []entry) Block {
+	b, numbers := Block{From: entries[0].prefix.Addr()}, map[Sites]int{}
+	var sets, lines, key, last []byte
 	var used Sites
-	for _, prefix := range prefixes {
-		c := s.cells[prefix]
-		if _, known := numbers[c.all]; !known {
-			numbers[c.all], sets, used = len(numbers), appendText(sets, c.all), used.Or(c.all)
+	for _, e := range entries {
+		number, known := numbers[e.all]
+		if !known {
+			number = len(numbers)
+			numbers[e.all], sets, used = number, appendText(sets, e.all), used.Or(e.all)
 		}
 		// The length goes first, since neighbours tend to share it.
-		key, shared := append([]byte{byte(prefix.Bits() + 1), byte(prefix.Addr().BitLen())}, prefix.Addr().AsSlice()[:(prefix.Bits()+7)/8]...), 0
+		addr, length, shared := e.prefix.Addr(), e.prefix.Bits(), 0
+		key, _ = addr.AppendBinary(append(key[:0], byte(length+1), byte(addr.BitLen()))) // It never fails.
+		key = key[:2+(length+7)/8]
 		for shared < min(len(key), len(last)) && key[shared] == last[shared] {
 			shared++
 		}
-		lines, last = appendText(append(lines, byte(shared)), key[shared:]), key
-		lines = binary.AppendUvarint(lines, uint64(numbers[c.all]))
-		for i := range c.measured.each() {
+		lines = binary.AppendUvarint(appendText(append(lines, byte(shared)), key[shared:]), uint64(number))
+		key, last = last, key
+		for i := range e.measured.each() {
 			lines = binary.AppendUvarint(lines, uint64(i+1))
 		}
 		lines = append(lines, 0)
-		if end := netipx.PrefixLastIP(prefix); b.To.Less(end) {
+		if end := netipx.PrefixLastIP(e.prefix); b.To.Less(end) {
 			b.To = end
 		}
 	}
@@ -77,6 +81,45 @@ type line struct {
 	prefix   netip.Prefix
 	all      Sites
 	measured []int
+	// set is the number of all in the block.
+	set int
+}
+
+// renumbering turns one block's sites into a set's.
+type renumbering struct {
+	set *Set
+	// sites is by place in the block's names, and sets by number.
+	sites, sets []Sites
+}
+
+func (r *renumbering) site(names []string, at int) Sites {
+	if r.sites == nil {
+		r.sites = make([]Sites, len(names))
+	}
+	if r.sites[at] == "" {
+		r.sites[at] = r.set.Site(names[at])
+	}
+	return r.sites[at]
+}
+
+func (r *renumbering) cellOf(names []string, l *line) (c cell) {
+	for len(r.sets) <= l.set {
+		r.sets = append(r.sets, "")
+	}
+	if r.sets[l.set] == "" {
+		var all []byte
+		for at := range l.all.each() {
+			site := r.site(names, at)
+			all = append(all, make([]byte, max(0, len(site)-len(all)))...)
+			all[len(site)-1] |= site[len(site)-1]
+		}
+		r.sets[l.set] = Sites(all)
+	}
+	for _, at := range l.measured {
+		c.measured = c.measured.Or(r.site(names, at))
+	}
+	c.all = r.sets[l.set].Or(c.measured)
+	return c
 }
 
 var errLine = errors.New("a line names no prefix or no site")
@@ -93,10 +136,8 @@ func (b *Block) read(see func(names []string, l *line) (more bool)) error {
 	sets := make([]Sites, count("sets"))
 	for i := range sets {
 		sets[i] = Sites(in.Take(count("a set's bytes")))
-		for site := range sets[i].each() {
-			if site >= len(names) {
-				in.Fail(errLine)
-			}
+		if n := len(sets[i]); n > 0 && 8*(n-1)+max(bits.Len8(sets[i][n-1]), 1) > len(names) {
+			in.Fail(errLine)
 		}
 	}
 	var l line
@@ -114,7 +155,7 @@ func (b *Block) read(see func(names []string, l *line) (more bool)) error {
 		if in.Err() != nil {
 			break
 		}
-		if l.all = sets[set]; !see(names, &l) {
+		if l.all, l.set = sets[set], set; !see(names, &l) {
 			break
 		}
 	}

@@ -2,7 +2,6 @@ package affected
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -99,14 +98,12 @@ func (g Guesses) Updates(old *Record, v *verdict.Verdict, found, outdone *Set, n
 // It drops only the rows that still cross them, so traffic that has been steered away stays listed. It uses up both sets.
 func narrowed(old *Record, v *verdict.Verdict, found, outdone *Set, now clock.Time) []Update {
 	// The two share their numbering of the sites.
-	kept := Set{names: outdone.names, bits: outdone.bits, cells: map[netip.Prefix]cell{}}
+	kept := Set{names: outdone.names, bits: outdone.bits}
 	old.addTo(&kept)
-	for prefix, c := range kept.cells {
-		gone := outdone.cells[prefix].all
-		if kept.cells[prefix] = (cell{c.all.without(gone), c.measured.without(gone)}); kept.cells[prefix].all == "" {
-			delete(kept.cells, prefix)
-		}
-	}
-	(&Record{Blocks: kept.blocks()}).addTo(found)
+	kept.rewrite(func(e entry) cell {
+		gone := outdone.cellOf(e.prefix).all
+		return cell{e.all.without(gone), e.measured.without(gone)}
+	})
+	found.addAll(&kept)
 	return updates(old, v, found, now, true)
 }

@@ -18,9 +18,10 @@ type Table struct {
 
 // Table sorts the set.
 func (s *Set) Table() *Table {
-	t := &Table{slices.Clone(s.names), s.keys(), make([]cell, len(s.cells))}
-	for i, prefix := range t.prefixes {
-		t.cells[i] = s.cells[prefix]
+	entries := s.inOrder()
+	t := &Table{slices.Clone(s.names), make([]netip.Prefix, len(entries)), make([]cell, len(entries))}
+	for i, e := range entries {
+		t.prefixes[i], t.cells[i] = e.prefix, e.cell
 	}
 	return t
 }

@@ -1,8 +1,8 @@
 package affected
 
 import (
+	"cmp"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -42,6 +42,18 @@ func (r *Record) Covers(v *verdict.Verdict) bool { return r != nil && r.Places =
 func AtHosts(v *verdict.Verdict) bool {
 	places := Places(v)
 	return len(places) > 0 && !slices.ContainsFunc(places, func(p verdict.Place) bool { return p.Scope != verdict.ScopeDestination })
+}
+
+// Suspected reports whether the verdict has only suspects in the network. It is then known to hurt only the flows that met its harm.
+func Suspected(v *verdict.Verdict) bool {
+	return v.State != verdict.Named && v.Scope == "" && !v.KeepsPlace() && !AtHosts(v)
+}
+
+// Inferred reports whether a survey works out from the map what else meets the verdict's places. Wide harm with no name
+// gets no such rows: its suspects may be wrong, so all traffic of the sites that cross them is at risk anyway.
+func Inferred(v *verdict.Verdict) bool {
+	wide := Suspected(v) && v.Evidence != nil && Untraceable(v)
+	return len(Places(v)) > 0 && !AtHosts(v) && !wide
 }
 
 // Grows reports whether the verdict may hurt more traffic after a survey.
@@ -97,6 +109,7 @@ func Updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time) []Upda
 func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh bool) []Update {
 	next := Update{ID: v.ID, After: old.Revision(), Record: Record{Places: digest(v), Named: v.State == verdict.Named, Began: now, Partial: found.Partial || Untraceable(v)}}
 	next.Pending, next.Links = Grows(v), found.Links
+	next.Sample = Suspected(v) && (afresh || old.Sample || !old.Named)
 	if next.Afresh = afresh; afresh {
 		// Routes may have left it before anyone looked.
 		old, next.Partial = nil, next.Partial || !AtHosts(v) && (v.OutOfSight() || !v.Open() || found.Left > v.Began())
@@ -109,13 +122,29 @@ func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh
 		}
 		next.Named, next.Began = next.Named || old.Named, old.Began
 	}
-	blocks := found.absorb(old)
-	if old != nil && blocks == nil && old.Places == next.Places && old.Partial == next.Partial && old.Named == next.Named && old.Pending == next.Pending &&
-		slices.Equal(old.Links, next.Links) {
+	// What is only at risk from a suspect must not pass for a place's rows.
+	switch {
+	case old == nil:
+	case Suspected(v) && !next.Sample:
+		found.OnlyMeasured()
+	case old.Sample != next.Sample:
+		found.addAll(old.Set().OnlyMeasured())
+		old, next.Afresh = nil, true
+	}
+	if next.Sample {
+		next.Sufferers = found.measuredSites(cmp.Or(old, new(Record)).Sufferers)
+	}
+	next.Summary = found.subtract(old)
+	blocks := found.blocks()
+	if old != nil && blocks == nil && old.standsAs(&next.Record) {
 		return nil
 	}
-	next.Summary = found.Summary()
 	return next.carrying(blocks)
+}
+
+func (r *Record) standsAs(other *Record) bool {
+	return r.Places == other.Places && slices.Equal(r.Links, other.Links) &&
+		[...]bool{r.Partial, r.Named, r.Pending} == [...]bool{other.Partial, other.Named, other.Pending}
 }
 
 // carrying spreads some blocks over as many steps as they need.
@@ -160,14 +189,3 @@ func (u *Update) Apply(old *Record) *Record {
 	return &next
 }
 
-// Concerns reports whether a verdict, with its record, is known to hurt the site's traffic to the prefix. Either may be unset, for any.
-func Concerns(v *verdict.Verdict, r *Record, site string, prefix netip.Prefix) bool {
-	places := v.Whereabouts()
-	if !r.Covers(v) {
-		places = v.Concerned()
-	}
-	return r.Holds(site, prefix) || slices.ContainsFunc(places, func(p verdict.Place) bool {
-		return len(p.Sites)+len(p.Prefixes) > 0 && (site == "" || slices.Contains(p.Sites, site)) &&
-			(!prefix.IsValid() || slices.ContainsFunc(p.Prefixes, prefix.Overlaps))
-	})
-}

@@ -105,6 +105,8 @@ type Found struct {
 // Reach counts what an incident has hurt.
 type Reach struct {
 	affected.Summary
+	// Sample is set if the rows are only some that were measured, since the verdict has no name, or has yet to be surveyed.
+	Sample bool `json:"sample"`
 	// Whole is false if it may have hurt more than the map shows, as on a way back.
 	Whole bool `json:"whole"`
 }

@@ -17,16 +17,16 @@ func TestSeverityFollowsTheTrafficHurt(t *testing.T) {
 		hurt  *Impact
 		want  Severity
 	}{
-		"a busy link":                   {Named, ScopeLink, 0.03, &Impact{0.002, 3, 40}, Critical},
-		"a link that carries a trickle": {Named, ScopeLink, 0.03, &Impact{2e-5, 1, 2}, Warning},
+		"a busy link":                   {Named, ScopeLink, 0.03, &Impact{TrafficShare: 0.002, Sites: 3, Prefixes: 40}, Critical},
+		"a link that carries a trickle": {Named, ScopeLink, 0.03, &Impact{TrafficShare: 2e-5, Sites: 1, Prefixes: 2}, Warning},
 		"a link of unknown traffic":     {Named, ScopeLink, 0.03, nil, Critical},
-		"the busiest host":              {Named, ScopeDestination, 1, &Impact{0.3, 5, 1}, Info},
-		"many idle hosts":               {Named, ScopeDestination, 1, &Impact{0.01, 5, 4000}, Info},
-		"a whole hosting centre":        {Named, ScopeDestination, 1, &Impact{0.2, 5, 30}, Critical},
-		"a network cut off":             {Undetermined, "", 1, &Impact{0.25, 5, 8}, Critical},
-		"one host with no neighbours":   {Undetermined, "", 1, &Impact{0.25, 5, 1}, Info},
-		"small harm with no name":       {Undetermined, "", 0.3, &Impact{0.001, 5, 8}, Info},
-		"faint harm with no name":       {Undetermined, "", 0.004, &Impact{0.25, 5, 8}, Info},
+		"the busiest host":              {Named, ScopeDestination, 1, &Impact{TrafficShare: 0.3, Sites: 5, Prefixes: 1}, Info},
+		"many idle hosts":               {Named, ScopeDestination, 1, &Impact{TrafficShare: 0.01, Sites: 5, Prefixes: 4000}, Info},
+		"a whole hosting centre":        {Named, ScopeDestination, 1, &Impact{TrafficShare: 0.2, Sites: 5, Prefixes: 30}, Critical},
+		"a network cut off":             {Undetermined, "", 1, &Impact{TrafficShare: 0.25, Sites: 5, Prefixes: 8}, Critical},
+		"one host with no neighbours":   {Undetermined, "", 1, &Impact{TrafficShare: 0.25, Sites: 5, Prefixes: 1}, Info},
+		"small harm with no name":       {Undetermined, "", 0.3, &Impact{TrafficShare: 0.001, Sites: 5, Prefixes: 8}, Info},
+		"faint harm with no name":       {Undetermined, "", 0.004, &Impact{TrafficShare: 0.25, Sites: 5, Prefixes: 8}, Info},
 	} {
 		var old *Verdict
 		for _, now := range []int{10, 20} {
@@ -48,7 +48,7 @@ func TestHarmThatMayBeNoneOfItsOwnWaits(t *testing.T) {
 		after  int
 		want   Severity
 	}{{MayBeEcho, 600, Info}, {MayBeLimit, 30, Info}, {MayBeLimit, 60, Critical}} {
-		v := Verdict{State: Undetermined, ReasonCode: c.reason, Loss: 0.3, Impact: &Impact{0.25, 5, 8}, Since: at(0), Watermark: at(c.after)}
+		v := Verdict{State: Undetermined, ReasonCode: c.reason, Loss: 0.3, Impact: &Impact{TrafficShare: 0.25, Sites: 5, Prefixes: 8}, Since: at(0), Watermark: at(c.after)}
 		if v.Follow(&Verdict{State: Undetermined, Severity: Info, Shown: at(10)}); v.Severity != c.want {
 			t.Errorf("%+v is %s", c, v.Severity)
 		}
@@ -104,7 +104,7 @@ func TestTheSeriesKeepsEveryProbeOfALongIncidentOnce(t *testing.T) {
 func TestARepairedOutageOfHostsDoesNotPageAgain(t *testing.T) {
 	for now, want := range map[int]Severity{110: Info, 150: Critical} {
 		hosts := slices.Repeat([]Verdict{{
-			State: Named, Place: Place{Scope: ScopeDestination}, Severity: Info, Impact: &Impact{0.025, 5, 1}, Since: at(0), Watermark: at(now),
+			State: Named, Place: Place{Scope: ScopeDestination}, Severity: Info, Impact: &Impact{TrafficShare: 0.025, Sites: 5, Prefixes: 1}, Since: at(0), Watermark: at(now),
 		}}, 20)
 		hosts[0].State, hosts[0].Severity, hosts[0].Ended = Cleared, Critical, at(100)
 		if GradeOutages(hosts); hosts[1].Severity != want {

@@ -11,7 +11,7 @@ func TestAnotherHostPagesForAnOutageWhenTheFirstStops(t *testing.T) {
 		"in maintenance": func(v *Verdict) { v.Maintenance = "m-1" },
 		"closed":         func(v *Verdict) { v.Close(ClosedByHand, Closing{}) },
 	} {
-		all := slices.Repeat([]Verdict{{State: Named, Place: Place{Scope: ScopeDestination}, Severity: Info, Impact: &Impact{0.01, 5, 1}}}, 16)
+		all := slices.Repeat([]Verdict{{State: Named, Place: Place{Scope: ScopeDestination}, Severity: Info, Impact: &Impact{TrafficShare: 0.01, Sites: 5, Prefixes: 1}}}, 16)
 		GradeOutages(all)
 		stop(&all[0])
 		if GradeOutages(all); all[1].Severity != Critical || all[2].Severity != Info {

@@ -22,8 +22,8 @@ func TestSuspectedHostsCountTowardsAnOutage(t *testing.T) {
 		{MayBeEcho, 1, 1, Info},
 		{MayBeEnds, 1, 10, Info},
 	} {
-		suspected := Verdict{State: Undetermined, ReasonCode: c.reason, Loss: c.loss, Candidates: []Place{host}, Severity: Info, Impact: &Impact{0.03, 5, c.prefixes}}
-		all := append(slices.Repeat([]Verdict{suspected}, 11), Verdict{State: Named, Place: host, Severity: Info, Impact: &Impact{0.02, 5, 1}})
+		suspected := Verdict{State: Undetermined, ReasonCode: c.reason, Loss: c.loss, Candidates: []Place{host}, Severity: Info, Impact: &Impact{TrafficShare: 0.03, Sites: 5, Prefixes: c.prefixes}}
+		all := append(slices.Repeat([]Verdict{suspected}, 11), Verdict{State: Named, Place: host, Severity: Info, Impact: &Impact{TrafficShare: 0.02, Sites: 5, Prefixes: 1}})
 		if GradeOutages(all); all[11].Severity != c.want || all[0].Severity != Info {
 			t.Errorf("%v: the named host is %s, and a suspected one %s", c, all[11].Severity, all[0].Severity)
 		}
@@ -51,11 +51,11 @@ func TestOnlyAPageAboutTheSameHostsStandsForTheirOutage(t *testing.T) {
 	} {
 		var all []Verdict
 		for i := range 12 {
-			all = append(all, Verdict{State: Named, Place: Place{Scope: ScopeDestination, Prefixes: prefixes(i, 1)}, Severity: Info, Impact: &Impact{0.02, 5, 1}})
+			all = append(all, Verdict{State: Named, Place: Place{Scope: ScopeDestination, Prefixes: prefixes(i, 1)}, Severity: Info, Impact: &Impact{TrafficShare: 0.02, Sites: 5, Prefixes: 1}})
 		}
 		all = append(all, Verdict{
 			State: Undetermined, Severity: Critical, Candidates: []Place{{Scope: c.suspect}},
-			Impact: &Impact{0.2, 5, len(c.hurt)}, Evidence: &Evidence{Prefixes: c.hurt},
+			Impact: &Impact{TrafficShare: 0.2, Sites: 5, Prefixes: len(c.hurt)}, Evidence: &Evidence{Prefixes: c.hurt},
 		})
 		GradeOutages(all)
 		if GradeOutages(all); all[0].Severity != c.want || all[1].Severity != Info {

@@ -69,6 +69,8 @@ type Impact struct {
 	TrafficShare float64 `json:"traffic_share"`
 	Sites        int     `json:"sites"`
 	Prefixes     int     `json:"prefixes"`
+	// Sample is set by a cluster while Sites and Prefixes count only what probes have shown, so that there may be far more.
+	Sample bool `json:"sample,omitempty"`
 }
 
 // Owner is a network that runs a named router.

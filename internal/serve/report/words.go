@@ -47,8 +47,12 @@ func Impact(v *verdict.Verdict) string {
 	if v.Impact == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s of traffic, from %s to %s", Hurt(v.Impact),
+	text := fmt.Sprintf("%s of traffic, from %s to %s", Hurt(v.Impact),
 		Plural(v.Impact.Sites, "site", "sites"), Plural(v.Impact.Prefixes, "prefix", "prefixes"))
+	if v.Impact.Sample {
+		text += " (a sample: there may be far more)"
+	}
+	return text
 }
 
 // Hurt gives the share of traffic that a fault hurts. It is 0 where no flow that stands for traffic is traced across the place, which does not show that none crosses.
@@ -65,7 +69,9 @@ func Reach(r *api.Reach) string {
 	if r.Measured < r.Prefixes {
 		text += ", of which " + Count(r.Prefixes-r.Measured) + " by the map alone"
 	}
-	if !r.Whole {
+	if r.Sample {
+		text += "; that is a sample of what probes met, and there may be far more"
+	} else if !r.Whole {
 		text += "; there may be more that no trace shows"
 	}
 	return text

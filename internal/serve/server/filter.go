@@ -137,6 +137,11 @@ func (m Matcher) Hurts(v *verdict.Verdict, site string, prefix netip.Prefix) boo
 	return site == "" && !prefix.IsValid() || affected.Concerns(v, m.view.Affected[v.ID], site, prefix)
 }
 
+// reaches is Hurts, with the traffic that the map puts across a suspect.
+func (m Matcher) reaches(v *verdict.Verdict, site string, prefix netip.Prefix) bool {
+	return m.Hurts(v, site, prefix) || m.view.Affected[v.ID].Exposes(site, prefix)
+}
+
 // MayHurt reports whether the verdict may have hurt more of some sites' traffic than is known. No sites stands for all.
 func (m Matcher) MayHurt(v *verdict.Verdict, sites []string) bool {
 	record, e := m.view.Affected[v.ID], v.Evidence
@@ -165,7 +170,7 @@ func (m Matcher) mayHaveMet(v *verdict.Verdict, q api.Query) bool {
 	if q.Site == "" && !q.Prefix.IsValid() {
 		return false
 	}
-	return m.Hurts(v, q.Site, q.Prefix) || m.failsIn(v, q.Prefix) || m.MayHurt(v, sitesOf(q))
+	return m.reaches(v, q.Site, q.Prefix) || m.failsIn(v, q.Prefix) || m.MayHurt(v, sitesOf(q))
 }
 
 // mayHurtNow leaves out a verdict that no probe shows to go on: harm beyond what it is known for would get a verdict of its own.

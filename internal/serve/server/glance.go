@@ -41,6 +41,8 @@ type glances struct {
 	paged pagedRecord
 	hurt  hurtNetworks
 	ways  keptWays
+
+	directory keptDirectory
 }
 
 type glimpse struct {

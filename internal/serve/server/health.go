@@ -61,13 +61,16 @@ func (v *View) StandingIn(e engine.Lookup, s api.Subject) api.Standing {
 // judge gathers all the facts of a subject's health.
 func (v *View) judge(s api.Subject, x *exposed) assessment {
 	a := assessment{api.Standing{Sites: x.Sites, Sent: x.Sent, Lost: x.Lost, PrefixesUnseen: x.PrefixesUnseen, LinksUnseen: x.LinksUnseen}, x.Exposure}
+	var proved []verdict.Verdict
 	for i := range v.Verdicts {
-		switch found := &v.Verdicts[i]; v.relate(s, x, found) {
+		switch found := &v.Verdicts[i]; v.weigh(s, x, found) {
 		case liesUntraced:
 			a.Untraced = append(a.Untraced, found.ID)
 			fallthrough
 		case liesOn:
-			a.Incidents = append(a.Incidents, *found)
+			a.Incidents, proved = append(a.Incidents, *found), append(proved, *found)
+		case suspects:
+			a.Incidents, a.MayCross = append(a.Incidents, *found), append(a.MayCross, found.ID)
 		case repliesMayCross:
 			a.RepliesMayCross = append(a.RepliesMayCross, found.ID)
 		case mayCross:
@@ -84,7 +87,7 @@ func (v *View) judge(s api.Subject, x *exposed) assessment {
 		a.SilentSince = cmp.Or(a.SilentSince, x.Heard)
 	}
 	facts := api.Facts{
-		Now: v.Now, Watermark: v.Time, Heard: min(x.Heard, v.heardFrom(x.Sites)), Verdicts: a.Incidents, MayCross: len(a.mayCross()),
+		Now: v.Now, Watermark: v.Time, Heard: min(x.Heard, v.heardFrom(x.Sites)), Verdicts: proved, MayCross: len(a.mayCross()),
 		Sent: a.Sent, Lost: a.Lost, IsPlace: !s.Traffic, Unseen: len(a.SitesUnseen) + a.PrefixesUnseen + a.LinksUnseen,
 	}
 	// With no reply for so long, nothing is known but what was lost.
@@ -103,9 +106,50 @@ const (
 	liesOn
 	// liesUntraced is on it where none of its flows goes now.
 	liesUntraced
+	// suspects has the subject's place among its candidates.
+	suspects
 	repliesMayCross
 	mayCross
 )
+
+// weigh is relate, but for one rule: a suspect makes nobody faulty, other than the traffic that met its harm.
+func (v *View) weigh(s api.Subject, x *exposed, found *verdict.Verdict) relation {
+	r := v.relate(s, x, found)
+	if !found.Open() || found.OutOfSight() || !affected.Suspected(found) {
+		return r
+	}
+	ofEnds := s.Site != "" || x.Prefix.IsValid()
+	switch {
+	case r != liesOn && r != liesUntraced:
+		// Some site's way to any prefix may cross wide harm, though not the ways of the few that probe it.
+		anySite := s.Site == "" && x.Prefix.IsValid() && !x.AtHop
+		if r == apart && anySite && affected.Untraceable(found) {
+			return mayCross
+		}
+		return r
+	case v.metHarm(s, x, found):
+		return r
+	case ofEnds:
+		return mayCross
+	}
+	return suspects
+}
+
+// metHarm reports whether any of the subject's own flows was seen to suffer. A link has none of its own.
+func (v *View) metHarm(s api.Subject, x *exposed, found *verdict.Verdict) bool {
+	record := v.Affected[found.ID]
+	switch {
+	case s.Site != "" || x.Prefix.IsValid():
+		return affected.HurtsNow(found, record, s.Site, x.Prefix)
+	case x.AtHop:
+		return false
+	case s.ASN != 0:
+		return x.atlas != nil && record != nil && record.Sample && v.networksHurt(x.atlas, found.ID)(s.ASN)
+	case s.Addr.IsValid():
+		return slices.ContainsFunc(affected.Sufferers(found), func(f verdict.FlowEvidence) bool { return f.Src.Addr() == s.Addr })
+	}
+	return true
+}
 
 func (v *View) relate(s api.Subject, x *exposed, found *verdict.Verdict) relation {
 	m, met := Matcher{v, x.atlas}, x.met(found)
@@ -115,7 +159,7 @@ func (v *View) relate(s api.Subject, x *exposed, found *verdict.Verdict) relatio
 		where = api.Query{ASN: s.ASN}
 	}
 	ofEnds := s.Site != "" || x.Prefix.IsValid()
-	at, hurts := m.At(found, where) && m.inSubnet(found, s.Subnet), m.Hurts(found, s.Site, x.Prefix)
+	at, hurts := m.At(found, where) && m.inSubnet(found, s.Subnet), m.reaches(found, s.Site, x.Prefix)
 	switch {
 	case s.Traffic && met.crossed && (at || s.WholeWay):
 		return liesOn

@@ -46,7 +46,7 @@ func showHistory(p *page, r *http.Request, v *server.View) (err error) {
 		case q.ASN != 0:
 			hurt[id] = m.At(last, q)
 		case q.Site != "" && record != nil:
-			hurt[id] = slices.ContainsFunc(record.Sites, func(site string) bool { return strings.EqualFold(site, q.Site) })
+			hurt[id] = slices.ContainsFunc(record.Hurt().Sites, func(site string) bool { return strings.EqualFold(site, q.Site) })
 		}
 	}
 	found := pastIncidents(v.Changes, v.Past, v.Verdicts, func(version *verdict.Verdict) bool {
