@@ -187,7 +187,7 @@ const mostSuspectBranches = 1 << 16
 
 // looksBeside reports whether to ask for the flows beside a fault. If there are too many ways to try, the list is marked as partial.
 func (s *survey) looksBeside(v *verdict.Verdict, around *shard.Vicinity) bool {
-	if v.State == verdict.Undetermined && len(around.Branches) > mostSuspectBranches {
+	if v.State == verdict.Undetermined && around.Branches.Count() > mostSuspectBranches {
 		s.Partial = true
 		return false
 	}

@@ -23,7 +23,7 @@ func TestNoShardLooksBesideSuspectsThatSpanTheMap(t *testing.T) {
 		around := shard.NewVicinity()
 		around.After[1] = 0
 		for i := range c.branches {
-			around.Branches[shard.Branch{shard.Node(i), 1}] = true
+			around.Branches[1] = append(around.Branches[1], shard.Node(i))
 		}
 		looked := false
 		l := Lookup{Ask: func(q *shard.Question) []*shard.Finding {

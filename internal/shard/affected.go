@@ -158,7 +158,7 @@ func (s *Shard) crossing(f *Finding, q *Question) {
 	index, r, from := s.indexFaults(q.Places), s.courses(), s.origins()
 	links := index.byLink
 	if q.Back {
-		links = index.byReverse
+		links = s.reverseLinks(q.Places)
 	}
 	for id := range links {
 		f.Joined, f.Left = max(f.Joined, s.topo.Links[id].Joined), max(f.Left, s.topo.Links[id].Left)

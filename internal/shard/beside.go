@@ -41,27 +41,27 @@ type junctions struct {
 func (r *courses) junctions(v *Vicinity) *junctions {
 	addrs := len(r.topo.Addrs)
 	j := &junctions{courses: r, starts: make([]uint32, addrs), ends: make([]*bitset.BitSet, addrs), sites: make([][]uint32, len(r.topo.Sites))}
-	numbers, ends := map[Node]uint32{}, map[Node]*bitset.BitSet{}
-	for b := range v.Branches {
-		if b[0] == anywhere {
+	numbers := map[Node]uint32{}
+	for end, starts := range v.Branches {
+		if len(r.table.addrs[end]) == 0 {
 			continue
 		}
-		if numbers[b[0]] == 0 {
-			numbers[b[0]] = uint32(len(numbers) + 1)
+		from := new(bitset.BitSet)
+		for _, start := range starts {
+			number := numbers[start]
+			if number == 0 {
+				number = uint32(len(numbers) + 1)
+				numbers[start] = number
+			}
+			from.Set(uint(number))
 		}
-		if ends[b[1]] == nil {
-			ends[b[1]] = new(bitset.BitSet)
+		for _, addr := range r.table.addrs[end] {
+			j.ends[addr] = from
 		}
-		ends[b[1]].Set(uint(numbers[b[0]]))
 	}
 	for node, number := range numbers {
 		for _, addr := range r.table.addrs[node] {
 			j.starts[addr] = number
-		}
-	}
-	for node, from := range ends {
-		for _, addr := range r.table.addrs[node] {
-			j.ends[addr] = from
 		}
 	}
 	for site := range topo.SiteID(len(r.topo.Sites)) {

@@ -141,7 +141,7 @@ func (r *courses) tracedBehind(e *egress, v *Vicinity) (n int) {
 	for _, agent := range e.agents {
 		for id := range flowsIn(r.topo.AgentFlows(agent)) {
 			f := &r.topo.Flows[id]
-			if f.Tuple.Proto == evidence.ICMP || !v.Branches[Branch{anywhere, r.goal(f).Last}] || !r.tracedThrough(f) || !r.live(f) {
+			if f.Tuple.Proto == evidence.ICMP || !v.endsAt(r.goal(f).Last) || !r.tracedThrough(f) || !r.live(f) {
 				continue
 			}
 			if n++; n == ManyFlows {

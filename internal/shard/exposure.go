@@ -26,6 +26,7 @@ type exposer struct {
 
 func (s *Shard) exposures(q *Question) []Exposed {
 	e := exposer{Shard: s, question: q, index: s.indexPlaces(q.Places), egresses: s.egresses(), blind: make([]bool, len(s.topo.Agents))}
+	e.index.byReverse = s.reverseLinks(q.Places)
 	for id := range s.topo.Agents {
 		_, e.blind[id] = slices.BinarySearch(q.Blind, s.topo.Agents[id].Name)
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -9,16 +8,35 @@ import (
 	"hopscope/internal/shard/topo"
 )
 
-// A Branch is two nodes between which some flow goes by way of a fault.
+// Branches has, for a node after a fault, those before it from which some flow goes there by way of the fault, in order.
 // A route is the cheapest between any two of its nodes, so any flow that passes both could have been hashed onto that way.
-type Branch [2]Node
+type Branches map[Node][]Node
 
-// anywhere stands for the start of any branch.
-const anywhere Node = 0
+func (b Branches) has(from, to Node) bool {
+	_, found := slices.BinarySearch(b[to], from)
+	return found
+}
+
+// add reports whether the branch is new.
+func (b Branches) add(from, to Node) bool {
+	at, found := slices.BinarySearch(b[to], from)
+	if !found {
+		b[to] = slices.Insert(b[to], at, from)
+	}
+	return !found
+}
+
+// Count counts the pairs of nodes.
+func (b Branches) Count() (n int) {
+	for _, starts := range b {
+		n += len(starts)
+	}
+	return n
+}
 
 // Vicinity is what the map shows of the ways across a fault.
 type Vicinity struct {
-	Branches map[Branch]bool
+	Branches Branches
 	// Before has the fewest hops from each node to the fault's far end, and After those from there on, by any of the map's links.
 	Before, After map[Node]uint8
 	// Flows counts those across it.
@@ -27,7 +45,7 @@ type Vicinity struct {
 
 // NewVicinity returns an empty one.
 func NewVicinity() *Vicinity {
-	return &Vicinity{map[Branch]bool{}, map[Node]uint8{}, map[Node]uint8{}, 0}
+	return &Vicinity{Branches{}, map[Node]uint8{}, map[Node]uint8{}, 0}
 }
 
 // Add takes in another shard's part.
@@ -36,7 +54,11 @@ func (v *Vicinity) Add(part *Vicinity) {
 		return
 	}
 	v.Flows += part.Flows
-	maps.Copy(v.Branches, part.Branches)
+	for to, starts := range part.Branches {
+		for _, from := range starts {
+			v.Branches.add(from, to)
+		}
+	}
 	for node, hops := range part.Before {
 		lower(v.Before, node, hops)
 	}
@@ -159,8 +181,7 @@ func (v *Vicinity) cross(c Course, ttl uint8) {
 	at := slices.IndexFunc(c, func(h Hop) bool { return h.TTL >= ttl })
 	for i := range at {
 		for j := at; j < len(c); j++ {
-			if b := (Branch{c[i].Node, c[j].Node}); !v.Branches[b] {
-				v.Branches[b], v.Branches[Branch{anywhere, b[1]}] = true, true
+			if v.Branches.add(c[i].Node, c[j].Node) {
 				lower(v.Before, c[i].Node, ttl-c[i].TTL)
 				lower(v.After, c[j].Node, c[j].TTL-ttl)
 			}
@@ -180,7 +201,7 @@ func (v *Vicinity) Fork(c Course) int {
 			continue
 		}
 		for i := j - 1; i > fork; i-- {
-			if v.Branches[Branch{c[i].Node, c[j].Node}] {
+			if v.Branches.has(c[i].Node, c[j].Node) {
 				fork = i
 			}
 		}
@@ -189,7 +210,7 @@ func (v *Vicinity) Fork(c Course) int {
 }
 
 // endsAt reports whether a flow goes on from the fault to a node.
-func (v *Vicinity) endsAt(node Node) bool { return v.Branches[Branch{anywhere, node}] }
+func (v *Vicinity) endsAt(node Node) bool { return len(v.Branches[node]) > 0 }
 
 // mayLeadTo is endsAt, unless too few flows are traced across the fault to tell.
 func (v *Vicinity) mayLeadTo(node Node) bool {

@@ -13,7 +13,7 @@ type placeIndex struct {
 	*Shard
 	places []verdict.Place
 	byLink map[topo.LinkID][]int
-	// byReverse has the links that may be the other direction of a place's.
+	// byReverse has the links that may be the other direction of a place's, once its reader has found them.
 	byReverse map[topo.LinkID][]int
 	byPrefix  map[netip.Prefix][]int
 	// bySite has the places that are only sites.
@@ -21,7 +21,7 @@ type placeIndex struct {
 }
 
 func (s *Shard) indexPlaces(places []verdict.Place) placeIndex {
-	x := placeIndex{s, places, map[topo.LinkID][]int{}, s.reverseLinks(places), map[netip.Prefix][]int{}, map[string][]int{}}
+	x := placeIndex{s, places, map[topo.LinkID][]int{}, nil, map[netip.Prefix][]int{}, map[string][]int{}}
 	for i, p := range places {
 		for _, id := range s.linksOf(p) {
 			x.byLink[id] = append(x.byLink[id], i)

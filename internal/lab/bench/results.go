@@ -14,7 +14,8 @@ import (
 )
 
 // Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, 4 storms, and 5 placed faults. Earlier results have none.
-const resultsVersion = 5
+// Version 6 has a further field in a verdict.
+const resultsVersion = 6
 
 // Job names a whole bench, of which one machine may run only a share.
 type Job struct {

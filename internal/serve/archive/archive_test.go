@@ -290,7 +290,7 @@ func TestAFileOfALaterVersionIsLeftAlone(t *testing.T) {
 	n.work()
 	must(0, n.store.update(func(t tx) error { return t.setNumber(numVersion, fileVersion+1) }))
 	n.restart(0)
-	if n.c.settle(); n.Behind() == nil || !strings.Contains(n.Behind().Error(), "has version 2") {
+	if n.c.settle(); n.Behind() == nil || !strings.Contains(n.Behind().Error(), "has version 3") {
 		t.Error(n.Behind())
 	}
 }

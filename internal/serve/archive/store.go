@@ -28,7 +28,8 @@ import (
 )
 
 // fileVersion changes with the layout of the buckets, of chunks or of keys.
-const fileVersion = 1
+// Version 2 adds a field to a verdict's impact, so a file of version 1 is read as it is.
+const fileVersion = 2
 
 // DefaultKeep covers 35 days whatever the hour.
 const DefaultKeep = 36 * day
@@ -197,7 +198,7 @@ func prepare(raw *bolt.Tx) error {
 		}
 	}
 	t := wrap(raw, 0)
-	if found := t.number(numVersion); found != 0 && found != fileVersion {
+	if found := t.number(numVersion); found > fileVersion {
 		return fmt.Errorf("%s has version %d, but this program reads version %d", raw.DB().Path(), int64(found), fileVersion)
 	}
 	if first, _ := t.periods.Cursor().First(); first != nil && t.number(numVersion) == 0 {
