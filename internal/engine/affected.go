@@ -212,7 +212,7 @@ func (s *survey) across(v *verdict.Verdict, places []verdict.Place, back bool) (
 		around.Add(f.Vicinity)
 	}
 	if s.looksBeside(v, around) {
-		s.note(s.Ask(&shard.Question{Topic: shard.AboutBeside, Vicinity: around, Since: v.Began()}), nil)
+		s.note(s.Ask(&shard.Question{Topic: shard.AboutBeside, Places: places, Vicinity: around, Since: v.Began()}), nil)
 	}
 	return bound
 }

@@ -35,6 +35,14 @@ func (s *Shard) current(id topo.FlowID, since clock.Time) bool {
 	return s.listed(id) && since.Sub(max(s.topo.Flows[id].Traced, s.tally.Flows[id].Newest.Time())) <= pathLasts
 }
 
+// currentAt is current for a fault's links. If routes left those between a flow's last trace and the fault,
+// and it has not been probed since, it may only show where traffic used to go.
+func (s *Shard) currentAt(id topo.FlowID, links map[topo.LinkID][]int, since clock.Time) bool {
+	flow := &s.topo.Flows[id]
+	left := func(l topo.LinkID) bool { return links[l] != nil && flow.Traced < s.topo.Links[l].Left && s.topo.Links[l].Left < since }
+	return s.current(id, since) && (s.tally.Flows[id].Newest >= tally.SecondOf(since) || !slices.ContainsFunc(flow.Path.Links(), left))
+}
+
 func (r *courses) ends(id topo.FlowID, from *origins, egress string, since clock.Time) Ends {
 	flow := &r.topo.Flows[id]
 	ends := Ends{r.goal(flow), from.number(flow.Site, egress), r.tally.Flows[id].Newest >= tally.SecondOf(since)}
@@ -176,7 +184,7 @@ func (s *Shard) crossing(f *Finding, q *Question) {
 		switch way := r.egresses.wayOut(flow); {
 		case way.bound:
 			f.Found = true
-		case !s.current(id, q.Since):
+		case !s.currentAt(id, links, q.Since):
 		case q.Prefixes != nil && !wanted[flow.Dest]:
 			from.number(flow.Site, way.egress)
 		default:

@@ -10,10 +10,10 @@ import (
 // beside finds the flows that a hash could have sent across the fault.
 func (s *Shard) beside(f *Finding, q *Question) {
 	r, from := s.courses(), s.origins()
-	j := r.junctions(q.Vicinity)
+	j, links := r.junctions(q.Vicinity), s.indexFaults(q.Places).byLink
 	for id := range s.warmed(j.flows()) {
 		flow := &s.topo.Flows[id]
-		if !j.mayFork(flow) || r.egresses.bound(flow) || !s.current(id, q.Since) {
+		if !j.mayFork(flow) || r.egresses.bound(flow) || !s.currentAt(id, links, q.Since) {
 			continue
 		}
 		// A branch from the site itself may leave it by another egress than this flow does.

@@ -88,7 +88,7 @@ func (r *courses) vicinity(links map[topo.LinkID][]int, since clock.Time, farthe
 	r.spread(v.Before, links, farthest, true)
 	r.spread(v.After, links, farthest, false)
 	for id := range r.warmed(r.across(links)) {
-		if !r.current(id, since) {
+		if !r.currentAt(id, links, since) {
 			continue
 		}
 		flow := &r.topo.Flows[id]

@@ -32,7 +32,7 @@ const (
 	_
 	// AboutCrossing asks for the flows that meet Places, or if Back is set their links' other direction: Ends, Sites and Vicinity.
 	// It leaves out those that are bound to an egress, and sets Found if there are any. With Prefixes, Ends has only the flows to those.
-	// AboutBeside asks for those that a hash could send across the fault of Vicinity: Ends and Sites.
+	// AboutBeside asks for those that a hash could send across Places, whose Vicinity it has: Ends and Sites.
 	// AboutBehind asks where the flows end that go to Dests, or into Prefixes: Goals. All three read Since.
 	AboutCrossing
 	AboutBeside

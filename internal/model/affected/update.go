@@ -129,7 +129,7 @@ func updates(old *Record, v *verdict.Verdict, found *Set, now clock.Time, afresh
 		found.OnlyMeasured()
 	case old.Sample != next.Sample:
 		found.addAll(old.Set().OnlyMeasured())
-		old, next.Afresh = nil, true
+		old, next.Afresh, next.Partial = nil, true, next.Partial || v.Recurrences > 0
 	}
 	if next.Sample {
 		next.Sufferers = found.measuredSites(cmp.Or(old, new(Record)).Sufferers)
