@@ -39,7 +39,10 @@ func (s *Shard) current(id topo.FlowID, since clock.Time) bool {
 // and it has not been probed since, it may only show where traffic used to go.
 func (s *Shard) currentAt(id topo.FlowID, links map[topo.LinkID][]int, since clock.Time) bool {
 	flow := &s.topo.Flows[id]
-	left := func(l topo.LinkID) bool { return links[l] != nil && flow.Traced < s.topo.Links[l].Left && s.topo.Links[l].Left < since }
+	left := func(l topo.LinkID) bool {
+		at := s.topo.Links[l].Left
+		return flow.Traced < at && at < since && links[l] != nil
+	}
 	return s.current(id, since) && (s.tally.Flows[id].Newest >= tally.SecondOf(since) || !slices.ContainsFunc(flow.Path.Links(), left))
 }
 

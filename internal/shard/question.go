@@ -79,8 +79,8 @@ type Question struct {
 	Bare bool
 	// OnlyHosts leaves out agents, and the hosts that no trace has shown for long.
 	OnlyHosts bool
-	Vicinity *Vicinity
-	Lasts    []Node
+	Vicinity  *Vicinity
+	Lasts     []Node
 	// Since is when a fault began, and Until when it ended.
 	Since, Until clock.Time
 	// Lulls lie between its spells.

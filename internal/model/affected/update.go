@@ -188,4 +188,3 @@ func (u *Update) Apply(old *Record) *Record {
 	}
 	return &next
 }
-
