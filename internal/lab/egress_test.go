@@ -32,6 +32,8 @@ type sighting struct {
 	verdict.Verdict
 	rows     []affected.Advice
 	exposure *api.Exposure
+	// ifNamed has the rows that its first place would have as a name.
+	ifNamed []affected.Row
 }
 
 // sightings runs up to the last of the seconds. It also checks the agents' rate, and that no egress is taken to stray.
@@ -47,8 +49,15 @@ func sightings(t *testing.T, sc *scenario.Scenario, seconds ...float64) (seen []
 			t.Fatalf("at %v s: %+v, and %v astray", seconds[len(seen)], answer.Verdicts, e.StrayEgresses())
 		}
 		v := answer.Verdicts[0]
-		rows, _ := e.Affected(&v).Table().Page("", netip.MustParsePrefix("198.19.0.0/16"), 0, 100)
-		seen = append(seen, sighting{v, e.Alternatives(&v, rows), e.Exposure(api.Query{Site: "s0"}, []verdict.Place{v.Place})})
+		rowsOf := func(v *verdict.Verdict) []affected.Row {
+			rows, _ := e.Affected(v).Table().Page("", netip.MustParsePrefix("198.19.0.0/16"), 0, 100)
+			return rows
+		}
+		named := v
+		if places := affected.Places(&v); len(places) > 0 {
+			named.State, named.Place, named.Candidates = verdict.Named, places[0], nil
+		}
+		seen = append(seen, sighting{v, e.Alternatives(&v, rowsOf(&v)), e.Exposure(api.Query{Site: "s0"}, []verdict.Place{v.Place}), rowsOf(&named)})
 	}}.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -150,7 +159,7 @@ func TestAPrefixThatNeverAnswersIsListedWithItsNeighbours(t *testing.T) {
 	sc := twoProviders(t, "{at_s: 40, kind: link_loss, link: out-d0, from: out, loss: 0.1}")
 	sc.Prefixes[1].Responds, sc.Prefixes[5].Responds = false, false
 	seen, _ := sightings(t, sc, 70)
-	if rows := seen[0].rows; len(rows) != 3*4 || rows[3].Prefix != sc.Prefixes[1].Prefix || rows[3].Measured {
+	if rows := seen[0].ifNamed; len(rows) != 3*4 || rows[3].Prefix != sc.Prefixes[1].Prefix || rows[3].Measured {
 		t.Errorf("got %+v", rows)
 	}
 }
