@@ -35,6 +35,8 @@ type Config struct {
 	MainSource func(dst netip.Addr) netip.Addr
 	// Steered says that its traffic may be moved from one provider to another. Vantages sets it.
 	Steered bool
+	// othersPart is the share of the agent's rate that its other cores have.
+	othersPart float64
 	// Holds, if set, reports whether the host still has an address.
 	Holds func(netip.Addr) bool
 	// HostAddrs, if set, lists the addresses that the host has now, those that it prefers first.
@@ -88,6 +90,9 @@ type Core struct {
 	surveying bool
 	// warmth only keeps the compiler from dropping reads that fetch ahead.
 	warmth int
+
+	// fellows are the agent's other cores, which one goroutine steps.
+	fellows []*Core
 
 	graph    *graph.Graph
 	orders   orders

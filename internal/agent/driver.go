@@ -75,6 +75,13 @@ func (d *Driver) AddEgress(core *Core, up Uplink) {
 }
 
 func (d *Driver) add(core *Core, way wire.Sender, up Uplink, flushEvery time.Duration) {
+	for _, v := range d.vantages {
+		v.core.fellows = append(v.core.fellows, core)
+		core.fellows = append(core.fellows, v.core)
+	}
+	for _, t := range core.targets.list {
+		core.targetHost(t.host.Addr)
+	}
 	d.vantages = append(d.vantages, &vantage{core: core, way: way, up: up, before: d.vantages, send: way.Send, flushEvery: flushEvery})
 }
 

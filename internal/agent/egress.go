@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/agent/graph"
 	"hopscope/internal/model/evidence"
 	"hopscope/internal/model/plan"
 )
 
-// Each egress is one more Core, which knows nothing of the others: it has its own map, flows, plan and part of the rate.
+// Each egress is one more Core, with its own map, flows, plan and part of the rate. They share only what a host will answer.
 // All of a host's cores see every reply, and each knows its own by the probe's id. See journal/egresses.md.
 
 // DefaultEgressShare is the part of an agent's rate that all its egresses have together.
@@ -25,15 +26,30 @@ func (cfg Config) Vantages(egresses []string, share float64) []Config {
 		return all
 	}
 	all[0].Rate = cfg.Rate * (1 - share)
-	all[0].Steered = true
+	all[0].Steered, all[0].othersPart = true, share
 	for _, name := range egresses {
 		e := cfg
 		e.Name, e.Rate, e.Incarnation = evidence.Vantage(cfg.Name, name), cfg.Rate*share/float64(len(egresses)), cfg.Incarnation^hashName(name)
+		e.othersPart = 1 - share/float64(len(egresses))
 		// Only one core may answer for the host's addresses, or lend them.
 		e.ReflectPort, e.NoLending, e.BorrowSources = 0, true, nil
 		all = append(all, e)
 	}
 	return all
+}
+
+// ownPart is this core's of a rate that holds for the whole agent.
+func (c *Core) ownPart(rate float64) float64 { return rate * (1 - c.cfg.othersPart) }
+
+// targetHost returns the record of an address that is probed end to end. A host rations its errors by asker, and the agent's ways out may be one asker to it.
+func (c *Core) targetHost(addr netip.Addr) *graph.Host {
+	h := c.graph.Host(addr)
+	for _, other := range c.fellows {
+		if theirs := other.graph.Known(addr); theirs != nil {
+			h.Ration.Share(&theirs.Ration)
+		}
+	}
+	return h
 }
 
 // sharedSpace is RFC 6598's, which lies behind a NAT as private space does.

@@ -284,13 +284,13 @@ func (c *Core) renewGraph() {
 	c.graph, c.finder.cursor, c.finder.again = graph.New(), 0, pace.Queue[*graph.Fan]{}
 	clear(c.targets.byDest)
 	for _, t := range c.targets.list {
-		t.host = c.graph.Host(t.host.Addr)
+		t.host = c.targetHost(t.host.Addr)
 		c.newDest(t)
 		c.targets.byDest[t.dest] = t
 	}
 	for _, f := range c.flows.list {
 		if t := f.target; t.role == mirrored || t.unlisted {
-			t.host = c.graph.Host(t.host.Addr)
+			t.host = c.targetHost(t.host.Addr)
 			c.newDest(t)
 		}
 		old := f.path

@@ -15,7 +15,7 @@ func (c *Core) allowedRate(h *graph.Host, rate float64) float64 {
 	case h.Leased && c.orders.covered:
 		rate = float64(h.Lease)
 	case h.Leased:
-		rate = min(float64(h.Lease), aloneTargetRate)
+		rate = min(float64(h.Lease), c.ownPart(aloneTargetRate))
 	}
 	return rate + float64(h.Extra)
 }

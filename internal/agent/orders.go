@@ -113,11 +113,11 @@ func (c *Core) reviewContact() {
 	case o.covered:
 		o.hopRate, o.targetRate = o.coverage.HopRate, o.coverage.TargetRate
 	case !o.alone:
-		o.hopRate, o.targetRate = unplannedHopRate, unplannedTargetRate
+		o.hopRate, o.targetRate = c.ownPart(unplannedHopRate), c.ownPart(unplannedTargetRate)
 	case o.coverage.Version != 0:
-		o.hopRate, o.targetRate = min(aloneHopRate, o.coverage.HopRate), min(aloneTargetRate, o.coverage.TargetRate)
+		o.hopRate, o.targetRate = min(c.ownPart(aloneHopRate), o.coverage.HopRate), min(c.ownPart(aloneTargetRate), o.coverage.TargetRate)
 	default:
-		o.hopRate, o.targetRate = aloneHopRate, aloneTargetRate
+		o.hopRate, o.targetRate = c.ownPart(aloneHopRate), c.ownPart(aloneTargetRate)
 	}
 }
 

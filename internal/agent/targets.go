@@ -243,7 +243,7 @@ func (c *Core) aim(t *target, addr netip.Addr) bool {
 		c.targets.unrouted, c.targets.unroutedIn[version(addr)] = c.cfg.Source != nil, true
 		return false
 	}
-	t.src, t.host = src, c.graph.Host(addr)
+	t.src, t.host = src, c.targetHost(addr)
 	if t.dest == nil {
 		c.newDest(t)
 	}

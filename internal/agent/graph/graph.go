@@ -139,6 +139,9 @@ func (g *Graph) Host(addr netip.Addr) *Host {
 	return h
 }
 
+// Known returns the record of addr, or nil.
+func (g *Graph) Known(addr netip.Addr) *Host { return g.hosts[addr] }
+
 // Node returns the node of h at ttl, adding it if it is new. A destination is a
 // different node from a router that answers from the same address.
 func (g *Graph) Node(h *Host, ttl int, end bool) *Node {

@@ -30,7 +30,31 @@ type Ration struct {
 	pool *pool
 	// errors is kept only for a host that has answered with errors.
 	errors *ledger
+	// common is nil unless the asker has other ways out.
+	common *commonBucket
 }
+
+// commonBucket has the questions and answers of all an asker's ways out, which a host may or may not tell apart.
+// So it only ever lowers what is owed. Each way learns from its own answers that a host gives more.
+type commonBucket struct{ asked, given clock.Time }
+
+// Share has two rations for one host come out of one bucket.
+func (r *Ration) Share(other *Ration) {
+	b := other.strictest()
+	other.common = cmp.Or(r.common, other.common, &commonBucket{b.asked, b.given})
+	r.common = other.common
+}
+
+// wait is the bucket's, or the common one's if that is longer.
+func (r *Ration) wait(now clock.Time, reserve int) time.Duration {
+	b := r.strictest()
+	if r.common == nil || b.interval() == 0 {
+		return b.wait(now, reserve)
+	}
+	return max(b.wait(now, reserve), r.common.spentFor(now)-time.Duration(burst-2-reserve)*b.interval())
+}
+
+func (c *commonBucket) spentFor(now clock.Time) time.Duration { return max(c.asked, c.given).Sub(now) }
 
 // pool is shared by the addresses that may be one router's.
 type pool struct {
@@ -123,17 +147,20 @@ func (r *Ration) Wait(now clock.Time, reserve int) time.Duration {
 	case b.trouble == nil || b.trouble.firm == 0:
 		return 0
 	case b.isFirm(now):
-		return b.wait(now, reserve)
+		return r.wait(now, reserve)
 	default:
-		return min(b.wait(now, reserve), b.trouble.tests.Wait(now, b.interval()/tests, b.interval()))
+		return min(r.wait(now, reserve), b.trouble.tests.Wait(now, b.interval()/tests, b.interval()))
 	}
 }
 
 // Ask records a question, and reports whether it is owed an answer.
 func (r *Ration) Ask(now clock.Time) (owed bool) {
 	b := r.strictest()
-	if owed = b.interval() == 0 || b.wait(now, 0) == 0; owed {
+	if owed = b.interval() == 0 || r.wait(now, 0) == 0; owed {
 		b.asked = max(b.asked, b.given, now).Add(b.interval())
+		if c := r.common; c != nil {
+			c.asked = max(c.asked, c.given, now).Add(b.interval())
+		}
 	} else if b.trouble != nil {
 		b.trouble.tests.Charge(now, b.interval()/tests)
 	}
@@ -142,6 +169,9 @@ func (r *Ration) Ask(now clock.Time) (owed bool) {
 
 // Answered records the answer to a question that was sent at the given time.
 func (r *Ration) Answered(sent clock.Time) {
+	if c := r.common; c != nil && r.Interval() != 0 {
+		c.given = min(max(c.given, sent).Add(r.Interval()), sent.Add(burst*r.Interval()))
+	}
 	r.own.answered(sent)
 	if r.pool != nil {
 		r.pooled().answered(sent)
@@ -179,7 +209,10 @@ func (b *bucket) answered(sent clock.Time) {
 }
 
 // Drained reports whether the answers given so far explain a miss at the given time.
-func (r *Ration) Drained(sent clock.Time) bool { return r.strictest().drained(sent) }
+func (r *Ration) Drained(sent clock.Time) bool {
+	b := r.strictest()
+	return b.drained(sent) || r.common != nil && b.interval() != 0 && r.common.given.Sub(sent) > (burst-2)*b.interval()
+}
 
 // Weigh takes the outcomes of questions, in about the order sent. A limit shows as a spell of misses
 // that ends when the address is asked less. Loss goes on at any rate, and so undoes what it seemed to teach.
@@ -205,7 +238,7 @@ func (r *Ration) Weigh(now, sent clock.Time, answered bool) {
 		if t.misses >= 6 {
 			*t = trouble{met: now}
 		}
-	case t.misses >= 3 && b.drained(sent):
+	case t.misses >= 3 && r.Drained(sent):
 		*t = trouble{interval: t.interval, met: now, firm: b.nextFirm()}
 		b.asked = now.Add((burst - 1) * b.interval())
 	case t.misses >= 8 && t.answers >= 4 && span >= time.Second:
