@@ -18,7 +18,7 @@ const countedRate = 3
 // waySum adds up the flows of one way to one prefix.
 type waySum struct {
 	api.Way
-	timed float32
+	trips roundTrips
 }
 
 // prefixSum adds up a site's flows to one prefix. Those that go as traffic does are under nil.
@@ -168,7 +168,7 @@ func (p *prefixSum) traced() clock.Time {
 
 func (w *waySum) count(line tally.Timeline, counts *tally.Flow) {
 	end, younger := line.Len(), 0
-	var answered bool
+	answeredIn := api.Windows
 	for i, age := range api.WindowEnds {
 		start := line.Bin(line.Now - tally.Second(age))
 		var sent, lost float32
@@ -180,12 +180,13 @@ func (w *waySum) count(line tally.Timeline, counts *tally.Flow) {
 		scale := min(1, float32(countedRate*(age-younger))/max(sent, 1))
 		w.Sent[i] += scale * sent
 		w.Lost[i] += scale * lost
-		answered = answered || lost < sent
+		if lost < sent {
+			answeredIn = min(answeredIn, i)
+		}
 		end, younger = start, age
 	}
-	if answered && counts.Delay.Samples > 0 {
-		w.RTTMs += float32(roundTrip(&counts.Delay))
-		w.timed++
+	if answeredIn < api.Windows && counts.Delay.Samples > 0 {
+		w.trips.add(answeredIn, &counts.Delay)
 	}
 }
 
@@ -196,7 +197,7 @@ func (w *waySum) rounded() api.Way {
 		way.Sent[i] = hundredths(way.Sent[i])
 		way.Lost[i] = hundredths(way.Lost[i])
 	}
-	way.RTTMs = hundredths(way.RTTMs / max(w.timed, 1))
+	way.RTTMs = hundredths(w.trips.mean())
 	slices.Sort(way.Crosses)
 	way.Crosses = slices.Compact(way.Crosses)
 	return way

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -38,6 +39,22 @@ func TestEachTargetAtAnAddressHasItsRow(t *testing.T) {
 		}
 		if row := after.Prefixes[at]; row.Inside != inside || row.InsideShare != float64(inside)/4 || len(row.By) != 2 {
 			t.Errorf("got %+v", row)
+		}
+	}
+}
+
+func TestAWaysRoundTripFollowsADelayWithinSeconds(t *testing.T) {
+	t.Parallel()
+	const addedMs = 100
+	sc := twoProviders(t, fmt.Sprintf("{at_s: 40, kind: link_delay, link: s0-b, from: s0, added_ms: %d}", addedMs))
+	sc.DurationS = 48
+	var ways api.SiteWays
+	if _, err := (Virtual{Scenario: sc, Inspect: func(_ clock.Time, e *engine.Engine) { ways = e.Ways("s0", nil) }}).Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range ways.Prefixes {
+		if a, b := row.By["s0-a"].RTTMs, row.By["s0-b"].RTTMs; a == 0 || b < a+0.8*addedMs {
+			t.Errorf("%v takes %v ms by a, and %v ms by b", row.Prefix, a, b)
 		}
 	}
 }
