@@ -211,11 +211,16 @@ func (v *Vicinity) fork(c Course, has func(Branch) bool) int {
 // endsAt reports whether a flow goes on from the fault to a node.
 func (v *Vicinity) endsAt(node Node) bool { return v.Branches[Branch{anywhere, node}] }
 
-// mayLeadTo is endsAt, unless too few flows are traced across the fault to tell.
-func (v *Vicinity) mayLeadTo(node Node) bool {
+// sparse reports whether too few flows are traced across the fault to show the ways that lead there and on.
+func (v *Vicinity) sparse() bool {
 	const enough = 32
+	return v.Flows < enough
+}
+
+// mayLeadTo is endsAt, unless that cannot be told.
+func (v *Vicinity) mayLeadTo(node Node) bool {
 	_, follows := v.After[node]
-	return follows && (v.Flows < enough || v.endsAt(node))
+	return follows && (v.sparse() || v.endsAt(node))
 }
 
 // fitsSprayed reports whether a way across the fault just fits between two hops.
@@ -264,12 +269,21 @@ func (v *Vicinity) Touches(c Course) bool {
 // Hides reports whether a way across the fault fits into a hole of a course, which has so many unknown hops at its end.
 func (v *Vicinity) Hides(c Course, gap uint8) bool {
 	for i, to := range c[1:] {
-		if v.hops(c[i].Node, to.Node) <= int(to.TTL-c[i].TTL) {
+		if v.hops(c[i].Node, to.Node) <= int(to.TTL-c[i].TTL) || v.sparse() && v.fitsBefore(c[i], c[i+1:]) {
 			return true
 		}
 	}
 	before, leads := v.Before[c[len(c)-1].Node]
 	return leads && before <= gap
+}
+
+// fitsBefore reports whether the hops after a hole lie just as far behind the fault as they would if it were in that hole.
+func (v *Vicinity) fitsBefore(last Hop, rest Course) bool {
+	return rest[0].TTL > last.TTL+1 && slices.ContainsFunc(rest, func(h Hop) bool {
+		after, follows := v.After[h.Node]
+		farEnd := int(h.TTL) - int(after)
+		return follows && farEnd > int(last.TTL) && farEnd <= int(rest[0].TTL)
+	})
 }
 
 // Surfaces reports whether a course comes out of a hole at one of the fault's far ends.
