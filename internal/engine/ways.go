@@ -19,7 +19,7 @@ func (l Lookup) Ways(site string, verdicts []verdict.Verdict) api.SiteWays {
 		if !v.Open() {
 			continue
 		}
-		faults = append(faults, api.Fault{ID: v.ID, Named: v.State == verdict.Named, Loss: v.Loss, AddedDelayMs: v.AddedDelayMs})
+		faults = append(faults, api.Fault{ID: v.ID, Named: v.State == verdict.Named, Loss: v.Loss, AddedDelayMs: v.AddedDelayMs, Only: v.Only})
 		if !canSteerRound(v) {
 			continue
 		}

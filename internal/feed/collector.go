@@ -1,46 +1,43 @@
 package feed
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 
 	"github.com/netsampler/goflow2/v2/decoders/netflow"
-	"github.com/netsampler/goflow2/v2/decoders/netflowlegacy"
-	"github.com/netsampler/goflow2/v2/decoders/sflow"
-	"github.com/netsampler/goflow2/v2/producer"
-	protoproducer "github.com/netsampler/goflow2/v2/producer/proto"
 )
 
 // socketBytes hold a second of 100,000 records, if net.core.rmem_max allows.
 const socketBytes = 16 << 20
 
+// These are a datagram's first two bytes. sFlow's version has four.
+const (
+	versionSFlow = 0
+	version5     = 5
+	version9     = 9
+	versionIPFIX = 10
+)
+
+var errLengths = errors.New("the datagram is cut short, or its lengths do not add up")
+
 // collector decodes routers' flow records, on one goroutine.
 type collector struct {
 	exporters map[netip.Addr]*exporter
-	producer  producer.ProducerInterface
 	sampling  uint32
 	traffic   *traffic
 	metrics   *metrics
 	records   []record
 }
 
-type exporter struct {
-	site      string
-	templates templates
-}
-
 func newCollector(routers Routers, sampling uint32, t *traffic, m *metrics) *collector {
-	// Neither fails with no mappings.
-	config, _ := (&protoproducer.ProducerConfig{SamplingRateFallback: true}).Compile()
-	p, _ := protoproducer.CreateProtoProducer(config, protoproducer.CreateSamplingSystem)
-	c := &collector{exporters: map[netip.Addr]*exporter{}, producer: p, sampling: sampling, traffic: t, metrics: m}
+	c := &collector{exporters: map[netip.Addr]*exporter{}, sampling: sampling, traffic: t, metrics: m}
 	for router, site := range routers {
-		c.exporters[router] = &exporter{site, templates{NetFlowTemplateSystem: netflow.CreateTemplateSystem()}}
+		c.exporters[router] = &exporter{site: site, templates: map[stated]any{}, rates: map[stated]float64{}}
 	}
 	return c
 }
@@ -55,69 +52,53 @@ func (c *collector) serve(ctx context.Context, conn *net.UDPConn) error {
 		if err != nil {
 			return unlessEnded(ctx, err)
 		}
-		c.take(plain(from.Addr()), datagram[:size:size])
+		c.take(plain(from.Addr()), from.Port(), datagram[:size:size])
 	}
 }
 
-// take counts all of a datagram's records, or none.
-func (c *collector) take(router netip.Addr, datagram []byte) {
+// take counts nothing of a damaged datagram. In a sound one, a part that is not understood costs only itself.
+func (c *collector) take(router netip.Addr, port uint16, datagram []byte) {
 	e := c.exporters[router]
 	if e == nil {
 		c.metrics.stranger(protocolFlows, router)
 		return
 	}
-	switch err := c.decode(router, e, datagram); {
-	case errors.Is(err, netflow.ErrorTemplateNotFound):
+	err := c.decode(e, port, datagram)
+	if errors.Is(err, netflow.ErrorTemplateNotFound) {
 		c.metrics.untemplated.Inc()
-	case err != nil:
+	} else if err != nil {
 		c.metrics.malformed(protocolFlows, router, err)
-	default:
-		c.metrics.of[router].heard(protocolFlows)
-		c.traffic.add(e.site, c.records)
+		return
+	}
+	for i := range c.records {
+		r := &c.records[i]
+		r.bytes *= cmp.Or(r.rate, float64(c.sampling))
+	}
+	c.metrics.of[router].heard(protocolFlows)
+	if outcomes := c.traffic.add(e.site, c.records); len(c.records) > 0 && outcomes[unusable] == len(c.records) {
+		c.metrics.useless(router)
 	}
 }
 
-func (c *collector) decode(router netip.Addr, e *exporter, datagram []byte) (err error) {
+func (c *collector) decode(e *exporter, port uint16, datagram []byte) (err error) {
 	// goflow2 expects its caller to do this: some of its parsers index past a short field.
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("it does not decode: %v", cause)
 		}
 	}()
-	packet, err := e.unpack(datagram)
-	if err != nil {
-		return err
+	if len(datagram) < 2 {
+		return errLengths
 	}
-	messages, err := c.producer.Produce(packet, &producer.ProduceArgs{Src: netip.AddrPortFrom(router, 0)})
-	defer c.producer.Commit(messages)
-	c.records = c.records[:0]
-	for _, message := range messages {
-		m := message.(*protoproducer.ProtoProducerMessage)
-		dst, _ := netip.AddrFromSlice(m.DstAddr)
-		rate := cmp.Or(m.SamplingRate, uint64(c.sampling))
-		c.records = append(c.records, record{dst.Unmap(), int(m.DstNet), float64(m.Bytes) * float64(rate)})
+	switch version := binary.BigEndian.Uint16(datagram); version {
+	case versionSFlow:
+		c.records, err = appendSFlow(c.records[:0], datagram)
+	case version5:
+		c.records, err = appendNetFlow5(c.records[:0], datagram)
+	case version9, versionIPFIX:
+		c.records, err = process{exporter: e, port: port}.appendRecords(c.records[:0], version, datagram)
+	default:
+		err = errors.New("it is not sFlow 5, NetFlow 5 or 9, or IPFIX")
 	}
 	return err
-}
-
-func (e *exporter) unpack(datagram []byte) (packet any, _ error) {
-	version, err := frame(datagram)
-	if err != nil {
-		return nil, err
-	}
-	payload := bytes.NewBuffer(datagram)
-	switch version {
-	case versionSFlow:
-		p := new(sflow.Packet)
-		return p, sflow.DecodeMessageVersion(payload, p)
-	case version5:
-		p := new(netflowlegacy.PacketNetFlowV5)
-		return p, netflowlegacy.DecodeMessageVersion(payload, p)
-	case version9:
-		p := new(netflow.NFv9Packet)
-		return p, netflow.DecodeMessageVersion(payload, &e.templates, p, nil)
-	default:
-		p := new(netflow.IPFIXPacket)
-		return p, netflow.DecodeMessageVersion(payload, &e.templates, nil, p)
-	}
 }

@@ -29,12 +29,12 @@ func addrs(texts ...string) (all []netip.Addr) {
 func TestEachKindOfExportIsCountedByItsRoute(t *testing.T) {
 	for name, export := range exports {
 		c := testCollector()
-		c.take(router, export(addrs("198.18.0.7", "198.19.0.1", "203.0.113.9", "10.1.2.3")...))
-		c.take(router, export(addrs("192.0.2.1", "198.18.9.1", "10.2.0.1", "224.0.0.1", "169.254.0.1", "127.0.0.1")...))
-		c.take(netip.MustParseAddr("127.0.0.2"), export(addrs("198.51.100.1")...))
+		c.take(router, 2055, export(addrs("198.18.0.7", "198.19.0.1", "203.0.113.9", "10.1.2.3")...))
+		c.take(router, 2055, export(addrs("192.0.2.1", "198.18.9.1", "10.2.0.1", "224.0.0.1", "169.254.0.1", "127.0.0.1")...))
+		c.take(netip.MustParseAddr("127.0.0.2"), 2055, export(addrs("198.51.100.1")...))
 		want := map[key]float64{keyFor("198.18.0.0/15"): 20_000, keyFor("203.0.113.0/24"): 10_000, keyFor("10.1.0.0/16"): 10_000}
 		if name != "NetFlow 5" {
-			c.take(router, export(addrs("2001:db8:1:2::1")...))
+			c.take(router, 2055, export(addrs("2001:db8:1:2::1")...))
 			want[keyFor("2001:db8:1::/48")] = 10_000
 		}
 		if got := c.traffic.drain()["ams"]; !maps.Equal(got, want) || valueOf(c.metrics.strangers[protocolFlows]) != 1 {
@@ -47,7 +47,7 @@ func TestADatagramThatIsCutShortCountsNothing(t *testing.T) {
 	for name, export := range exports {
 		c, whole := testCollector(), export(addrs("198.18.0.1", "203.0.113.1")...)
 		for size := range whole {
-			c.take(router, whole[:size:size])
+			c.take(router, 2055, whole[:size:size])
 		}
 		// NetFlow 9 gives no length of its own, so a cut between sets only shows as a shorter datagram.
 		if got, refused := c.traffic.drain(), valueOf(c.metrics.of[router].malformed[protocolFlows]); len(got) > 0 || int(refused) < len(whole)-4 {
@@ -65,7 +65,7 @@ func TestCountsThatWouldTakeAllMemoryAreRefused(t *testing.T) {
 		"a number of 9 bytes": slices.Concat(shorts(9, 2), words(0, 0, 0, 1), set(0, shorts(256, 1, 1, 9)), set(256, make([]byte, 9))),
 	} {
 		c := testCollector()
-		if c.take(router, datagram); valueOf(c.metrics.of[router].malformed[protocolFlows]) != 1 {
+		if c.take(router, 2055, datagram); valueOf(c.metrics.of[router].malformed[protocolFlows]) != 1 {
 			t.Errorf("%s: it is taken", name)
 		}
 	}
@@ -75,7 +75,7 @@ func TestRecordsBeforeTheirTemplateAreNoFault(t *testing.T) {
 	c, dsts := testCollector(), addrs("203.0.113.1")
 	data := ipfix(set(256, flowRecords(dsts)))
 	for _, datagram := range [][]byte{data, ipfix(set(2, template(dsts[0]))), data} {
-		c.take(router, datagram)
+		c.take(router, 2055, datagram)
 	}
 	if got := c.traffic.drain()["ams"][keyFor("203.0.113.0/24")]; got != 1000 || valueOf(c.metrics.untemplated) != 1 {
 		t.Errorf("%v bytes", got)
@@ -88,7 +88,7 @@ func FuzzARefusedDatagramCountsNothing(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		c := testCollector()
-		c.take(router, slices.Clip(datagram))
+		c.take(router, 2055, slices.Clip(datagram))
 		if got := c.traffic.drain(); len(got) > 0 && valueOf(c.metrics.of[router].taken[protocolFlows]) == 0 {
 			t.Errorf("%v", got)
 		}
@@ -114,7 +114,7 @@ func BenchmarkRecords(b *testing.B) {
 		}
 		b.Run(name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				c.take(router, datagrams[i%len(datagrams)])
+				c.take(router, 2055, datagrams[i%len(datagrams)])
 			}
 			b.ReportMetric(float64(b.N*perDatagram)/b.Elapsed().Seconds(), "records/s")
 		})

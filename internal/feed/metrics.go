@@ -29,7 +29,7 @@ type metrics struct {
 	untemplated, failures prometheus.Counter
 	held, entries         *prometheus.GaugeVec
 	// A flood gets one line a minute of each kind.
-	ofStrangers, ofMalformed rate.Sometimes
+	ofStrangers, ofMalformed, ofUseless rate.Sometimes
 }
 
 type routerMetrics struct {
@@ -47,11 +47,12 @@ func newMetrics(registry prometheus.Registerer, routers Routers, log *slog.Logge
 	}
 	m := &metrics{
 		log: log, of: map[netip.Addr]*routerMetrics{},
-		untemplated: counters("untemplated_total", "Datagrams that came before their template.").WithLabelValues(),
+		untemplated: counters("untemplated_total", "Datagrams with a set that came before its template.").WithLabelValues(),
 		failures:    counters("failures_total", "Updates of a list that failed. The log has their causes.").WithLabelValues(),
 		held:        gauges("list_held", "1 while a new list waits for a confirmation.", "list"),
 		entries:     gauges("list_entries", "Entries of the list that was last set.", "list"),
 		ofStrangers: rate.Sometimes{Interval: time.Minute}, ofMalformed: rate.Sometimes{Interval: time.Minute},
+		ofUseless: rate.Sometimes{Interval: time.Minute},
 	}
 	strangers := counters("strangers_total", "Connections and datagrams from addresses that are no --router.", "protocol")
 	for p := range protocols {
@@ -84,4 +85,8 @@ func (m *metrics) stranger(p protocol, from netip.Addr) {
 func (m *metrics) malformed(p protocol, router netip.Addr, cause error) {
 	m.of[router].malformed[p].Inc()
 	m.ofMalformed.Do(func() { m.log.Warn("passed over a malformed message", "protocol", p, "router", router, "cause", cause) })
+}
+
+func (m *metrics) useless(router netip.Addr) {
+	m.ofUseless.Do(func() { m.log.Warn("no record in a datagram has both a destination and bytes", "router", router) })
 }

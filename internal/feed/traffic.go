@@ -23,8 +23,10 @@ const (
 type record struct {
 	dst netip.Addr
 	// bits is the length of the router's route to it, or 0.
-	bits  int
-	bytes float64
+	bits int
+	// asn is the router's word on who owns it, and rate that on its sampling. Either may be 0.
+	asn         uint32
+	bytes, rate float64
 }
 
 // counts holds the bytes that each site has sent to each prefix.
@@ -61,16 +63,16 @@ func (t *traffic) route(networks []listfile.Network) {
 	t.routes = routes
 }
 
-func (t *traffic) add(site string, records []record) {
-	var outcomes [len(outcomeNames)]float64
+func (t *traffic) add(site string, records []record) (outcomes [len(outcomeNames)]int) {
 	t.mu.Lock()
 	for _, r := range records {
 		outcomes[t.count(site, r)]++
 	}
 	t.mu.Unlock()
 	for outcome, n := range outcomes {
-		t.metrics.records[outcome].Add(n)
+		t.metrics.records[outcome].Add(float64(n))
 	}
+	return outcomes
 }
 
 // outcome is what became of a record.
@@ -111,14 +113,14 @@ func (t *traffic) count(site string, r record) outcome {
 	return counted
 }
 
-// prefixOf returns the target that a record counts for. Agents will probe it, so a private address must be a listed network's.
+// prefixOf returns the target that a record counts for. Agents will probe it, so a private or reserved address must be a listed network's.
 func (t *traffic) prefixOf(r record) (_ key, wanted bool) {
-	if !r.dst.IsGlobalUnicast() || t.ignored.Contains(r.dst) {
+	if !r.dst.IsGlobalUnicast() || t.ignored.Contains(r.dst) || r.asn != 0 && slices.Contains(t.ownASNs, r.asn) {
 		return 0, false
 	}
 	prefix, asn, routed := t.routes.LookupPrefixLPM(netip.PrefixFrom(r.dst, longestBits(r.dst)))
 	switch {
-	case routed && slices.Contains(t.ownASNs, asn), !routed && r.dst.IsPrivate():
+	case routed && slices.Contains(t.ownASNs, asn), !routed && !isPublic(r.dst):
 		return 0, false
 	case routed:
 		return keyOf(prefix)
@@ -130,6 +132,19 @@ func (t *traffic) prefixOf(r record) (_ key, wanted bool) {
 		return keyOf(netip.PrefixFrom(r.dst, usualBits4))
 	}
 	return keyOf(netip.PrefixFrom(r.dst, usualBits6))
+}
+
+// reserved are the rest of what no public network uses: this network, shared space, protocol assignments and the old class E.
+var (
+	reserved   = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("240.0.0.0/4")}
+	globalIPv6 = netip.MustParsePrefix("2000::/3")
+)
+
+func isPublic(addr netip.Addr) bool {
+	if addr.Is6() {
+		return globalIPv6.Contains(addr)
+	}
+	return !addr.IsPrivate() && !slices.ContainsFunc(reserved, func(p netip.Prefix) bool { return p.Contains(addr) })
 }
 
 // drain returns what has been counted since the last call.

@@ -201,6 +201,9 @@ func (c *Controller) obstacle(now clock.Time, d candidate) string {
 func (p candidate) gainsBy(r *reading, egress string, witnessed map[pair]bool) bool {
 	w := p.way(egress)
 	// What review would withdraw is not announced.
+	if _, harms := r.unprobedHarm(w, p.loss); harms {
+		return false
+	}
 	works := watched(w) && fails(w, p.way(p.from).pooled.current()) == "" && !worse(w.pooled, p.loss)
 	if !works && !p.cannotWaitFor(w) {
 		return false

@@ -153,6 +153,16 @@ func (r *reading) worstNamed(ways ...*way) (worst api.Fault, found bool) {
 	return worst, found
 }
 
+// unprobedHarm returns a fault on a way by which some kind of packet loses more than so much. The way's own probes may not show it.
+func (r *reading) unprobedHarm(w *way, than count) (api.Fault, bool) {
+	for _, id := range w.crosses {
+		if f := r.faults[id]; f.Only != 0 && f.Loss > than.rate() {
+			return f, true
+		}
+	}
+	return api.Fault{}, false
+}
+
 // answers reports whether an egress has lately reached any prefix.
 func (r *reading) answers(egress string) bool {
 	return slices.ContainsFunc(r.all, func(d *destination) bool { return d.way(egress).own.recent().answered() })

@@ -56,6 +56,9 @@ func (c *Controller) inspect(now clock.Time, r *reading, d *destination, all *co
 		misled := traffic.plainlyAbove(w.pooled.recent())
 		return finding{why: fmt.Sprintf("its traffic loses %s by %s, whose own probes lose %s", percent(traffic), m.to, percent(w.pooled.recent())), lossy: true, misled: misled}
 	}
+	if fault, harms := r.unprobedHarm(w, old); harms {
+		return finding{why: fmt.Sprintf("%s crosses %s, which drops %s", m.to, fault.ID, fault.Only.Packets()), lossy: true, misled: true}
+	}
 	if slices.Contains(r.Astray, m.to) {
 		// Traffic that gets through is better off than on a dead way.
 		if old.rate() >= deadLoss && d.traffic.pooled[0].answered() {

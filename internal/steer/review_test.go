@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"hopscope/internal/base/knownbug"
+	"hopscope/internal/model/api"
+	"hopscope/internal/model/evidence"
 )
 
 func TestAMoveThatOnlyTrafficSuffersIsWithdrawnAndNotSoonRepeated(t *testing.T) {
@@ -115,4 +117,18 @@ func TestNothingIsMovedWhileOnlySomeRoutersListen(t *testing.T) {
 	w.stays("a", all, 60)
 	w.controller.SetReach(0, AllRouters)
 	w.reaches("b", all, 1)
+}
+
+func TestNoTrafficStaysOnANamedHoleThatProbesPass(t *testing.T) {
+	w := newWorld(t, 1, onlyToB(), 12)
+	w.lose("a", 0.1)
+	w.reaches("b", all, 12)
+	w.faults = []api.Fault{{ID: "v-2", Named: true, Loss: 1, Only: evidence.Large}}
+	w.each(func(p *truth) { p.crosses["b"] = []string{"v-2"} })
+	w.reaches("a", all, 1)
+	w.faults[0].Named = false
+	w.stays("a", all, 400)
+	// Small packets at least get through.
+	w.lose("a", 1)
+	w.reaches("b", all, 12)
 }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/evidence"
 )
 
 // PathEgresses answers with SiteWays.
@@ -36,6 +37,8 @@ type Fault struct {
 	Named        bool    `json:"named"`
 	Loss         float64 `json:"loss,omitempty"`
 	AddedDelayMs float64 `json:"added_delay_ms,omitempty"`
+	// Only is set if one kind of packet suffers alone. An egress's probes may then all pass.
+	Only evidence.Kind `json:"only,omitempty"`
 }
 
 // PrefixWays is one prefix, as seen from one site.
