@@ -66,14 +66,19 @@ func (t tx) charge(g grid, now Present, in *api.Incident, earlier []api.Incident
 		}
 		for i, c := range cells {
 			sum, sent := &harm[g.index(during.From.Add(time.Duration(i)*width))], float64(c.Sent)
+			// A long step may hold other faults too, before the incident or after it.
+			met := sent
+			if g.level > minutes {
+				met *= during.partIn(i, in.Spell)
+			}
 			if v.Symptom == verdict.Delay {
-				sum.Added += min(max(c.Added, 0), int64(headroom*v.AddedDelayMs*1000*sent))
+				sum.Added += min(max(c.Added, 0), int64(headroom*v.AddedDelayMs*1000*met))
 			} else {
 				usual := baseline * sent
 				if plainlyAbove(usual, float64(c.Lost)) {
 					usual = 0 // The time before had some other fault, which has ended.
 				}
-				sum.Lost += uint64(math.Round(min(max(float64(c.Lost)-usual, 0), headroom*v.Loss*sent+slackProbes)))
+				sum.Lost += uint64(math.Round(min(max(float64(c.Lost)-usual, 0), headroom*v.Loss*met+slackProbes)))
 			}
 		}
 	}
@@ -98,15 +103,19 @@ func leftOver(in *api.Incident, during grid, cells []series.Cell, baseline float
 	}
 	var sent, lost, own float64
 	for i, c := range cells {
-		from := during.From.Add(time.Duration(i) * during.Step)
-		part := float64(min(from.Add(during.Step), in.To)-max(from, in.From)) / float64(during.Step)
-		expected := in.Verdict.Loss * float64(c.Sent) * part
+		expected := in.Verdict.Loss * float64(c.Sent) * during.partIn(i, in.Spell)
 		if expected > 0 && plainlyAbove(float64(c.Lost), baseline*float64(c.Sent)+expected/2) {
 			return 0, false // It had that size then, and eased.
 		}
 		sent, lost, own = sent+float64(c.Sent), lost+float64(c.Lost), own+expected
 	}
 	return max(lost-own, 0) / max(sent, 1), plainlyAbove(baseline*sent+own/2, lost)
+}
+
+// partIn returns the share of a step that lies within a spell which it overlaps.
+func (g grid) partIn(step int, s verdict.Spell) float64 {
+	from := g.From.Add(time.Duration(step) * g.Step)
+	return float64(min(from.Add(g.Step), s.To)-max(from, s.From)) / float64(g.Step)
 }
 
 // plainlyAbove reports whether chance does not explain how far one count of lost probes exceeds another.

@@ -82,3 +82,24 @@ func TestAnMTUHoleIsNotChargedWithAnothersLoss(t *testing.T) {
 		t.Errorf("it is charged %d probes", lost)
 	}
 }
+
+// The link loses 10% in minute 11. So do the hosts behind it, from minute 13 to 19.
+func TestAnOldStepIsChargedOnlyForTheIncidentsPartOfIt(t *testing.T) {
+	c := newCluster(t, 1)
+	for n := range 20 {
+		cell := series.Cell{Sent: 1000}
+		if n == 11 || n >= 13 {
+			cell.Lost = 100
+		}
+		c.count(minute(n), true, cell, series.Network.Of(1), series.LinkKey(hop(1), hop(2)))
+	}
+	c.commit(nil, life("v-1", 11, 12, []uint32{1}, repaired)...)
+	for range 30 {
+		c.now = c.now.Add(time.Hour)
+		c.tick()
+	}
+	lost := must(c.nodes[0].series(api.Query{ASN: 1}, 10*time.Minute, 20*time.Minute, 10*time.Minute)).Points[0].Lost
+	if lost < 100 || lost > headroom*100+slackProbes {
+		t.Errorf("it is charged %d probes for 100", lost)
+	}
+}
