@@ -224,7 +224,21 @@ func (c *Client) open(ctx context.Context, node string, r Request) (io.ReadClose
 		return response.Body, nil
 	}
 	defer response.Body.Close()
-	return nil, refusal(response)
+	err = refusal(response)
+	c.leaveBalancedNode(err)
+	return nil, err
+}
+
+// leaveBalancedNode hangs up on a node that has no quorum, if the client has only one address. That may be a
+// load balancer's, which can give it another node only on a new connection. Each handshake comes out of the budget.
+func (c *Client) leaveBalancedNode(err error) {
+	refused, ok := errors.AsType[*api.Error](err)
+	if !ok || refused.Code != api.NoQuorum || len(c.nodes.addrs) > 1 {
+		return
+	}
+	if c.nodes.retries.Allow() {
+		c.Close()
+	}
 }
 
 func refusal(response *http.Response) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -164,3 +165,24 @@ func TestAnAnswerThatIsStillArrivingIsNeitherRepeatedNorCutOff(t *testing.T) {
 type roundTripper func(*http.Request) (*http.Response, error)
 
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestAClientOfOneAddressConnectsAgainAfterNoQuorumWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	var callers sync.Map
+	var connections atomic.Int32
+	c := inOrder(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if _, known := callers.LoadOrStore(r.RemoteAddr, true); !known {
+			connections.Add(1)
+		}
+		refusing(api.NoQuorum)(w, r)
+	}))
+	c.nodes.retries.SetLimit(0)
+	for range 100 {
+		if err := c.Do(t.Context(), http.MethodGet, api.PathVerdicts, nil, nil); codeOf(err) != api.NoQuorum {
+			t.Fatal(err)
+		}
+	}
+	if got := connections.Load(); got < 2 || got > 1+vainRetries {
+		t.Errorf("100 calls took %d connections", got)
+	}
+}

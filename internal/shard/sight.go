@@ -53,12 +53,8 @@ func (s *Shard) ownSites() (sites []topo.Site) {
 	}
 	for i := 1; len(dimmed) > 0 && i < len(s.topo.Agents); i++ {
 		a := &s.topo.Agents[i]
-		seen := a.Newest
-		if dim, is := s.Dim[a.Name]; is {
-			seen = dim.Since
-		}
 		if newest, is := dimmed[a.Site]; is {
-			dimmed[a.Site] = max(newest, seen)
+			dimmed[a.Site] = max(newest, s.lastSeen(a))
 		}
 	}
 	for id, site := range s.topo.Sites {
@@ -67,6 +63,24 @@ func (s *Shard) ownSites() (sites []topo.Site) {
 		}
 		if site.Name != "" && s.owns(site.Name) {
 			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+func (s *Shard) lastSeen(a *topo.Agent) clock.Time {
+	if dim, is := s.Dim[a.Name]; is {
+		return dim.Since
+	}
+	return a.Newest
+}
+
+// Visitors lists other shards' sites that are watched here, once for each agent. One that changes its site keeps its shard until it restarts.
+func (s *Shard) Visitors() (sites []topo.Site) {
+	for i := range s.topo.Agents {
+		a := &s.topo.Agents[i]
+		if site := s.topo.Sites[a.Site].Name; site != "" && !s.owns(site) && s.planner.Incarnation(a.Name) != 0 {
+			sites = append(sites, topo.Site{Name: site, Newest: s.lastSeen(a)})
 		}
 	}
 	return sites

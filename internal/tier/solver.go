@@ -19,6 +19,7 @@ import (
 	"hopscope/internal/model/plan"
 	"hopscope/internal/model/verdict"
 	"hopscope/internal/shard"
+	"hopscope/internal/shard/topo"
 )
 
 // A solver that resumes after a longGap takes its findings for unwatched. It says nothing for settleFor, while their counts start to come.
@@ -90,7 +91,7 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 			panic(fmt.Sprintf("%v reported the cut at %v in place of that at %v", o.Shard, o.Cut.Std(), cut.Time.Std()))
 		}
 		all[i], s.Reports[i] = must(o.asReport()), slices.Clone(s.Reports[i][1:])
-		plain[i] = &all[i].Report
+		plain[i] = new(all[i].Report) // The output is shared, and lateSites edits this.
 	})
 	// Voters that were all restored from a backup see only an outage, so any may hide a history that has given out ids.
 	gap := cut.Time.Sub(s.hub.Now) > longGap
@@ -104,23 +105,35 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 			s.Heir.BlindUntil = max(s.Heir.BlindUntil, cut.Time.Add(settleFor))
 		}
 	}
+	watched := cut.AsWatched(lateSites(cut, all, plain))
 	found, directive, crash := step(plain)
-	offer := s.Heir.rule(watched(cut, plain), found, &ruling{Directive: *directive})
+	offer := s.Heir.rule(&watched, found, &ruling{Directive: *directive})
 	if offer.Answer != nil {
 		offer.Answer.Unlisted = s.hub.Unlisted
 	}
 	return []Offer{offer}, crash
 }
 
-// watched dates the cut's sites by what their shards have placed.
-func watched(cut *state.Cut, reports []*shard.Report) *state.Cut {
-	placed := map[string]clock.Time{}
+// lateSites returns when the shards last placed a result of each site that lags.
+// It takes those that another shard keeps fresh out of the plain reports.
+func lateSites(cut *state.Cut, reports []*report, plain []*shard.Report) map[string]clock.Time {
+	late, visiting := map[string]clock.Time{}, map[string]clock.Time{}
 	for _, r := range reports {
-		for _, site := range r.Sites {
-			placed[site.Name] = site.Newest
+		for _, site := range r.Visitors {
+			visiting[site.Name] = max(visiting[site.Name], site.Newest)
 		}
 	}
-	return new(cut.AsWatched(placed))
+	for _, r := range plain {
+		var lagging []topo.Site
+		for _, site := range r.Sites {
+			site.Newest = max(site.Newest, visiting[site.Name])
+			if cut.Lags(site.Name, site.Newest) {
+				late[site.Name], lagging = site.Newest, append(lagging, site)
+			}
+		}
+		r.Sites = lagging
+	}
+	return late
 }
 
 // overhear skips all. The reports answer orders that this solver has not given.

@@ -12,6 +12,7 @@ import (
 	"hopscope/internal/base/record"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard"
+	"hopscope/internal/shard/topo"
 )
 
 // Output is what one shard gave at one cut. It never changes.
@@ -50,6 +51,8 @@ func (o *Output) series() []byte { return o.Data[len(o.Data)-o.SeriesBytes:] }
 // report is a site shard's output.
 type report struct {
 	Report shard.Report
+	// Visitors are the sites of other shards that this one has placed results of.
+	Visitors []topo.Site
 }
 
 // ruling is the solver's output.

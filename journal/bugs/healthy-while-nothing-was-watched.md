@@ -11,3 +11,5 @@
 **Tests.** `TestASiteIsFreshOnlyByResultsThatAreOnTheMap`, `TestAFewWatchedFlowsAmongManyRefusedKeepNoSiteFresh` and `TestResultsAreKeptWhileTheirHelloIsDenied`.
 
 **Cost.** The sites of a shard that starts afresh are behind until their agents have stated their flows again.
+
+A first try asked only the site's own shard. An agent that changes its site without restarting stays on its old shard, so its new site was behind (`TestOneAgentSpeaksForOneSite`). Shards now report such visitors too.
