@@ -294,15 +294,21 @@ func (s *survey) behindLastRouters(v *verdict.Verdict, d *Directory) {
 		d = s.Directory(v.Began())
 	}
 	byHome, byGroup := map[shard.Node]affected.Sites{}, make([]affected.Sites, len(d.groups))
+	all, misplaced := len(s.flows), 0
 	s.flows = slices.DeleteFunc(s.flows, func(f foundFlow) bool {
 		group, known := d.groupOf(f.Goal)
 		if known {
 			byGroup[group] = byGroup[group].Or(f.site)
 		} else if f.Last != 0 && f.Gap == 0 {
-			byHome[f.Last] = byHome[f.Last].Or(f.site)
+			if byHome[f.Last] = byHome[f.Last].Or(f.site); f.Dest != (topo.IP{}) {
+				misplaced++
+			}
 		}
 		return known && !f.measured
 	})
+	if misplaced*outgrownBy > all {
+		d.outgrown.Store(true)
+	}
 	for group, sites := range byGroup {
 		for i := 0; sites != "" && i < len(d.groups[group]); i++ {
 			home := d.groups[group][i]

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"hopscope/internal/model/affected"
@@ -16,8 +17,11 @@ import (
 // Hosts seldom move, and to find them all reads every flow. So a directory lasts this long for each of its prefixes, up to directoryLasts.
 const directoryPerPrefix, directoryLasts = 250 * time.Microsecond, 2 * time.Minute
 
+// It is outgrown once it misplaces one in so many of a survey's flows, as while a map is young. It then lasts a part of its time.
+const outgrownBy, outgrownPart = 20, 8
+
 // A Directory says behind which last routers each prefix lies, so that a survey need only find the sites and routers
-// that a fault comes between. It never changes, and serves the surveys of all faults.
+// that a fault comes between. It serves the surveys of all faults at once.
 type Directory struct {
 	lists *shard.Lists
 	// Hosts with the same homes make a group.
@@ -25,6 +29,7 @@ type Directory struct {
 	hosts  map[topo.IP]int32
 	// prefixes are in the order of a list of rows.
 	prefixes []groupedPrefix
+	outgrown atomic.Bool
 }
 
 type groupedPrefix struct {
@@ -65,12 +70,17 @@ func (l Lookup) Directory(since clock.Time) *Directory {
 
 // Serves reports whether a directory of some age will do for a look.
 func (d *Directory) Serves(l Lookup, age time.Duration) bool {
-	if d == nil || age >= min(time.Duration(len(d.prefixes))*directoryPerPrefix, directoryLasts) {
+	if d == nil {
 		return false
+	}
+	lasts := min(time.Duration(len(d.prefixes))*directoryPerPrefix, directoryLasts)
+	if d.outgrown.Load() {
+		lasts /= outgrownPart
 	}
 	// A list is replaced, and never changed.
 	then, now := d.lists.Targets, l.Atlas.lists.Targets
-	return len(then) == len(now) && (len(now) == 0 || &then[0] == &now[0])
+	same := len(then) == len(now) && (len(now) == 0 || &then[0] == &now[0])
+	return same && age < lasts
 }
 
 // groupOf returns that of a flow's host, unless the flow shows that it has moved.

@@ -40,6 +40,10 @@ func TestASurveyWithADirectoryAsksForNoHosts(t *testing.T) {
 	s.flows(1, 2, "", 3, 0, 2, 20, 21, 13)
 	e, v := s.engine(), lossAlong(10, 11)
 	directory := e.Directory(v.Since)
+	first, age := e.Lookup, 500*time.Microsecond
+	if !directory.Serves(first, age) {
+		t.Error("it does not last")
+	}
 	// This host is newer than the directory.
 	s.flows(1, 1, "", 4, 1, 1, 10, 11, 13)
 	e = s.engine()
@@ -52,7 +56,7 @@ func TestASurveyWithADirectoryAsksForNoHosts(t *testing.T) {
 	if got := look.AffectedAmong(v, directory).Summary(); got.Prefixes != 4 || got.Measured != 2 || !slices.Equal(got.Sites, []string{"s1"}) {
 		t.Errorf("got %+v", got)
 	}
-	if directory.Serves(look, 0) {
-		t.Error("it serves another list of targets")
+	if directory.Serves(look, 0) || directory.Serves(first, age) {
+		t.Error("it serves another list of targets, or lasts as long though it lacked a host")
 	}
 }

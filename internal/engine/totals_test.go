@@ -116,3 +116,16 @@ func TestKnownProbesAcrossAHoleThatOnlyOtherSitesFillAreNotUnplaced(t *testing.T
 	}
 	knownbug.Shows(t, `the link lacks more than is unplaced`, wrong)
 }
+
+func TestKnownALinksTotalsLackTheProbesOfFlowsWithAHoleThere(t *testing.T) {
+	var s sketch
+	s.flows(1, 1, "", 1, 0, 1, 10, 11, 12)
+	s.flows(1, 1, "", 2, 0, 1, 10, 0, 12)
+	var wrong error
+	if sent, _ := across(s.engine(), 11, 12); sent == 10 {
+		wrong = errors.New("the link has half of its probes")
+	} else if sent != 20 {
+		t.Fatalf("it has %d probes", sent)
+	}
+	knownbug.Shows(t, `the link has half of its probes`, wrong)
+}
