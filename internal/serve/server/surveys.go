@@ -365,4 +365,3 @@ func (n *Node) logAffected(ctx context.Context, updates []affected.Update, perEn
 	}
 	return true
 }
-
