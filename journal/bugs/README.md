@@ -2,6 +2,43 @@
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../../docs/known-issues.md).
 
+- [A full node named no fault](a-full-node-named-no-fault.md)
+- [A long do-not-probe list never crossed a slow link](a-long-ban-never-crossed-a-slow-link.md)
+- [Advice called a way clear whose traces had a hole just where the fault was](advice-cleared-a-way-through-a-hole.md)
+- [A backup of a voter with a short disk lacked history](backup-of-a-short-disk-lacked-history.md)
+- [Controllers collapsed the cluster](controllers-collapsed-the-cluster.md)
+- [An agent's egresses overran a host's reply limit, and made loss](egresses-overran-a-hosts-limit.md)
+- [A feed wiped other sites' lines, and never changed its own file's](feed-wiped-other-sites-lines.md)
+- [Flow records were misread, or dropped whole](flow-records-were-misread.md)
+- [Healthy while nothing was watched](healthy-while-nothing-was-watched.md)
+- [`impact` counted only the probed prefixes](impact-counted-only-probed-prefixes.md)
+- [A ticket of an odd shape hid a row of the do-not-probe list](odd-tickets-hid-a-ban.md)
+- [A day later, a network's series had loss that lay elsewhere](old-series-charged-others-loss.md)
+- [A trace from before a move gave rows to a later fault](old-trace-gave-rows.md)
+- [One node's 429 passed for the cluster's](one-nodes-429-passed-for-the-clusters.md)
+- [A plain token took the name of an agent with an issued credential](plain-token-took-an-issued-name.md)
+- [Routes gave prefixes the wrong owner](prefixes-got-the-wrong-owner.md)
+- [A provider's report charged it with our own outages](report-charged-outages.md)
+- [A restore gave an empty cluster if the restored voter was slow](restore-gave-an-empty-cluster.md)
+- [A restore locked out every agent that had renewed](restore-locked-out-renewed-agents.md)
+- [A restore's audit failed with workers](restores-audit-failed-with-workers.md)
+- [A revoked agent came back after a restore, under a new id](revoked-agent-came-back-after-a-restore.md)
+- [Salvage dropped agents whose token was revoked later](salvage-dropped-agents-of-a-revoked-token.md)
+- [Saving the lists in an outage emptied the last copy](saving-lists-emptied-the-last-copy.md)
+- [`steer` judged nested prefixes alone, and kept its caps only when it moved](steer-ignored-nested-prefixes.md)
+- [`steer` kept a black hole that only traffic met](steer-kept-a-black-hole-that-only-traffic-met.md)
+- [`steer` kept traffic in a spare provider's MTU hole](steer-kept-traffic-in-an-mtu-hole.md)
+- [`steer` looped traffic between two routers](steer-looped-traffic-between-two-routers.md)
+- [`steer` held traffic on a slower way for a minute](steer-saw-a-delay-a-minute-late.md)
+- [`steer` went back to a dead provider, or stayed on a lossy one](steer-went-back-to-a-dead-provider.md)
+- [`steer`'s AS number filtered other commands](steers-as-filtered-other-commands.md)
+- [Surveys starved, and `affected` multiplied two samples](surveys-starved-and-samples-were-multiplied.md)
+- [A suspect made most prefixes `faulty`](suspect-made-prefixes-faulty.md)
+- [A provider's ticket held the operator's note, and other providers' links](ticket-held-notes-and-other-providers.md)
+- [Links' totals are far short where routers limit their replies](totals-are-short-among-limited-routers.md)
+- [`drain` and `remove` let the only copy of history go](voter-left-with-the-only-history.md)
+- [Three windows did not hold what the operator meant](windows-held-nothing-and-said-nothing.md)
+- [One start with a wrong token or name destroyed an agent's key](wrong-start-destroyed-a-key.md)
 - [A sound voter left its leader for one whose disk was full](leader-left-for-a-full-voter.md)
 - [`steer` left traffic on a dead way while the other egress paused](steer-left-traffic-on-a-dead-way.md)
 - [A link's total fell in an upgrade](total-fell-in-an-upgrade.md)
