@@ -7,20 +7,11 @@ Every tester, checker and reviewer in these entries is a model, and not a person
 ## The round of fixes after 7273763c
 
 - [A move is judged by its traffic, and by all that its route carries](a-move-is-judged-by-its-traffic.md)
-- [Changed tests, checked](changed-tests-checked.md)
 - [At full size, after the first fixes to overload and to verdicts' ends](full-size-after-the-first-fixes.md)
-- [The last outside record](last-outside-record.md)
-- [Why `TestPromisesOnLoopback` can fail](loopback-promises-on-a-starved-machine.md)
 - [One count of what a fault hurts, for 40 faults at once](one-count-of-what-is-hurt.md)
-- [One test of whether the evidence justifies a place](one-test-for-a-place.md)
-- [Open bugs that had no test, and tests that had become loose](open-bugs-that-had-no-test.md)
 - [Overload adds no work](overload-adds-no-work.md)
-- [Why a series can be far above the totals of its links](series-against-totals.md)
-- [The seven limits, checked](seven-limits-checked.md)
 - [Short memory rations flows](short-memory-rations-flows.md)
-- [Upgrades with faults open, and agents that restart too](upgrades-with-agents-restarting.md)
 - [How an agent proves itself to a restored cluster](vouchers.md)
-- [The agent's open bugs, and why they are open](what-the-agent-cannot-tell.md)
 
 ## The ledger
 

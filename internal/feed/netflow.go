@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
 
 	"github.com/gopacket/gopacket/layers"
 	"github.com/netsampler/goflow2/v2/decoders/netflow"
@@ -41,7 +42,7 @@ func (p process) appendRecords(records []record, version uint16, datagram []byte
 	if untemplated != nil && !errors.Is(untemplated, netflow.ErrorTemplateNotFound) {
 		return nil, untemplated
 	}
-	sets, domain := append(v9.FlowSets, ipfix.FlowSets...), cmp.Or(v9.SourceId, ipfix.ObservationDomainId)
+	sets, domain := slices.Concat(v9.FlowSets, ipfix.FlowSets), cmp.Or(v9.SourceId, ipfix.ObservationDomainId)
 	for _, set := range only[netflow.OptionsDataFlowSet](sets) {
 		for _, options := range set.Records {
 			// NetFlow 9 numbers its scopes apart from its fields.
