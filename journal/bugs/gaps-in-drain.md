@@ -12,3 +12,5 @@
 In the first three, nothing is lost unless the disk is then wiped.
 
 **Tried.** No fix. Nodes would have to say how far back they keep, what they have inherited, and how far a copy has come.
+
+All four have since been [fixed](voter-left-with-the-only-history.md), and their tests renamed.
