@@ -41,6 +41,19 @@ func TestAWrittenNetworkIsReadBack(t *testing.T) {
 	}
 }
 
+func TestAHeaderMayReorderAndAddAnExchangesColumns(t *testing.T) {
+	for _, text := range []string{
+		"prefix,ix_id,name\n192.0.2.0/24,26,Example IX\n", "name;prefix\nExample IX;192.0.2.0/24\n", "prefix name\n192.0.2.0/24 Example IX\n",
+		"prefix,exchange\n192.0.2.0/24,Example IX\n", "# prefix name\n192.0.2.0/24 Example IX\n", "Our exchanges\n192.0.2.0/24 Example IX\n",
+	} {
+		for _, read := range []func(string, io.Reader) ([]Network, error){Exchanges, StoredExchanges} {
+			if got, err := read("", strings.NewReader(text)); err != nil || len(got) != 1 || got[0].Name != "Example IX (exchange)" {
+				t.Errorf("%q: %v, %v", text, got, err)
+			}
+		}
+	}
+}
+
 func TestAnExchangeIsALANAndAName(t *testing.T) {
 	got, err := Exchanges("", strings.NewReader("prefix,name\n192.0.2.9/24,Example Peering Point # Main\n2001:db8::/64,Example Peering Point\n"))
 	if err != nil || len(got) != 2 || got[0] != (Network{Prefix: netip.MustParsePrefix("192.0.2.0/24"), Name: "Example Peering Point (exchange)"}) {
