@@ -41,5 +41,18 @@ With the storm gone, a look at a site of 12 agents and two egresses still took a
 | Look only after a new cut | none in calm, and most when shards are behind |
 | An allowance of 2.5% of the cores, past which a reading lives 2 s, or 3 s for a controller with no moves | a half to two thirds of the looks |
 
-By arithmetic, 195 controllers now take about one core of twenty. The allowance is no hard bound, because a controller withdraws its moves once its reading is 7 s old.
+The allowance is no hard bound, because a controller withdraws its moves once its reading is 7 s old.
 To have shards prepare every site's reading at each cut was not built: both copies would pay, four times a second, read or not.
+
+## The first run at full size
+
+With those changes, 174 controllers started together on a cluster that was already saturated. It no longer collapsed, but the solver's two nodes stood still for up to 4.6 s, the solver skipped, and the watermark was then 15 to 48 s old. Reads took 2.3 cores, where I had reckoned one.
+
+| what the profile showed | cores | change |
+| --- | --- | --- |
+| Every look needs the solver's atlas. Each that found its node's copy out of date fetched its own, and asked the twin too, so 35 controllers a node had it encoded dozens of times at once. A small map had hidden this. | 0.75, and the stalls | A controller's look needs no atlas. Other looks share one fetch. |
+| Every read counted all egresses, under the state's lock. | 0.22 | It stops at the first. |
+| Looking up the prefix of each destination that no egress probes | 0.2 | One cheap test comes first. |
+| The rest of the looks | 1.1 | A controller with no moves, whose traffic meets no fault, gets a new reading every 5 s past the allowance. A node has 8 looks under way at most, and asks the twin after 1 s, not 0.3. |
+
+Handshakes with clients still took 4% of the CPU while shards were moving. I did not find which clients made them.

@@ -130,6 +130,10 @@ func (all egresses) sumsFor(flows []topo.FlowID) (map[netip.Prefix]*prefixSum, m
 	}
 	sums, byDest := map[netip.Prefix]*prefixSum{}, map[topo.DestID][]*prefixSum{}
 	for dest := range seen.EachSet() {
+		// Only a shared destination can stand for a prefix that does not hold it.
+		if addr := all.topo.Dests[dest].IP.Addr(); !probed.Contains(addr) && all.lists.shared[addr] == nil && !bound.Test(dest) {
+			continue
+		}
 		for _, prefix := range standsFor(dest) {
 			if !probed.LookupPrefix(prefix) {
 				continue

@@ -11,3 +11,13 @@ func (s *State) EgressCount() (n int) {
 	}
 	return n
 }
+
+// HasEgresses is cheap where EgressCount is large, which is where controllers ask it every second.
+func (s *State) HasEgresses() bool {
+	for name, a := range s.Agents {
+		if evidence.IsEgress(name) && !a.Retired {
+			return true
+		}
+	}
+	return false
+}

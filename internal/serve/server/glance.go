@@ -50,7 +50,9 @@ type glimpse struct {
 	at    clock.Time
 }
 
-func newGlances() *glances { return &glances{turn: make(chan struct{}, 1), kept: map[string]glimpse{}} }
+func newGlances() *glances {
+	return &glances{turn: make(chan struct{}, 1), kept: map[string]glimpse{}, ways: keptWays{looking: make(chan struct{}, readingsAtOnce)}}
+}
 
 // glance returns what look saw lately, and the cut at which it did. The value is shared.
 func glance[T any](ctx context.Context, v *View, key string, look func(engine.Lookup) T) (value T, at clock.Time, err error) {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// handshakesPerCore take about a sixth of it each second. Twice as many may come at once.
+	// handshakesPerCore take about a fifth of it each second. Twice as many may come at once.
 	handshakesPerCore = 400
 	// handshakePatience leaves a client, which waits for dialTimeout, time to finish. Work for one that has gone would be wasted.
 	handshakePatience = 2 * time.Second

@@ -18,7 +18,7 @@ func lookRate(cost, cutEvery time.Duration, watching bool) float64 {
 	for i := range 60 * len(sites) {
 		since := time.Duration(i) * time.Second / time.Duration(len(sites))
 		now, counted, l := start.Add(since), clock.Time(since.Truncate(cutEvery)), &sites[i%len(sites)]
-		if l.due(now, counted, lifeOfReading(allowed.spend(0, now) > 0, watching)) {
+		if l.due(now, counted, lifeOfReading(allowed.spend(0, now) > 0, watching, false)) {
 			l.taken, l.ways.AsOf = now, counted
 			allowed.spendAtMost(cost, watchingLife, now)
 			looks++

@@ -23,7 +23,7 @@ const (
 )
 
 func (v *View) hasEgresses() (has bool) {
-	v.node.inspect(func(s *state.State) { has = s.EgressCount() > 0 })
+	v.node.inspect(func(s *state.State) { has = s.HasEgresses() })
 	return has
 }
 

@@ -97,7 +97,7 @@ type Host struct {
 	planners sync.Map
 	// latePlans holds tickets by their asks.
 	latePlans sync.Map
-	atlas     atomic.Pointer[keptAtlas]
+	atlas     sharedAtlas
 
 	draining            atomic.Bool
 	differed, stoodIn   atomic.Uint64

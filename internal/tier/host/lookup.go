@@ -24,20 +24,12 @@ import (
 type Haste time.Duration
 
 // ForReader is for a look that somebody waits for, and AtLeisure for the rest.
+// Controllers ask all the time, so they turn to the copy that the log waits for only if the other seems lost.
 const (
-	ForReader = Haste(300 * time.Millisecond)
-	AtLeisure = Haste(5 * time.Second)
+	ForController = Haste(time.Second)
+	ForReader     = Haste(300 * time.Millisecond)
+	AtLeisure     = Haste(5 * time.Second)
 )
-
-const (
-	// atlasLife is how long another node's atlas is used.
-	atlasLife = 3 * time.Second
-)
-
-type keptAtlas struct {
-	*engine.Atlas
-	at clock.Time
-}
 
 // Look lends out every shard, each as of the cut or later, and returns how long that kept cores busy, on all nodes together.
 // If it fails, what look has seen lacks some shard and must not be used.
@@ -47,6 +39,20 @@ func (h *Host) Look(ctx context.Context, cut clock.Time, haste Haste, look func(
 	if failure != nil {
 		return 0, failure
 	}
+	return h.lookWith(ctx, cut, haste, atlas, look)
+}
+
+// LookAtSites is Look with an atlas that has only the operator's lists. It asks nothing of the solver.
+func (h *Host) LookAtSites(ctx context.Context, cut clock.Time, look func(engine.Lookup)) (cost time.Duration, err error) {
+	<-h.started
+	lists, err := h.Shop.Lists(h.Settings())
+	if err != nil {
+		return 0, err
+	}
+	return h.lookWith(ctx, cut, ForController, new(engine.Atlas).With(lists), look)
+}
+
+func (h *Host) lookWith(ctx context.Context, cut clock.Time, haste Haste, atlas *engine.Atlas, look func(engine.Lookup)) (cost time.Duration, failure error) {
 	ask := func(q *shard.Question) []*shard.Finding {
 		asked := time.Now()
 		findings, held, err := h.askAll(ctx, cut, haste, q)
@@ -97,15 +103,12 @@ func (h *Host) askAll(ctx context.Context, cut clock.Time, haste Haste, q *shard
 }
 
 func (h *Host) getAtlas(ctx context.Context, cut clock.Time, haste Haste) (*engine.Atlas, error) {
-	kept := h.atlas.Load()
-	if kept == nil || cut.Sub(kept.at) >= atlasLife || h.runner(tier.Solver) != nil {
-		atlas, err := fromAnyCopy(ctx, h, tier.Solver, cut, haste, func(ctx context.Context) (*engine.Atlas, error) { return h.ownAtlas(ctx, cut) },
-			"atlas", func() []byte { return nil }, engine.ReadAtlas)
-		if err != nil {
-			return nil, err
-		}
-		kept = &keptAtlas{atlas, cut}
-		h.atlas.Store(kept)
+	kept, err := h.atlas.get(ctx, cut, haste, h.runner(tier.Solver) != nil, func(ctx context.Context) (*engine.Atlas, error) {
+		own := func(ctx context.Context) (*engine.Atlas, error) { return h.ownAtlas(ctx, cut) }
+		return fromAnyCopy(ctx, h, tier.Solver, cut, haste, own, "atlas", func() []byte { return nil }, engine.ReadAtlas)
+	})
+	if err != nil {
+		return nil, err
 	}
 	lists, err := h.Shop.Lists(h.Settings())
 	return kept.With(lists), err
