@@ -152,8 +152,9 @@ func (c *contest[T]) leave(ctx context.Context) {
 		return
 	}
 	left := slices.Clone(c.running)
+	calledOff := ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.DeadlineExceeded)
 	for _, a := range left {
-		if !a.sent.Load() || a.advanced.Load() != nil || errors.Is(ctx.Err(), context.Canceled) {
+		if !a.sent.Load() || a.advanced.Load() != nil || calledOff {
 			a.cancel(nil)
 		}
 	}

@@ -16,6 +16,9 @@ import (
 	"hopscope/internal/model/api"
 )
 
+// patientRead turns to no other node because the test's machine is slow.
+var patientRead = Request{Method: http.MethodGet, Path: api.PathEgresses, Patience: time.Minute, Timeout: time.Minute}
+
 func busyNode(asked *atomic.Int32) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		asked.Add(1)
@@ -29,7 +32,7 @@ func TestOneNodesThrottlingSendsTheClientOn(t *testing.T) {
 	var asked atomic.Int32
 	c := inOrder(t, serve(t, busyNode(&asked)), serve(t, healthy))
 	for range 3 {
-		if err := c.Do(t.Context(), http.MethodGet, api.PathEgresses, nil, nil); err != nil {
+		if err := c.Call(t.Context(), patientRead, nil); err != nil {
 			t.Error(err)
 		}
 	}
@@ -37,7 +40,7 @@ func TestOneNodesThrottlingSendsTheClientOn(t *testing.T) {
 		t.Errorf("the busy node was asked %d times", asked.Load())
 	}
 	c = inOrder(t, serve(t, refusing(api.Throttled)), serve(t, healthy))
-	if err := c.Do(t.Context(), http.MethodGet, api.PathEgresses, nil, nil); codeOf(err) != api.Throttled {
+	if err := c.Call(t.Context(), patientRead, nil); codeOf(err) != api.Throttled {
 		t.Errorf("the whole cluster's throttling gave %v", err)
 	}
 }
@@ -47,7 +50,7 @@ func TestAClientWithNoBudgetAsksOneBusyNode(t *testing.T) {
 	var asked atomic.Int32
 	c := inOrder(t, serve(t, busyNode(&asked)), serve(t, busyNode(&asked)), serve(t, busyNode(&asked)))
 	for _, want := range []int32{3, 1} {
-		err := c.Do(t.Context(), http.MethodGet, api.PathLinks, nil, nil)
+		err := c.Call(t.Context(), patientRead, nil)
 		if got := asked.Swap(0); codeOf(err) != api.Throttled || got != want || c.nodes.lastVain.IsZero() {
 			t.Errorf("it asked %d nodes in place of %d, and got %v", got, want, err)
 		}
@@ -102,9 +105,8 @@ func heldNode(t *testing.T, arrived func()) (addr string, answer func() (heard b
 
 func TestATimeOutKeepsItsConnection(t *testing.T) {
 	t.Parallel()
-	addr, answer := heldNode(t, func() {})
-	ctx, cancel := context.WithTimeout(t.Context(), minPatience)
-	defer cancel()
+	ctx, timeOut := context.WithCancelCause(t.Context())
+	addr, answer := heldNode(t, func() { timeOut(context.DeadlineExceeded) })
 	if err := inOrder(t, addr).Do(ctx, http.MethodGet, api.PathEgresses, nil, nil); !errors.Is(err, context.DeadlineExceeded) {
 		t.Error(err)
 	}
@@ -115,8 +117,9 @@ func TestATimeOutKeepsItsConnection(t *testing.T) {
 
 func TestANodeThatIsPassedOverKeepsItsConnection(t *testing.T) {
 	t.Parallel()
-	addr, answer := heldNode(t, func() {})
-	if err := inOrder(t, addr, serve(t, healthy)).Do(t.Context(), http.MethodGet, api.PathEgresses, nil, nil); err != nil {
+	arrived := make(chan struct{})
+	addr, answer := heldNode(t, func() { close(arrived) })
+	if err := inOrder(t, addr, serve(t, func(http.ResponseWriter, *http.Request) { <-arrived })).Do(t.Context(), http.MethodGet, api.PathEgresses, nil, nil); err != nil {
 		t.Error(err)
 	}
 	if !answer() {

@@ -16,10 +16,10 @@ func TestLooksThatComeTogetherFetchOneAtlas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var shared sharedAtlas
 		var fetches atomic.Int32
-		fetch := func(context.Context) (*engine.Atlas, error) {
+		fetch := func(ctx context.Context) (*engine.Atlas, error) {
 			fetches.Add(1)
 			time.Sleep(time.Second)
-			return new(engine.Atlas), nil
+			return new(engine.Atlas), ctx.Err()
 		}
 		for _, cut := range []time.Duration{time.Hour, time.Hour + atlasLife/2, time.Hour + atlasLife} {
 			var looks sync.WaitGroup
