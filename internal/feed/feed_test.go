@@ -246,6 +246,19 @@ func TestAListThatGutsOneSiteNeedsAnOperatorsWord(t *testing.T) {
 	})
 }
 
+func TestAListThatTheClusterTakesForCutShortIsHeld(t *testing.T) {
+	r := newRig(t)
+	r.weigh("")
+	p := &publisher{Config: r.Config, metrics: testMetrics()}
+	eventually(t, "an update", func() bool {
+		old, err := p.read(t.Context(), api.Targets)
+		return err == nil && p.replace(t.Context(), old, []byte("198.18.0.0/24\n"), change{}) == nil
+	})
+	if r.held == nil {
+		t.Error("it is not held")
+	}
+}
+
 func TestRoutersAreAddressesWithOrWithoutSites(t *testing.T) {
 	if got := must(ParseRouters([]string{"::ffff:127.0.0.1=ams"})); got[router] != "ams" {
 		t.Error(got)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -62,21 +64,9 @@ type change struct {
 // It holds one back that would lose much, or anything that a person has listed.
 func (p *publisher) replace(ctx context.Context, old inForce, body []byte, c change) error {
 	text := append(heading(body), body...)
-	held := p.metrics.held.WithLabelValues(string(old.name))
 	if c.guts || listfile.LosesMuch(c.had, c.lost) || c.lost > 0 && !old.fed {
-		held.Set(1)
-		confirm, err := p.Hold(string(old.name), text)
-		if err != nil {
-			return err
-		}
-		why := "it would lose much"
-		if !old.fed {
-			why = fmt.Sprintf("it would lose lines that no feed made; give those to keep as --%s", old.name)
-		}
-		p.Log.Warn("a new list waits for a confirmation, as "+why, "list", old.name, "entries", c.had, "lost", c.lost, "to_confirm", confirm)
-		return nil
+		return p.hold(old, text, c)
 	}
-	held.Set(0)
 	maxAge, id := max(missedUpdates*p.Every, leastMaxAge), rand.Text()
 	var saved api.Saved
 	err := p.Cluster.Call(ctx, client.Request{
@@ -88,9 +78,14 @@ func (p *publisher) replace(ctx context.Context, old inForce, body []byte, c cha
 			h.Set(api.HeaderCommand, id)
 		},
 	}, &saved)
+	// The cluster also knows which sites have agents.
+	if refusal, refused := errors.AsType[*api.Error](err); refused && strings.Contains(refusal.Message, api.AllowShrink) {
+		return p.hold(old, text, c)
+	}
 	if err != nil {
 		return err
 	}
+	p.metrics.held.WithLabelValues(string(old.name)).Set(0)
 	p.metrics.entries.WithLabelValues(string(old.name)).Set(float64(saved.Entries))
 	if bytes.Equal(text, old.text) {
 		return nil
@@ -99,5 +94,19 @@ func (p *publisher) replace(ctx context.Context, old inForce, body []byte, c cha
 	if len(saved.UnknownSites) > 0 {
 		p.Log.Warn("no agent has reported from these sites, so their weights are spread over all", "sites", saved.UnknownSites)
 	}
+	return nil
+}
+
+func (p *publisher) hold(old inForce, text []byte, c change) error {
+	p.metrics.held.WithLabelValues(string(old.name)).Set(1)
+	confirm, err := p.Hold(string(old.name), text)
+	if err != nil {
+		return err
+	}
+	why := "it would lose much"
+	if !old.fed {
+		why = fmt.Sprintf("it would lose lines that no feed made; give those to keep as --%s", old.name)
+	}
+	p.Log.Warn("a new list waits for a confirmation, as "+why, "list", old.name, "entries", c.had, "lost", c.lost, "to_confirm", confirm)
 	return nil
 }

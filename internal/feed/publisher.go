@@ -144,5 +144,5 @@ func (p *publisher) updateTargets(ctx context.Context) error {
 	}
 	p.weights.update(sent, elapsed, p.Keep, p.MaxTargets)
 	next, measured := p.weights.list(own, fed)
-	return p.replace(ctx, old, targetsText(next, measured), lostTargets(listed, next, own))
+	return p.replace(ctx, old, targetsText(next, measured), lostTargets(listed, next))
 }

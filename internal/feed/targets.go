@@ -51,6 +51,7 @@ const measuredHeading = "# Measured at:"
 
 // measuredLines returns those of a feed's list that came from traffic. One from before there was a heading has them wherever it differs from the file.
 func measuredLines(text []byte, listed, own []line) []line {
+	inFile := func(l line) bool { return slices.Contains(linesFor(own, l.prefix), l) }
 	measured := map[string]bool{}
 	if _, rest, headed := bytes.Cut(text, []byte("\n"+measuredHeading)); headed {
 		names, _, _ := bytes.Cut(rest, []byte("\n"))
@@ -61,11 +62,10 @@ func measuredLines(text []byte, listed, own []line) []line {
 		measured[""] = true
 	} else {
 		for _, l := range listed {
-			at, inFile := slices.BinarySearchFunc(own, l, compareLines)
-			measured[l.site] = measured[l.site] || !inFile || own[at].weight != l.weight
+			measured[l.site] = measured[l.site] || !inFile(l)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(listed), func(l line) bool { return !measured[l.site] })
+	return slices.DeleteFunc(slices.Clone(listed), func(l line) bool { return !measured[l.site] || inFile(l) })
 }
 
 // list returns the next one, and the sites that are measured, given the measured lines in force. Those of other sites are another feed's, and stay.
@@ -127,15 +127,15 @@ func rounded(rate float64) float64 {
 	return max(math.Round(rate/unit)*unit, 1)
 }
 
-// lostTargets counts the old list's lines, and those that go or lose their address. The file's line for all sites may give way to measured ones.
-func lostTargets(old, next, own []line) change {
+// lostTargets counts the old list's lines, and those that go or lose their address. One for all sites is lost to those that the next list leaves out.
+func lostTargets(old, next []line) change {
 	all, bySite := change{}, map[string]change{}
 	for _, l := range old {
 		now, site := linesFor(next, l.prefix), bySite[l.site]
-		stays := covers(now, l.site) || l.site == "" && covers(linesFor(own, l.prefix), "")
+		moved := l.addr.IsValid() && !slices.ContainsFunc(now, func(n line) bool { return n.addr == l.addr })
 		all.had++
 		site.had++
-		if !stays || l.addr.IsValid() && now[0].addr != l.addr {
+		if moved || !covers(now, l.site) {
 			all.lost++
 			site.lost++
 		}

@@ -115,12 +115,15 @@ func (t *traffic) count(site string, r record) outcome {
 
 // prefixOf returns the target that a record counts for. Agents will probe it, so a private or reserved address must be a listed network's.
 func (t *traffic) prefixOf(r record) (_ key, wanted bool) {
-	if !r.dst.IsGlobalUnicast() || t.ignored.Contains(r.dst) || r.asn != 0 && slices.Contains(t.ownASNs, r.asn) {
+	if !r.dst.IsGlobalUnicast() || t.ignored.Contains(r.dst) {
 		return 0, false
 	}
 	prefix, asn, routed := t.routes.LookupPrefixLPM(netip.PrefixFrom(r.dst, longestBits(r.dst)))
+	if !routed {
+		asn = r.asn
+	}
 	switch {
-	case routed && slices.Contains(t.ownASNs, asn), !routed && !isPublic(r.dst):
+	case asn != 0 && slices.Contains(t.ownASNs, asn), !routed && !isPublic(r.dst):
 		return 0, false
 	case routed:
 		return keyOf(prefix)

@@ -64,7 +64,7 @@ func TestAListChangesOnlyWhereItsTrafficHas(t *testing.T) {
 	if got := string(targetsText(next, measured)); got != want {
 		t.Error(got)
 	}
-	if c := lostTargets(next, fed, nil); c.had != 4 || c.lost != 2 {
+	if c := lostTargets(next, fed); c.had != 4 || c.lost != 2 {
 		t.Errorf("going back loses %d of %d", c.lost, c.had)
 	}
 }
@@ -88,6 +88,23 @@ func TestAListWithNoHeadingIsMeasuredWhereItDiffersFromTheFile(t *testing.T) {
 	const text = "prefix,site,weight\n192.0.2.0/24,ams,1000\n192.0.2.0/24,lon,7\n"
 	listed := linesIn(text)
 	if got := measuredLines([]byte(text), listed, listed[1:]); !slices.Equal(got, listed[:1]) {
+		t.Error(got)
+	}
+}
+
+func TestWhatAListLosesIsCountedByLine(t *testing.T) {
+	twoAddresses, measured := append(linesIn("192.0.2.1/24\n"), linesIn("192.0.2.2/24\n")...), linesIn("prefix,site,weight\n192.0.2.0/24,ams,1000\n")
+	if c := lostTargets(twoAddresses, twoAddresses); c.lost != 0 {
+		t.Errorf("a prefix with two addresses loses %d lines to itself", c.lost)
+	}
+	if c := lostTargets(linesIn("192.0.2.0/24\n"), measured); c.lost != 1 {
+		t.Errorf("a line for all sites gives way to one site's, and %d are lost", c.lost)
+	}
+}
+
+func TestTheFilesLinesAtAMeasuredSiteAreNoTraffic(t *testing.T) {
+	listed := linesIn("prefix,site,weight\n192.0.2.0/24,ams,1000\n198.51.100.0/24,ams,7\n")
+	if got := measuredLines(append(heading(nil), targetsText(listed, []string{"ams"})...), listed, listed[1:]); !slices.Equal(got, listed[:1]) {
 		t.Error(got)
 	}
 }

@@ -67,7 +67,7 @@ func (s *Shard) siteWays(q *Question) *api.SiteWays {
 	return ways
 }
 
-// sumByPrefix covers the prefixes that an egress probes, even one that is astray, and those that a route to them would carry.
+// sumByPrefix covers the prefixes that an egress probes, even one that is astray.
 // Most of a site's flows go to others, and controllers ask every second, so each destination is looked up once.
 func (all egresses) sumByPrefix(site topo.SiteID, q *Question) map[netip.Prefix]*prefixSum {
 	var faulty bitset.BitSet
@@ -123,25 +123,22 @@ func (all egresses) sumsFor(flows []topo.FlowID) (map[netip.Prefix]*prefixSum, m
 	}
 	standsFor := func(dest uint) []netip.Prefix { return all.lists.standsFor(all.topo.Dests[dest].IP.Addr()) }
 	var probed bart.Lite
+	sums, byDest := map[netip.Prefix]*prefixSum{}, map[topo.DestID][]*prefixSum{}
 	for dest := range bound.EachSet() {
 		for _, prefix := range standsFor(dest) {
 			probed.Insert(prefix)
+			sums[prefix] = &prefixSum{ways: map[*egress]*waySum{}}
 		}
 	}
-	sums, byDest := map[netip.Prefix]*prefixSum{}, map[topo.DestID][]*prefixSum{}
 	for dest := range seen.EachSet() {
 		// Only a shared destination can stand for a prefix that does not hold it.
 		if addr := all.topo.Dests[dest].IP.Addr(); !probed.Contains(addr) && all.lists.shared[addr] == nil && !bound.Test(dest) {
 			continue
 		}
 		for _, prefix := range standsFor(dest) {
-			if !probed.LookupPrefix(prefix) {
-				continue
+			if sum := sums[prefix]; sum != nil {
+				byDest[topo.DestID(dest)] = append(byDest[topo.DestID(dest)], sum)
 			}
-			if sums[prefix] == nil {
-				sums[prefix] = &prefixSum{ways: map[*egress]*waySum{}}
-			}
-			byDest[topo.DestID(dest)] = append(byDest[topo.DestID(dest)], sums[prefix])
 		}
 	}
 	return sums, byDest

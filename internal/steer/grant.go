@@ -89,17 +89,17 @@ func (c *Controller) fit(now clock.Time, r *reading, wanted map[netip.Prefix]*mo
 			if wanted[d.Prefix] == nil {
 				continue
 			}
-			unseen, unseenShare := c.unseen(r, d)
+			unseen, unseenShare := d.unseen()
 			// What takes a dead way with it has nothing to lose.
 			if unseen > 0 && wanted[d.Prefix].loss.rate() < deadLoss {
-				refused[d.Prefix] = fmt.Sprintf("its route would carry %d listed prefixes that this site does not probe", unseen)
+				refused[d.Prefix] = fmt.Sprintf("its route would carry %d listed prefixes that no egress probes", unseen)
 				continue
 			}
 			if refused[d.Prefix] = room.take(d, unseen, unseenShare); refused[d.Prefix] == "" {
 				granted[d.Prefix] = wanted[d.Prefix]
 			}
 		}
-		holds, blocked := c.holdsFor(now, r, granted)
+		holds, blocked := c.holdsFor(now, r, granted, &room)
 		if len(blocked) == 0 {
 			return granted, holds
 		}
@@ -111,8 +111,8 @@ func (c *Controller) fit(now clock.Time, r *reading, wanted map[netip.Prefix]*mo
 	}
 }
 
-// unseen counts the listed prefixes inside one that have neither a row nor a hold, and gives their share.
-func (c *Controller) unseen(r *reading, d *destination) (prefixes int, share float64) {
+// unseen counts the listed prefixes inside it that have no row, and gives their share. No probe says which way is better for those.
+func (d *destination) unseen() (prefixes int, share float64) {
 	prefixes, share = d.Inside, d.InsideShare
 	for _, inner := range d.inside {
 		if inner.Share > 0 {
@@ -120,41 +120,31 @@ func (c *Controller) unseen(r *reading, d *destination) (prefixes int, share flo
 			share -= inner.Share
 		}
 	}
-	if prefixes <= 0 || prefixes <= len(c.heldUnseen(r, d)) {
+	if prefixes <= 0 {
 		return 0, 0
 	}
 	return prefixes, share
 }
 
-// heldUnseen returns the held prefixes inside one whose rows have gone, as while an agent replaces its flows.
-func (c *Controller) heldUnseen(r *reading, d *destination) (gone []netip.Prefix) {
-	if d.Inside <= len(d.inside) {
-		return nil
-	}
-	for prefix := range c.held {
-		if r.byPrefix[prefix] == nil && within(prefix, d.Prefix) {
-			gone = append(gone, prefix)
-		}
-	}
-	return gone
-}
-
-// holdsFor gives the egress to hold each prefix on that a granted move would carry. It blocks the moves that carry one which cannot be held.
-func (c *Controller) holdsFor(now clock.Time, r *reading, granted map[netip.Prefix]*move) (holds, blocked map[netip.Prefix]string) {
+// holdsFor gives the egress to hold each prefix on that a granted move would carry. One that has nothing to lose rides along, if there is room.
+// It blocks the moves that carry any other.
+func (c *Controller) holdsFor(now clock.Time, r *reading, granted map[netip.Prefix]*move, room *allotment) (holds, blocked map[netip.Prefix]string) {
 	holds, blocked = map[netip.Prefix]string{}, map[netip.Prefix]string{}
-	for prefix := range granted {
-		d := r.byPrefix[prefix]
-		for _, gone := range c.heldUnseen(r, d) {
-			holds[gone] = c.held[gone]
-		}
-		for _, inner := range d.inside {
+	for _, prefix := range slices.SortedFunc(maps.Keys(granted), netip.Prefix.Compare) {
+		for _, inner := range r.byPrefix[prefix].inside {
 			if granted[inner.Prefix] != nil {
 				continue
 			}
 			egress := c.ownWay(now, r, inner)
-			holds[inner.Prefix] = egress
 			// The router may fail over from a dead way, and a hold would undo that.
-			if !c.config.nextHop(egress, inner.Prefix).IsValid() || inner.deadBy(egress) {
+			switch dead := inner.deadBy(egress); {
+			case egress == granted[prefix].to, dead && !inner.reachedBeside(egress):
+				if why := room.take(inner, 0, 0); why != "" {
+					blocked[prefix] = why
+				}
+			case !dead && c.config.nextHop(egress, inner.Prefix).IsValid():
+				holds[inner.Prefix] = egress
+			default:
 				blocked[prefix] = cmp.Or(blocked[prefix], fmt.Sprintf("its route would carry %v, which can be neither moved nor held", inner.Prefix))
 			}
 		}
@@ -167,17 +157,24 @@ func (c *Controller) ownWay(now clock.Time, r *reading, d *destination) string {
 	if m := c.moves[d.Prefix]; m != nil {
 		return m.from
 	}
+	if choice := c.failedOver[c.held[d.Prefix]]; choice != "" {
+		return choice
+	}
 	if f := c.flaps[d.Prefix]; c.held[d.Prefix] == "" && now.Sub(f.last) < firstRest {
 		return f.ended.from
 	}
 	return cmp.Or(c.held[d.Prefix], r.oldWay(d))
 }
 
-// deadBy reports whether one egress has stopped reaching a prefix that another does.
 func (d *destination) deadBy(egress string) bool {
+	return d.way(egress).pooled.current().rate() >= deadLoss || d.InUse == egress && d.traffic.pooled.current().rate() >= deadLoss
+}
+
+// reachedBeside reports whether any other egress gets answers from it.
+func (d *destination) reachedBeside(egress string) bool {
 	for other, w := range d.by {
 		if other != egress && watched(w) {
-			return d.way(egress).pooled.current().rate() >= deadLoss || d.InUse == egress && d.traffic.pooled.current().rate() >= deadLoss
+			return true
 		}
 	}
 	return false

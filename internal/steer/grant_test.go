@@ -120,3 +120,15 @@ func TestTheHeaviestGetTheirPlacesBackAfterAnOutage(t *testing.T) {
 		w.until(20, "the heaviest to move again", heaviest)
 	})
 }
+
+func TestNoHoldKeepsAPrefixOnADeadWay(t *testing.T) {
+	play(t, toEach(), func(w *world) {
+		outer, inner := nest(w)
+		inner[0].absent = []string{"b", "c"}
+		w.lose("a", 0.1)
+		w.until(40, "a hold", func() bool { return w.routes[inner[0].row.Prefix] == "a" && outer.row.InUse != "a" })
+		w.lose("a", 1)
+		w.ownChoice = "b"
+		w.until(10, "its release", func() bool { return inner[0].row.InUse != "a" })
+	})
+}

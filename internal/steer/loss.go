@@ -22,6 +22,8 @@ func (c count) minus(o count) count { return count{c.sent - o.sent, c.lost - o.l
 // answered allows for the fractions that scaled counts have.
 func (c count) answered() bool { return c.sent-c.lost > 0.5 }
 
+func (c count) dead() bool { return c.lost >= fewestOwn && !c.answered() }
+
 // rate is 0 if nothing was sent.
 func (c count) rate() float64 {
 	if c.sent <= 0 {

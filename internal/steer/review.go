@@ -56,6 +56,10 @@ func (c *Controller) inspect(now clock.Time, r *reading, d *destination, all *co
 		misled := traffic.plainlyAbove(w.pooled.recent())
 		return finding{why: fmt.Sprintf("its traffic loses %s by %s, whose own probes lose %s", percent(traffic), m.to, percent(w.pooled.recent())), lossy: true, misled: misled}
 	}
+	// The old way may be dead too, but the router may have left it. Dead flows take some seconds to be replaced, so this waits for two windows.
+	if traffic := c.movedTraffic(m, d); traffic[1].sent > 0 && traffic.recent().dead() {
+		return finding{why: "its traffic gets no answers by " + m.to, lossy: true, misled: w.pooled.recent().answered()}
+	}
 	if fault, harms := r.unprobedHarm(w, old); harms {
 		return finding{why: fmt.Sprintf("%s crosses %s, which drops %s", m.to, fault.ID, fault.Only.Packets()), lossy: true, misled: true}
 	}
@@ -137,7 +141,7 @@ func (c *Controller) movedLoss(m *move, d *destination) count {
 	if traffic, suffers := c.trafficSuffers(m, d, m.oldLoss(c.measured, d)); suffers {
 		return traffic
 	}
-	if traffic := c.movedTraffic(m, d).current(); traffic.lost >= fewestOwn && !traffic.answered() {
+	if traffic := c.movedTraffic(m, d).current(); traffic.dead() {
 		return traffic
 	}
 	return d.way(m.to).pooled.current()

@@ -132,3 +132,12 @@ func TestNoTrafficStaysOnANamedHoleThatProbesPass(t *testing.T) {
 	w.lose("a", 1)
 	w.reaches("b", all, 12)
 }
+
+func TestAMoveWhoseTrafficIsDeadEndsThoughTheOldWayIsDeadToo(t *testing.T) {
+	play(t, onlyToB(), func(w *world) {
+		w.dropsTraffic["b"] = 1
+		w.lose("a", 1)
+		w.reaches("b", all, 12)
+		w.reaches("a", all, 10)
+	})
+}

@@ -10,4 +10,4 @@
 
 **Tests.** `grant_test.go` in `internal/steer`, and `TestEachTargetAtAnAddressHasItsRow`.
 
-**Cost.** A prefix stays on a lossy way if a listed one inside it is not probed from that site. Holds take places under `--max-prefixes`.
+**Cost.** A prefix stays on a lossy way if a listed one inside it is probed by no egress. Holds take places under `--max-prefixes`.

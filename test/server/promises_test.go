@@ -240,7 +240,10 @@ func TestOneAgentSpeaksForOneSite(t *testing.T) {
 			}
 			for i := range 6 {
 				b := small("rogue", fmt.Sprint("s", i), uint64(i+1), 1, rogue.now())
-				if _, err := rogue.post(b, running); (codeOf(err) == api.Denied) != (i > 0 && issue != "") {
+				// With no lower bound, a first request that is held up for 2 s cannot be dated, and makes no site fresh.
+				bounded := running
+				bounded.NotBefore = rogue.now()
+				if _, err := rogue.post(b, bounded); (codeOf(err) == api.Denied) != (i > 0 && issue != "") {
 					t.Errorf("as site %d: %v", i, err)
 				}
 			}

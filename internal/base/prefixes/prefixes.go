@@ -21,6 +21,5 @@ type Set interface {
 	Insert(netip.Prefix)
 	Contains(netip.Addr) bool
 	Subnets(netip.Prefix) iter.Seq[netip.Prefix]
-	Supernets(netip.Prefix) iter.Seq[netip.Prefix]
 	LookupPrefixLPM(netip.Prefix) (netip.Prefix, bool)
 }

@@ -27,7 +27,7 @@ type SiteWays struct {
 	Astray []string `json:"astray,omitempty"`
 	// Faults has every open verdict, whether or not this site meets it.
 	Faults []Fault `json:"faults"`
-	// Prefixes has those that some egress probes, and the probed ones inside them, heaviest first.
+	// Prefixes has those that some egress probes, heaviest first.
 	Prefixes []PrefixWays `json:"prefixes"`
 }
 

@@ -15,7 +15,7 @@ func forProvider(whole *verdict.Verdict) *verdict.Verdict {
 		v.Closed = &verdict.Closing{At: v.Closed.At}
 	}
 	concerns := func(f verdict.FlowEvidence) bool { return f.Crosses }
-	if v.State == verdict.Undetermined {
+	if v.Scope == "" {
 		place := keepOneSuspect(&v)
 		concerns = func(f verdict.FlowEvidence) bool { return f.Crosses && touches(f, place) }
 	}
@@ -41,7 +41,7 @@ func forProvider(whole *verdict.Verdict) *verdict.Verdict {
 	return &v
 }
 
-// keepOneSuspect leaves an undetermined verdict only the place that its reader runs, and returns it: the one last named, or else the likeliest.
+// keepOneSuspect leaves a verdict with no name only the place that its reader runs, and returns it: the one last named, or else the likeliest.
 // The others may be any network's, and a way back or an end is a list of the operator's own sites and prefixes.
 func keepOneSuspect(v *verdict.Verdict) (place verdict.Place) {
 	suspects := v.Candidates

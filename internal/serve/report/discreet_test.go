@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"net/netip"
 	"strings"
 	"testing"
@@ -52,9 +53,10 @@ func TestAProvidersTicketIsDiscreetInEveryState(t *testing.T) {
 		"a site":      {Candidates: []verdict.Place{{Sites: ends.Sites}}},
 		"refuted":     {ReasonCode: verdict.Refuted, LastNamed: last, Candidates: []verdict.Place{theirs, ends}},
 		"closed":      {ReasonCode: verdict.ClosedByHand, LastNamed: last, Closed: note},
+		"cleared":     {State: verdict.Cleared, Candidates: []verdict.Place{link, theirs, ends}},
 		"never named": {ReasonCode: verdict.ClosedByHand, Candidates: []verdict.Place{link, ends}, Closed: note},
 	} {
-		v.ID, v.State, v.Evidence = "v-1", verdict.Undetermined, &verdict.Evidence{Flows: []verdict.FlowEvidence{crossing, elsewhere}}
+		v.ID, v.State, v.Evidence = "v-1", cmp.Or(v.State, verdict.Undetermined), &verdict.Evidence{Flows: []verdict.FlowEvidence{crossing, elsewhere}}
 		ticket := Ticket(&api.Found{Verdict: v}, ForProvider)
 		for _, private := range []string{"oslo", customer.String(), competitor.String(), note.By, note.Note} {
 			if strings.Contains(ticket, private) {

@@ -41,7 +41,7 @@ func (n *Node) checkReplacement(name api.Setting, text []byte, allowed url.Value
 		return saved, api.Errorf(api.Invalid, "the %s list would go from %d entries to %d, so the file may be cut short; if that is meant, give --%s (or ?%[4]s)",
 			name, had, saved.Entries, api.AllowShrink)
 	}
-	if site, had, has := listfile.GuttedSite(old, targets); site != "" {
+	if site, had, has := listfile.GuttedSite(old, targets, n.knownSites()); site != "" {
 		return saved, api.Errorf(api.Invalid, "the site %q would go from %d targets to %d, so the file may be cut short; if that is meant, give --%s (or ?%[4]s)",
 			site, had, has, api.AllowShrink)
 	}
@@ -73,10 +73,13 @@ func (n *Node) checkList(name api.Setting, text []byte) (api.Saved, []plan.Targe
 	if err != nil {
 		return api.Saved{}, nil, api.Errorf(api.Invalid, "%v", err)
 	}
-	var sites []string
-	n.inspect(func(s *state.State) { sites = slices.Sorted(maps.Keys(s.Sites)) })
-	unknown, err := unknownSites(targets, sites)
+	unknown, err := unknownSites(targets, n.knownSites())
 	return api.Saved{Entries: len(targets), UnknownSites: unknown}, targets, err
+}
+
+func (n *Node) knownSites() (sites []string) {
+	n.inspect(func(s *state.State) { sites = slices.Sorted(maps.Keys(s.Sites)) })
+	return sites
 }
 
 // unknownSites returns the sites that have weights and no agent. They may be yet to start, unless they are a known site in other letter case.
