@@ -24,6 +24,8 @@ So 40 wide faults take about 0.16 cores to keep up, and the directory 0.02. A th
 
 **A wrong guess.** I expected the shorter walk to remove most of the bytes. They were the branches: a map with a key for each pair of routers, coded 32 times.
 
+**Three hops were too few.** On the `clos` network of `TestAdviceAgreesWithTheTruth`, lists then had 97.5% of the hurt traffic, against 98.6% before. With 4 they have 98.6% again, for 2% more bytes, so the walk goes 4. Run side by side, 4 hops took 154 ms and 8 took 201.
+
 ## What it did to the rows
 
 A flow now stands for all last routers that any site has seen before its host, not only those of the hurt flows. Wide lists gained 2% to 5% more prefixes.

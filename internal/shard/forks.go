@@ -77,7 +77,7 @@ func lower(distances map[Node]uint8, node Node, hops uint8) bool {
 }
 
 // A walk of farHops from a fault covers most of the map. A list of traffic needs it only where packets are sprayed, which is over few hops.
-const sprayedHops, farHops = 3, 8
+const sprayedHops, farHops = 4, 8
 
 // vicinity goes by all flows across the links, by whatever egress, and by the map for so many hops each way.
 func (r *courses) vicinity(links map[topo.LinkID][]int, since clock.Time, farthest uint8) *Vicinity {

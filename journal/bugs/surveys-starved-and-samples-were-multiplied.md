@@ -10,4 +10,4 @@
 
 **Test.** `TestTwoSamplesAreNeverMultiplied`, `TestNamesAreSurveyedBeforeSuspectsAndNobodyStarves`, `TestASurveyWithADirectoryAsksForNoHosts` and `BenchmarkSurveys`.
 
-**Cost.** The leader keeps a directory of all hosts. One that moves behind another router can be missed for up to 2 minutes. A sprayed stretch is matched by the map only within 3 hops of the fault each way, not 8.
+**Cost.** The leader keeps a directory of all hosts. One that moves behind another router can be missed for up to 2 minutes. A sprayed stretch is matched by the map only within 4 hops of the fault each way, not 8.
