@@ -294,21 +294,22 @@ func (s *survey) behindLastRouters(v *verdict.Verdict, d *Directory) {
 		d = s.Directory(v.Began())
 	}
 	byHome, byGroup := map[shard.Node]affected.Sites{}, make([]affected.Sites, len(d.groups))
-	all, misplaced := len(s.flows), 0
+	lacked := int64(0)
+	d.asked.Add(int64(len(s.flows)))
 	s.flows = slices.DeleteFunc(s.flows, func(f foundFlow) bool {
-		group, known := d.groupOf(f.Goal)
+		group, known := d.hosts[f.Dest]
 		if known {
 			byGroup[group] = byGroup[group].Or(f.site)
-		} else if f.Last != 0 && f.Gap == 0 {
-			if byHome[f.Last] = byHome[f.Last].Or(f.site); f.Dest != (topo.IP{}) {
-				misplaced++
+		}
+		// A flow may show an address of the last router that the directory has yet to learn.
+		if traced := f.Last != 0 && f.Gap == 0; traced && (!known || !slices.Contains(d.groups[group], f.Last)) {
+			if byHome[f.Last] = byHome[f.Last].Or(f.site); !known && f.Dest != (topo.IP{}) {
+				lacked++
 			}
 		}
 		return known && !f.measured
 	})
-	if misplaced*outgrownBy > all {
-		d.outgrown.Store(true)
-	}
+	d.lacked.Add(lacked)
 	for group, sites := range byGroup {
 		for i := 0; sites != "" && i < len(d.groups[group]); i++ {
 			home := d.groups[group][i]

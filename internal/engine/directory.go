@@ -17,8 +17,8 @@ import (
 // Hosts seldom move, and to find them all reads every flow. So a directory lasts this long for each of its prefixes, up to directoryLasts.
 const directoryPerPrefix, directoryLasts = 250 * time.Microsecond, 2 * time.Minute
 
-// It is outgrown once it misplaces one in so many of a survey's flows, as while a map is young. It then lasts a part of its time.
-const outgrownBy, outgrownPart = 20, 8
+// It is outgrown once it lacks the hosts of one in so many of its surveys' flows, as while a map is young. It then lasts a part of its time.
+const outgrownBy, outgrownPart = 10, 4
 
 // A Directory says behind which last routers each prefix lies, so that a survey need only find the sites and routers
 // that a fault comes between. It serves the surveys of all faults at once.
@@ -29,7 +29,8 @@ type Directory struct {
 	hosts  map[topo.IP]int32
 	// prefixes are in the order of a list of rows.
 	prefixes []groupedPrefix
-	outgrown atomic.Bool
+	// asked counts the flows whose hosts were sought in it, and lacked those that it did not have.
+	asked, lacked atomic.Int64
 }
 
 type groupedPrefix struct {
@@ -74,19 +75,13 @@ func (d *Directory) Serves(l Lookup, age time.Duration) bool {
 		return false
 	}
 	lasts := min(time.Duration(len(d.prefixes))*directoryPerPrefix, directoryLasts)
-	if d.outgrown.Load() {
+	if d.lacked.Load()*outgrownBy > d.asked.Load() {
 		lasts /= outgrownPart
 	}
 	// A list is replaced, and never changed.
 	then, now := d.lists.Targets, l.Atlas.lists.Targets
 	same := len(then) == len(now) && (len(now) == 0 || &then[0] == &now[0])
 	return same && age < lasts
-}
-
-// groupOf returns that of a flow's host, unless the flow shows that it has moved.
-func (d *Directory) groupOf(g shard.Goal) (group int32, known bool) {
-	group, known = d.hosts[g.Dest]
-	return group, known && (g.Gap > 0 || g.Last == 0 || slices.Contains(d.groups[group], g.Last))
 }
 
 // addBehind adds the traffic from the sites that reach each home to all prefixes behind it.

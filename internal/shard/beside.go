@@ -89,23 +89,12 @@ func (j *junctions) findSprayed(v *Vicinity) {
 		for i := 0; i < len(j.table.addrs[node]) && v.mayLeadTo(node); i++ {
 			for _, id := range j.topo.In(j.table.addrs[node][i]) {
 				l := &j.topo.Links[id]
-				// A course has the site in place of the routers within it.
-				if before, leads := v.Before[j.router(l.Near)]; leads && before+after == l.Hidden+1 || after <= l.Hidden && j.leavesSite(id) {
+				if before, leads := v.Before[j.router(l.Near)]; leads && before+after == l.Hidden+1 {
 					j.sprayed.Set(uint(id))
 				}
 			}
 		}
 	}
-}
-
-// leavesSite reports whether a link's first flow takes it out of its site.
-func (j *junctions) leavesSite(id topo.LinkID) bool {
-	flows := j.topo.LinkFlows(id)
-	if len(flows) == 0 || len(j.egresses.byAgent) == 0 {
-		return j.topo.Links[id].Near == 0
-	}
-	f := &j.topo.Flows[flows[0]]
-	return f.Path.Link[min(j.egresses.wayOut(f).inside, topo.MaxLinks-1)] == id
 }
 
 // flows returns all that may have a Fork: they pass some branch's start and some branch's end, or a link that fits.
@@ -142,6 +131,9 @@ func (j *junctions) flows() *roaring.Bitmap {
 func (j *junctions) mayFork(f *topo.Flow) bool {
 	var room [topo.MaxLinks]uint32
 	passed := append(room[:0], j.sites[f.Site]...)
+	if f.Path.Scattered != 0 && len(passed) > 0 {
+		return true // The spray may begin at the site, which no link shows.
+	}
 	for _, l := range f.Path.Links() {
 		far := j.topo.Links[l].Far
 		if f.Path.Scattered != 0 && j.sprayed.Test(uint(l)) {

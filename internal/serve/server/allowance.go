@@ -34,6 +34,15 @@ func (a *allowance) spendAtMost(cost, limit time.Duration, now time.Time) {
 	a.paid = a.paid.Add(-max(0, a.debt(now)-limit))
 }
 
+// spendUpTo is spend for work that never waits. What would put the debt past most is only counted, so that the rest does not starve.
+func (a *allowance) spendUpTo(cost, most time.Duration, now time.Time) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.charge(cost, now)
+	a.paid = a.paid.Add(min(0, most-a.debt(now)))
+	return a.debt(now)
+}
+
 // book spends in advance, and returns how long to wait before starting. It spends nothing if that is longer than patience.
 func (a *allowance) book(cost, patience time.Duration, now time.Time) (delay time.Duration, booked bool) {
 	a.mu.Lock()

@@ -26,16 +26,17 @@ const (
 	// resurveyAfter spaces the surveys of a verdict whose suspects keep changing, and the tries of one that fails.
 	resurveyAfter = time.Second
 	surveyPoll    = 100 * time.Millisecond
-	// surveyTimeout leaves room for the widest, which takes some seconds.
-	surveyTimeout = 30 * time.Second
+	// surveyTimeout leaves room for several questions that each wait for a saturated node.
+	surveyTimeout = time.Minute
 	// hostsPerEntry verdicts on hosts share an entry, since they ask no shard.
 	hostsPerEntry = 200
 	// A survey mostly waits for the shards, so surveysAtOnce go together.
-	surveysAtOnce = 6
+	surveysAtOnce = 12
 	// One that has been due for passedOverFor goes along with the new names, so that they starve nobody.
 	passedOverFor = 5 * time.Second
-	// New names may overdraw the allowance by this much, which the other surveys then wait out.
+	// A name's first survey never waits for the allowance. One that has changed or ended may overdraw it by this much.
 	namesOverdraft = 20 * time.Second
+	mostSurveyDebt = namesOverdraft + 5*time.Second
 )
 
 // surveyed is when a verdict's survey was last tried, and since when one has been owed.
@@ -49,8 +50,8 @@ type surveyed struct {
 	guesses affected.Guesses
 	// open is the version to survey once more when the verdict ends, for the traffic that has come since.
 	open *verdict.Verdict
-	// final is set once that survey is logged.
-	final bool
+	// final is set once that survey is logged, and failed if the last try of a name was not.
+	final, failed bool
 	// rest is how long after that try the verdict must wait while it has no name.
 	rest time.Duration
 }
@@ -80,7 +81,7 @@ func (n *Node) surveyIncidents(ctx context.Context) {
 			var cost time.Duration
 			cost, due = n.surveyNext(ctx, &v.Solved, v.Changes, last, time.Now())
 			// Surveys may always be due, so a review has its turn after each round of them.
-			if n.classes.surveys.spend(cost, time.Now()) == 0 || due {
+			if n.classes.surveys.spendUpTo(cost, mostSurveyDebt, time.Now()) == 0 || due {
 				cost, reviewDue := n.reviewNext(ctx, n.ownView(), reviewed)
 				n.classes.surveys.spend(cost, time.Now())
 				due = due || reviewDue
@@ -98,8 +99,7 @@ func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []v
 		records = n.affectedRecords() // An update applies only to the version that it was made for.
 	}
 	verdicts := dueForSurvey(latest.Verdicts, records, last, now)
-	debt := n.classes.surveys.spend(0, now)
-	if len(verdicts) == 0 || debt > namesOverdraft || debt > 0 && !awaitsList(verdicts[0], records, last) {
+	if verdicts = affordable(verdicts, records, last, n.classes.surveys.spend(0, now)); len(verdicts) == 0 {
 		return 0, false
 	}
 	groups := groupsOf(verdicts)
@@ -119,7 +119,7 @@ func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []v
 		}
 		for j, v := range group {
 			tried := last[v.ID]
-			tried.at, tried.due = now, time.Time{}
+			tried.at, tried.due, tried.failed = now, time.Time{}, v.State == verdict.Named
 			if hurting[i] != nil {
 				tried = tried.logged(v, hurting[i][j], latest.Time)
 			}
@@ -128,6 +128,19 @@ func (n *Node) surveyNext(ctx context.Context, latest *state.Solved, changes []v
 		}
 	}
 	return cost, true
+}
+
+// affordable returns those of a turn that may go while the allowance is in debt.
+func affordable(turn []*verdict.Verdict, records map[string]*affected.Record, last map[string]surveyed, debt time.Duration) []*verdict.Verdict {
+	if debt == 0 || len(turn) == 0 || debt <= namesOverdraft && awaitsList(turn[0], records, last) {
+		return turn
+	}
+	return slices.DeleteFunc(turn, func(v *verdict.Verdict) bool { return !affected.AtHosts(v) && !unlisted(v, records[v.ID], last[v.ID]) })
+}
+
+// unlisted reports whether a name has never had a list. One whose survey has just failed takes its turn with the rest.
+func unlisted(v *verdict.Verdict, record *affected.Record, tried surveyed) bool {
+	return v.State == verdict.Named && (record == nil || !record.Named) && !tried.failed
 }
 
 // groupsOf puts the verdicts on hosts together, and each other one by itself.
@@ -234,10 +247,10 @@ func (s *surveyed) toSurvey(v *verdict.Verdict, record *affected.Record, now tim
 	return nil
 }
 
-// dueForSurvey returns the verdicts whose turn it is: the places that await a list, with one other that has been passed over,
+// dueForSurvey returns the verdicts whose turn it is: the places that await a list, new names first, with one other that has been passed over,
 // or else any, of which names go first. Those on hosts come last. It forgets the verdicts that have gone.
 func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Record, last map[string]surveyed, now time.Time) []*verdict.Verdict {
-	var first, passedOver, names, suspects, hosts []*verdict.Verdict
+	var newNames, first, passedOver, names, suspects, hosts []*verdict.Verdict
 	listed := make(map[string]bool, len(verdicts))
 	for i := range verdicts {
 		id := verdicts[i].ID
@@ -251,6 +264,8 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 		case v == nil:
 		case affected.AtHosts(v):
 			hosts = append(hosts, v)
+		case unlisted(v, records[id], tried):
+			newNames = append(newNames, v)
 		case awaitsList(v, records, last):
 			first = append(first, v)
 		case now.Sub(tried.due) >= passedOverFor:
@@ -266,8 +281,9 @@ func dueForSurvey(verdicts []verdict.Verdict, records map[string]*affected.Recor
 		slices.SortStableFunc(waiting, func(a, b *verdict.Verdict) int { return last[a.ID].due.Compare(last[b.ID].due) })
 		return waiting[:min(len(waiting), most)]
 	}
-	turn := slices.Concat(longest(surveysAtOnce-1, first), longest(1, passedOver))
-	if first == nil {
+	first = slices.Concat(longest(surveysAtOnce, newNames), longest(surveysAtOnce, first))
+	turn := slices.Concat(first[:min(len(first), surveysAtOnce-1)], longest(1, passedOver))
+	if len(first) == 0 {
 		turn = slices.Concat(longest(surveysAtOnce, passedOver), longest(surveysAtOnce, names), longest(surveysAtOnce, suspects))
 	}
 	return slices.Concat(turn[:min(len(turn), surveysAtOnce)], longest(hostsPerEntry, hosts))

@@ -116,3 +116,16 @@ func TestNamesAreSurveyedBeforeSuspectsAndNobodyStarves(t *testing.T) {
 		t.Errorf("the turns are %v", turns)
 	}
 }
+
+func TestANewNameNeverWaitsForTheAllowance(t *testing.T) {
+	renamed, fresh := lossy(), lossy()
+	records := map[string]*affected.Record{renamed.ID: affected.Updates(nil, &renamed, new(affected.Set), 0)[0].Apply(nil)}
+	fresh.ID, renamed.Links = "v-2", []verdict.Link{{Far: hopAt("3.1")}}
+	for debt, want := range map[time.Duration]int{0: 2, namesOverdraft: 2, time.Hour: 1} {
+		last := map[string]surveyed{}
+		turn := affordable(dueForSurvey([]verdict.Verdict{renamed, fresh}, records, last, time.Now()), records, last, debt)
+		if len(turn) != want || turn[0].ID != fresh.ID {
+			t.Errorf("with a debt of %v, %d go", debt, len(turn))
+		}
+	}
+}

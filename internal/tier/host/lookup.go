@@ -207,7 +207,8 @@ func (h *Host) ownAnswer(ctx context.Context, id tier.ID, cut clock.Time, q *sha
 		return answer{}, err
 	}
 	var found *answer
-	err = r.visit(ctx, func(c *tier.Copy, _ uint64) {
+	// The copy has the cut already, so the question need not wait for its backlog.
+	err = r.visitFrom(ctx, 0, func(c *tier.Copy, _ uint64) {
 		if c.Time >= cut {
 			began := time.Now()
 			finding := c.Answer(q)
