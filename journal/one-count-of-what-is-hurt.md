@@ -41,7 +41,17 @@ With real agents and verdicts on `medium`, the ten names that lay on one known f
 | Put the count into `impact` when a node serves it | Two reads at one watermark could differ, and the history would keep the sample. The state does it as it takes an answer, after grading, so no page waits for a survey or changes with it. |
 | Give a suspect no rows by the map at all | A lone target's suspects are few. Without their rows, either its neighbours read `healthy`, or every prefix is `at_risk` whenever one host is in doubt. They are kept, and not served. |
 
-## The order of surveys
+## The order of surveys, and a first failure at full size
 
-Six go at once, since each mostly waits for the shards. Places that have no list go first, and may overdraw the allowance by 20 s. One that has been passed over for 5 s goes with them.
-This has been run on one machine with about 30 faults. Its times at full size are not measured here.
+The first version ran six at once, and let places with no list overdraw the allowance by 20 s. With 3,000 agents, egresses at 174 sites and saturated nodes, **none of 22 names had its list**, after 37 to 119 s.
+The allowance was spent throughout: 112 CPU-s in 350 s. My benchmark had no egresses, no segments and no queues. A profile of that run put a third of the search beside a fault in a study of every site's egresses, only to find a spray that begins at a site.
+
+| change | why |
+| --- | --- |
+| That study is gone. | A sprayed flow from a site at which a branch starts is simply looked at. |
+| A name's first survey goes before a changed one's, and never waits for the allowance. | Segments narrow several times, and each change costs two surveys. Names come only so fast. |
+| The debt stops at 25 s, and one survey that has been passed over for 5 s goes with each turn within the overdraft. | Renewals and suspects must not starve after a storm. |
+| A question is answered after the copy's next turn, not after its backlog. | A survey asks four or more in a row, and each waited for the slowest of 16 copies. |
+| Twelve go at once, and may take a minute. | They mostly wait. |
+
+These were made from that run's counters and profiles. Their effect at full size is not measured here.

@@ -8,6 +8,6 @@
 
 **Fix.** [Surveys take about a fifteenth of the work](../one-count-of-what-is-hurt.md), and new names go first. With no record, the rows are the evidence's own flows, and `sample` is set. An echo's prefix gets only the sites that probe it.
 
-**Test.** `TestTwoSamplesAreNeverMultiplied`, `TestNamesAreSurveyedBeforeSuspectsAndNobodyStarves`, `TestASurveyWithADirectoryAsksForNoHosts` and `BenchmarkSurveys`.
+**Test.** `TestTwoSamplesAreNeverMultiplied`, `TestNamesAreSurveyedBeforeSuspectsAndNobodyStarves`, `TestANewNameNeverWaitsForTheAllowance`, `TestAQuestionDoesNotWaitForACopysBacklog`, `TestASurveyWithADirectoryAsksForNoHosts` and `BenchmarkSurveys`.
 
-**Cost.** The leader keeps a directory of all hosts. One that moves behind another router can be missed for up to 2 minutes. A sprayed stretch is matched by the map only within 4 hops of the fault each way, not 8.
+**Cost.** While names come fast, surveys can pass their share of the cores. The leader keeps a directory of all hosts. One that moves behind another router can be missed for up to 2 minutes. A sprayed stretch is matched by the map only within 4 hops of the fault each way, not 8.
