@@ -26,6 +26,8 @@ type enclosure struct {
 	// Holds are the places whose flows it explains.
 	Holds  []place
 	Proved clock.Time
+	// Directed is set if it has passed a name's test of direction. Without that the fault may lie on any way back, so it gives no networks.
+	Directed bool
 }
 
 // enclose notes a claim that lacks only narrowness, a sure list of links, or a second witness of its direction.
@@ -44,10 +46,11 @@ func (v *view) enclose(c *claim, all []*rival, best *rival) {
 	if doubted {
 		return
 	}
-	if b.second() < v.Outward {
-		c.mirror() // Routers that hash a flow and its reply alike fool siblings.
+	twoWay, directed := v.orient(best, c, b)
+	if twoWay {
+		c.mirror()
 	}
-	v.enclosure = &enclosure{Place: c.Place, Holds: c.holds, Proved: v.now}
+	v.enclosure = &enclosure{Place: c.Place, Holds: c.holds, Proved: v.now, Directed: directed}
 }
 
 // touches reports whether an enclosure shares a link or a likely place with a problem's name or enclosure.
@@ -74,9 +77,17 @@ func (s *Solver) takeEnclosure(p *problem, h *harm) {
 		return
 	}
 	p.FirstEnclosure, p.Retries = cmp.Or(p.FirstEnclosure, e), 0
-	if old == nil || s.Now.Sub(old.Proved) >= enclosureStands || s.spread(e.Links) < s.spread(old.Links) {
+	if old == nil || s.replaces(e, old) {
 		p.Enclosure = e
 	}
+}
+
+func (s *Solver) replaces(e, old *enclosure) bool {
+	age := s.Now.Sub(old.Proved)
+	if e.Directed != old.Directed {
+		return e.Directed || age > enclosedFor
+	}
+	return age >= enclosureStands || s.spread(e.Links) < s.spread(old.Links)
 }
 
 // withEnclosure puts a problem's stretch in the place of all else that f, which may be nil, suspects.
@@ -88,7 +99,9 @@ func (s *Solver) withEnclosure(p *problem, f *incident.Finding) *incident.Findin
 		f = new(incident.Finding)
 	}
 	f.Place, f.Reason, f.Candidates = verdict.Place{}, verdict.Placed, []verdict.Place{p.Enclosure.Place}
-	if s.Now.Sub(p.Enclosure.Proved) > enclosedFor {
+	if !p.Enclosure.Directed {
+		f.Reason = noDirection
+	} else if s.Now.Sub(p.Enclosure.Proved) > enclosedFor {
 		f.Reason = tooWide
 	}
 	return f
@@ -99,7 +112,7 @@ func (s *Solver) inheritedEnclosure(v *verdict.Verdict) *enclosure {
 	if !v.IsPlaced() {
 		return nil
 	}
-	e := &enclosure{Place: v.Candidates[0], Proved: s.Now}
+	e := &enclosure{Place: v.Candidates[0], Proved: s.Now, Directed: true}
 	for _, l := range e.Links {
 		e.Holds = append(e.Holds, s.placeOf(l))
 	}

@@ -416,3 +416,13 @@ func (v *view) lastHurt() clock.Time {
 	}
 	return last
 }
+
+func (w *harm) mostly(is func(*seam.Flow) bool) bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(w.Sufferers), is)) < len(w.Sufferers)
+}
+
+// total reports whether it spares no flow of a place that leads to several prefixes.
+func (w *harm) total() bool { return w.Whole && len(w.Reach.Prefixes) > 1 }
+
+// scattered reports whether it has been seen to spare some flows of its place, and still does.
+func (w *harm) scattered() bool { return w.Partial != 0 && !w.Even }

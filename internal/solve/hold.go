@@ -79,7 +79,7 @@ func (v *view) review() {
 		}
 		v.reopen()
 		return
-	case faded:
+	case faded && !v.steeredOff():
 		v.Fell = v.now
 		v.reopen()
 		return
@@ -136,7 +136,7 @@ func (v *view) renew(all []*rival) bool {
 	const enough, plenty = 0.9, 0.98
 	f := &v.Finding
 	b := v.along()
-	if f.Kind != inNetwork || !v.Live || b.witness == nil {
+	if f.Kind != inNetwork || !v.Live || b.witness == nil || v.steeredOff() {
 		f.Lapsed = 0
 		return true
 	}

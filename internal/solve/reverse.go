@@ -140,7 +140,7 @@ func (p *problem) mayHurtReplies(h *harm) bool {
 	}
 	// An older verdict may have taken in a new fault.
 	near := func(at clock.Time) bool { return at.Sub(h.Began.At).Abs() <= misdatedBy }
-	return near(p.Began.At) || slices.ContainsFunc(p.found, func(t *trial) bool { return near(t.Finding.At) })
+	return h.Rerouted || near(p.Began.At) || slices.ContainsFunc(p.found, func(t *trial) bool { return near(t.Finding.At) })
 }
 
 // losesOut reports whether far agents or listeners miss the probes of some of the panel's flows, however few.

@@ -14,6 +14,12 @@ func onlyEgresses(ws []*witness) bool {
 	return !slices.ContainsFunc(ws, func(w *witness) bool { return !evidence.IsEgress(w.Flow.Agent) })
 }
 
+// steeredOff reports whether only egresses are left on the suspect. They cannot remove its rivals again, as the traffic that has left did.
+// So its name stands until probes speak against it.
+func (v *view) steeredOff() bool {
+	return onlyEgresses(keep(v.panel, func(w *witness) bool { return w.N > 0 }))
+}
+
 // affordable leaves egresses only the routers within a named segment to ask, since those are the ones that cut it down.
 func (v *view) affordable(routers []netip.Addr, askers []*witness) []netip.Addr {
 	f := &v.Finding

@@ -9,7 +9,7 @@ func (v *view) siblingsSufferAlike(all, open []*rival) bool {
 	f, wide := &v.Finding, max(open[0].beside, total(v.others)[v.cell%len(rates)]) >= 2*v.Hurt
 	// Beside other faults, light loss on few flows never shows so much.
 	faint := v.listed > 1 && v.gain < 2*v.Hurt && v.now.Sub(f.At) > v.Window
-	if f.Kind != inNetwork || f.TwoWay || !v.Live || open[0].isEnd() || !wide && !faint {
+	if f.Kind != inNetwork || !v.Live || open[0].isEnd() || !wide && !faint {
 		f.Undirected = 0
 		return false
 	}
