@@ -26,8 +26,8 @@ type enclosure struct {
 	// Holds are the places whose flows it explains.
 	Holds  []place
 	Proved clock.Time
-	// Directed is set if it has passed a name's test of direction. Without that the fault may lie on any way back, so it gives no networks.
-	Directed bool
+	// Doubt is why the fault may lie outside its networks, if it may. It then gives none.
+	Doubt verdict.ReasonCode
 }
 
 // enclose notes a claim that lacks only narrowness, a sure list of links, or a second witness of its direction.
@@ -50,7 +50,13 @@ func (v *view) enclose(c *claim, all []*rival, best *rival) {
 	if twoWay {
 		c.mirror()
 	}
-	v.enclosure = &enclosure{Place: c.Place, Holds: c.holds, Proved: v.now, Directed: directed}
+	v.enclosure = &enclosure{Place: c.Place, Holds: c.holds, Proved: v.now}
+	switch {
+	case !directed:
+		v.enclosure.Doubt = noDirection // Where routers hash a flow and its reply alike, any way back can fool siblings.
+	case v.sprays(c.along):
+		v.enclosure.Doubt = pathsUnsure
+	}
 }
 
 // touches reports whether an enclosure shares a link or a likely place with a problem's name or enclosure.
@@ -82,10 +88,11 @@ func (s *Solver) takeEnclosure(p *problem, h *harm) {
 	}
 }
 
+// replaces reports whether an enclosure takes the place of an older one. One in doubt waits until a sure one has lapsed.
 func (s *Solver) replaces(e, old *enclosure) bool {
 	age := s.Now.Sub(old.Proved)
-	if e.Directed != old.Directed {
-		return e.Directed || age > enclosedFor
+	if sure := e.Doubt == ""; sure != (old.Doubt == "") {
+		return sure || age > enclosedFor
 	}
 	return age >= enclosureStands || s.spread(e.Links) < s.spread(old.Links)
 }
@@ -98,10 +105,8 @@ func (s *Solver) withEnclosure(p *problem, f *incident.Finding) *incident.Findin
 	if f == nil {
 		f = new(incident.Finding)
 	}
-	f.Place, f.Reason, f.Candidates = verdict.Place{}, verdict.Placed, []verdict.Place{p.Enclosure.Place}
-	if !p.Enclosure.Directed {
-		f.Reason = noDirection
-	} else if s.Now.Sub(p.Enclosure.Proved) > enclosedFor {
+	f.Place, f.Reason, f.Candidates = verdict.Place{}, cmp.Or(p.Enclosure.Doubt, verdict.Placed), []verdict.Place{p.Enclosure.Place}
+	if s.Now.Sub(p.Enclosure.Proved) > enclosedFor {
 		f.Reason = tooWide
 	}
 	return f
@@ -112,7 +117,7 @@ func (s *Solver) inheritedEnclosure(v *verdict.Verdict) *enclosure {
 	if !v.IsPlaced() {
 		return nil
 	}
-	e := &enclosure{Place: v.Candidates[0], Proved: s.Now, Directed: true}
+	e := &enclosure{Place: v.Candidates[0], Proved: s.Now}
 	for _, l := range e.Links {
 		e.Holds = append(e.Holds, s.placeOf(l))
 	}
