@@ -47,12 +47,15 @@ func (p *problem) carriesOnlyReplies() bool {
 }
 
 // noteDoubt keeps the size of a harm that may be the problem's echo, in place of the last one at its suspect.
-func (p *problem) noteDoubt(w *harm, now clock.Time) {
-	if old := first(p.Doubtful, func(o *harm) bool { return o.Place == w.Place }); old != nil && w.total() {
-		w.First = min(w.First, old.First) // A trial that takes it for an echo ends too soon to wait that out.
+// It returns when the first such was found.
+func (p *problem) noteDoubt(w *harm, now clock.Time) (since clock.Time) {
+	since = w.First
+	for _, o := range p.Doubtful {
+		since = min(since, o.First)
 	}
 	p.Doubtful = slices.DeleteFunc(p.Doubtful, func(o *harm) bool { return o.Place == w.Place || now.Sub(o.Seen) > harmFor })
-	p.Doubtful = append(p.Doubtful[max(0, len(p.Doubtful)+1-mostHarms):], &harm{Place: w.Place, Own: w.Own, Sufferers: w.Sufferers, First: w.First, Seen: w.Seen})
+	p.Doubtful = append(p.Doubtful[max(0, len(p.Doubtful)+1-mostHarms):], &harm{Place: w.Place, Own: w.Own, Sufferers: w.Sufferers, First: since, Seen: w.Seen})
+	return since
 }
 
 // counted reports whether the traffic across a problem's place is known.
