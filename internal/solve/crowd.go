@@ -73,7 +73,9 @@ func (s *Solver) mayTake(p *problem, h *harm) bool {
 // homeByPlace returns the problem that a harm belongs to by its enclosure or by theirs, or nil. Among several it is the harm's own.
 func (s *Solver) homeByPlace(h *harm, own *problem) *problem {
 	fits := func(p *problem) bool {
-		return (p.Enclosure != nil || h.Enclosure != nil && p.placed() && p.open()) && s.mayTake(p, h)
+		// A long stretch may hold a name and another fault. Then many of its flows suffer that avoid the name.
+		named := h.Enclosure != nil && p.placed() && p.open() && h.mostly(s.crossesAny(p.Holds))
+		return (p.Enclosure != nil || named) && s.mayTake(p, h)
 	}
 	if own != nil && fits(own) {
 		return own

@@ -54,7 +54,13 @@ func (s *Solver) release(p *problem, group uint32, by *problem) {
 	if by != nil && !by.open() && p.life.Suffers(group) {
 		return // A fault that has cleared has no echo, and its verdict would show nothing of this harm.
 	}
-	if by != p && !p.placed() && p.life.Keep(func(id uint32, _ bool, _ []*seam.Flow) bool { return id != group }) == 0 {
+	if by == p || p.placed() {
+		return
+	}
+	// The calm of the rest must not clear a verdict whose harm goes on under another.
+	handedOver := by != nil && p.life.SuffersOnly(group)
+	left := p.life.Keep(func(id uint32, _ bool, _ []*seam.Flow) bool { return id != group })
+	if left == 0 || handedOver {
 		s.end(p, by)
 	}
 }

@@ -266,3 +266,9 @@ func (g *group) mayEcho(c count) bool {
 		return c.rate() < 3*g.over(e.rate) && (e.bursts || c.rate() >= least || c.versus(max(c.rate(), g.Baseline), least) < sure)
 	})
 }
+
+// SuffersOnly reports whether one group is hurt, and all others are calm or well.
+func (in *Incident) SuffersOnly(id uint32) bool {
+	other := func(g *group) bool { return g.ID != id && g.Sight != readCalm && g.Sight != readWell }
+	return in.Suffers(id) && !slices.ContainsFunc(in.Groups, other)
+}
