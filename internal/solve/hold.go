@@ -67,7 +67,7 @@ func (v *view) review() {
 	case v.Sight == noWitnesses && (eased || faded && v.gain < 0):
 		v.end, f.Ended = hasHealed, since
 		return
-	case eased && v.reading.LastHurt.Sub(since) < v.stretched(v.Patience)/2:
+	case v.flowsAreLeaving(), eased && v.reading.LastHurt.Sub(since) < v.stretched(v.Patience)/2:
 		return
 	case eased || v.fell() || v.thinned() || v.leftItsFlows():
 		if late := time.Duration(v.reading.Size * float64(time.Millisecond)); eased && v.Symptom == delay && late > 0 {
@@ -79,7 +79,7 @@ func (v *view) review() {
 		}
 		v.reopen()
 		return
-	case faded && !v.steeredOff():
+	case faded && !v.steeredOff(), v.steeredOff() && v.underLaterFault():
 		v.Fell = v.now
 		v.reopen()
 		return

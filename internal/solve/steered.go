@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -18,6 +19,39 @@ func onlyEgresses(ws []*witness) bool {
 // So its name stands until probes speak against it.
 func (v *view) steeredOff() bool {
 	return onlyEgresses(keep(v.panel, func(w *witness) bool { return w.N > 0 }))
+}
+
+// underLaterFault reports whether most of a finding's flows may cross one that was made since, and is heavy enough to hide its repair.
+func (v *view) underLaterFault() bool {
+	f := &v.Finding
+	// They may enter its near router by an address that no other flow shows, so only its far one is asked for.
+	holdsMost := func(l verdict.Link) bool {
+		crosses := func(w *witness) bool {
+			return slices.ContainsFunc(w.Flow.Hops, func(h seam.Hop) bool { return h.Addr == l.Far })
+		}
+		return l.Far.IsValid() && 2*len(keep(v.panel, crosses)) > len(v.panel)
+	}
+	return slices.ContainsFunc(v.faults, func(t *trial) bool {
+		later := &t.Finding
+		return t.Symptom == v.Symptom && later.At > f.At && 2*later.Rate > f.Rate && slices.ContainsFunc(later.forward(), holdsMost)
+	})
+}
+
+// flowsAreLeaving reports whether an eighth of a finding's sufferers have just been traced on other paths.
+// More have left that are still to be traced, and their calm would seem to clear the place.
+func (v *view) flowsAreLeaving() bool {
+	since := max(v.Finding.At, v.now.Add(-2*v.Patience))
+	sufferers, moved := 0, 0
+	for _, m := range v.Members {
+		if m.Suffered == 0 {
+			continue
+		}
+		sufferers++
+		if m.Flow.Moved && m.Flow.Since > since {
+			moved++
+		}
+	}
+	return v.Live && moved >= leastAdrift && 8*moved > sufferers
 }
 
 // affordable leaves egresses only the routers within a named segment to ask, since those are the ones that cut it down.
