@@ -95,11 +95,11 @@ func (s *Solver) withEnclosure(p *problem, f *incident.Finding) *incident.Findin
 }
 
 // inheritedEnclosure returns that of a published verdict, or nil.
-func (s *Solver) inheritedEnclosure(v *verdict.Verdict) *enclosure {
+func (s *Solver) inheritedEnclosure(v *verdict.Verdict, proved clock.Time) *enclosure {
 	if !v.IsPlaced() {
 		return nil
 	}
-	e := &enclosure{Place: v.Candidates[0], Proved: s.Now}
+	e := &enclosure{Place: v.Candidates[0], Proved: proved}
 	for _, l := range e.Links {
 		e.Holds = append(e.Holds, s.placeOf(l))
 	}

@@ -17,6 +17,8 @@ type Record struct {
 	// Revised differs between the records of one verdict.
 	Revised clock.Time `json:"revised"`
 	Groups  []Group    `json:"groups"`
+	// ProvedAt is when probes last showed the harm at the place that is named, or on the stretch that is placed. It may be some seconds behind.
+	ProvedAt clock.Time `json:"proved_at,omitzero"`
 	// PauseS is the longest calm, in seconds, after which the harm came back.
 	PauseS float64 `json:"pause_s,omitempty"`
 	// UnseenSince is set while no witness shows how the place is.

@@ -32,7 +32,8 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 			v.Measured = max(v.Since, v.Evidence.To)
 		}
 	}
-	in := &Incident{Phase: Hurt, Entered: now, ReadAt: now, LastHurt: max(v.Measured, v.Since), NameUntil: now.Add(adoptedNameFor)}
+	in := &Incident{Phase: Hurt, Entered: now, ReadAt: now, LastHurt: max(v.Measured, v.Since), ProvedAt: provedAt(&v), Inherited: true}
+	in.Stale = v.Record != nil && v.Record.ProvedAt != in.ProvedAt
 	// The cluster adds these to each answer.
 	v.Severity, v.Shown, v.Site, v.Recurrences, v.Spells, v.Held = "", 0, "", 0, nil, nil
 	if v.IsPlaced() {

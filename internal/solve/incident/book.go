@@ -189,7 +189,7 @@ func (b *Book) Publish() {
 		if v.Watermark = b.Now; in.Phase == Closed || v.Record != nil && (!in.Stale || b.Now.Sub(v.Record.Revised) < reviseEvery) {
 			continue
 		}
-		r := &verdict.Record{Version: verdict.RecordVersion, Revised: b.Now, PauseS: in.Pause.Seconds(), Cleared: in.Former, Unlisted: in.Unlisted}
+		r := &verdict.Record{Version: verdict.RecordVersion, Revised: b.Now, ProvedAt: in.ProvedAt, PauseS: in.Pause.Seconds(), Cleared: in.Former, Unlisted: in.Unlisted}
 		if in.Phase == Unseen {
 			r.UnseenSince = in.Entered
 		}

@@ -55,8 +55,6 @@ type group struct {
 	// SizeMs is the delay when it was last measured, and PastStep how many routers in a row show that it is still there.
 	SizeMs   float64
 	PastStep int
-	// Stepped is when two last did.
-	Stepped clock.Time
 	// ShiftMs is what the round trips of its sufferers gained as the harm ended, until that is undone. TripsKept is when it last noted them under the harm.
 	ShiftMs   float64
 	TripsKept clock.Time

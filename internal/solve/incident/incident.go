@@ -50,8 +50,6 @@ var transitions = [...][events]Phase{
 }
 
 const (
-	// A name outlasts its proof by nameFor while the witnesses suffer, and by adoptedNameFor if all trials were lost.
-	nameFor, adoptedNameFor = 15 * time.Second, time.Minute
 	// A finding is fresh for so long, and a gap in the counts that is longer hides when a fault ended.
 	lately = 5 * time.Second
 	// retiredFor is how long a verdict outlasts the retirement of all its sites.
@@ -75,7 +73,11 @@ type Incident struct {
 	ReadAt  clock.Time
 	// LastHurt is when the witnesses last suffered, and Found when a trial last saw the harm.
 	LastHurt, Found clock.Time
-	NameUntil       clock.Time
+	// ProvedAt is when probes last showed the harm at the named place. Only probes renew it.
+	ProvedAt clock.Time
+	// Resumed is when cuts last came again after a gap. Inherited is set from a handover until the name is proved anew.
+	Resumed   clock.Time
+	Inherited bool
 	// Idle is how long it has been unseen while its sites reported, and Retired is since when they all have been that.
 	Idle    time.Duration
 	Retired clock.Time
@@ -151,7 +153,11 @@ func (in *Incident) Describe(f *Finding, now clock.Time) {
 	} else {
 		v.Explain("")
 		v.State, v.Place, v.Candidates, v.LastNamed = verdict.Named, f.Place, nil, nil
-		in.NameUntil, in.Former, in.Stale = now.Add(nameFor), nil, in.Stale || in.Former != nil
+		in.Former, in.Stale = nil, in.Stale || in.Former != nil
+		in.Prove(f.Seen)
+		if in.isRecorded() {
+			in.Prove(now) // A recording cannot be asked for fresh proof, so its name lasts as long as its trial stands by it.
+		}
 	}
 	// The witnesses have fresher figures than a trial that has ended.
 	if f.Evidence != nil && (v.Evidence == nil || now.Sub(f.Seen) <= 2*lately || f.Seen > v.Measured) {
@@ -262,7 +268,7 @@ func (in *Incident) unexplained() verdict.ReasonCode {
 // resume goes on after a time in which nobody watched, whose counts are still to come. A name does not outlast a long one.
 func (in *Incident) resume(gap time.Duration, now clock.Time) {
 	const long = 45 * time.Second
-	in.NameUntil = max(in.NameUntil, now.Add(nameFor))
+	in.Resumed = now
 	lost := gap > long && in.Verdict.State == verdict.Named && in.on(readUnseen, now)
 	if lost {
 		in.unname(verdict.Unproven, now.Add(-gap))
@@ -298,32 +304,21 @@ func (in *Incident) advance(w *World, now clock.Time, passed time.Duration) {
 	if in.paused(r.Pause); faint && in.Phase == HoldDown && r.sight == readHurt && r.LastHurt > in.Entered {
 		in.paused(settling) // Faint harm that has once passed for a calm comes in clumps.
 	}
-	if in.on(r.sight, now); v.State == verdict.Named && in.proofIsOld(now) {
+	in.on(r.sight, now)
+	if v.State == verdict.Named && in.proofIsOld(now) {
 		in.unname(verdict.Retesting, now)
 	}
 	switch in.Phase {
 	case Hurt:
 		in.measure(now)
-		if v.State == verdict.Named && now > in.NameUntil || v.OutOfSight() || v.ReasonCode == verdict.Unproven {
+		if v.OutOfSight() || v.ReasonCode == verdict.Unproven {
 			in.unname(in.unexplained(), now)
 		}
-	case HoldDown:
-		in.NameUntil = max(in.NameUntil, now.Add(nameFor))
 	case Unseen:
 		in.wait(w, now, passed)
 	case Cleared:
 		in.clear(r.Calm)
 	}
-}
-
-// proofIsOld reports whether nothing has shown the harm at its place for longer than any hold-down. Other faults can start one again and again.
-func (in *Incident) proofIsOld(now clock.Time) bool {
-	if in.Phase == HoldDown && !in.Reading.Recorded && now.Sub(in.LastHurt) > mostHold+2*settling {
-		return true // So can restarts.
-	}
-	return in.Found != 0 && len(in.Groups) > 0 && !slices.ContainsFunc(in.Groups, func(g *group) bool {
-		return g.Recorded || now.Sub(max(in.Found, g.Started, g.Stepped)) <= mostHold+2*settling
-	})
 }
 
 // measure dates the harm by the witnesses, and sizes it by them once trials have stopped doing so.

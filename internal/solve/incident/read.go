@@ -103,7 +103,7 @@ func (in *Incident) read(off Rules, now clock.Time) Reading {
 			g.PastStep = g.routersPastStep(now)
 		}
 		if g.PastStep > 1 && g.Placed {
-			in.NameUntil, g.Stepped = max(in.NameUntil, now.Add(nameFor)), now
+			in.Prove(now)
 		}
 		in.Stale = g.noteShift(now) || in.Stale
 		drained := !off.Drain && in.drained(g, now)
