@@ -276,6 +276,10 @@ func (v *view) showAtRest() {
 		}
 		return
 	}
+	if v.alwaysChoked() {
+		v.end = wasUnplaced
+		return
+	}
 	_, open := v.eliminate()
 	v.why, v.p = mayBeLimit, min(v.p, cmp.Or(v.Rested, 1)/shares[v.cell/len(rates)])
 	w := v.harmOf()
@@ -286,6 +290,19 @@ func (v *view) showAtRest() {
 	}
 	v.nominateFor(w)
 	v.harm, v.Owed = w, false
+}
+
+// alwaysChoked reports whether the flows that suffer have done so for as long as they are known. The place's calm was then other flows'.
+func (v *view) alwaysChoked() bool {
+	const leastCalm = 10
+	sufferers := v.hurt(v.panel)
+	choked := keep(sufferers, func(w *witness) bool { return w.Flow.Choked })
+	if 4*counted(choked).K < 3*counted(sufferers).K {
+		return false
+	}
+	before, _ := splitAtRise(pastOf(choked))
+	calm := sumOf(before)
+	return calm.N < leastCalm || calm.rate() > heavy
 }
 
 // restedRate returns the loss at rest that most of an alarm's flows have, or 0.

@@ -33,6 +33,8 @@ type Flow struct {
 	Echo bool
 	// Live is set if an agent takes orders for it. A recorded flow is not, nor one that was retired.
 	Live bool
+	// Choked is set if it has never been well, and has lost a large part of its probes, as across a policer that is always full.
+	Choked bool
 
 	// Hops[i] is the router at TTL i+1. The destination is no hop.
 	Hops []Hop

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
 )
 
@@ -35,6 +36,8 @@ const AnyDetour time.Duration = math.MaxInt64
 // Order is what has changed for one trial. The rest of its earlier orders stand.
 type Order struct {
 	Trial TrialID
+	// Named is set while the trial keeps up the proof of a name. No firm limit holds it back.
+	Named bool
 	Draws []Draw
 	// Probes come after Draws. The trial follows each flow that they name from then on.
 	Probes   []Probe
@@ -125,4 +128,11 @@ type Siblings struct {
 type Policed struct {
 	Match
 	PerSecond float32
+	// Firm has shards hold all trials together to ForTrials probes a second. With none, it is a hush, and pins are held back too.
+	Firm      bool
+	ForTrials float32
+	// Losing, if not 0, leaves out the flows that did not lose that share of their probes before Since.
+	// Traces often fail to show a full policer, and its flows are then known only by their loss.
+	Losing float32
+	Since  clock.Time
 }

@@ -31,6 +31,8 @@ type Pin struct {
 	HopRate float32
 	// Retrace asks for every hop to be measured again, until Flow.Traced is no earlier than this.
 	Retrace clock.Time
+	// Urgent is set if no hush may hold it back.
+	Urgent bool
 	// Past, if not 0, asks for the counts that a shard holds from that time on, which go back 2 minutes at most.
 	// It is answered whenever the pin or this value is new to the shard, so such counts may repeat earlier ones.
 	Past clock.Time

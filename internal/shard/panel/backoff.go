@@ -34,6 +34,12 @@ func (d *Desk) backOff(id topo.FlowID) {
 	}
 }
 
+// choked is as in seam.Flow.
+func (d *Desk) choked(id topo.FlowID) bool {
+	sent, lost := d.Tally.Flows[id].Worked()
+	return !d.Flows[id].Well && lost >= 3 && float32(lost) >= heavyLoss*float32(sent)
+}
+
 // counted sums a flow's end-to-end probes between two ages.
 func (d *Desk) counted(id topo.FlowID, from, to time.Duration) (sent, lost float32) {
 	line := d.Tally.Timeline()

@@ -28,6 +28,9 @@ type State struct {
 	Policed []seam.Policed
 	// Crossing holds, for each of Policed, the flows across it in the whole fleet. Counted holds this shard's.
 	Crossing, Counted []int
+	// Held are the flows across firm limits, in id order, and Rations what trials may send across each of those limits. Both are replaced, never changed.
+	Held    []Held
+	Rations []float32
 	// Errands wait for the next report, and Favours are those that other shards have sent.
 	Errands []Errand
 	Favours []Trace
@@ -69,7 +72,8 @@ type Flow struct {
 
 // Trial is what the desk holds for one trial.
 type Trial struct {
-	ID seam.TrialID
+	ID    seam.TrialID
+	Named bool
 	// Flows are those that it follows, and Probes its standing orders. Both are sorted.
 	Flows    []topo.FlowID
 	Probes   []Probe
@@ -89,7 +93,7 @@ func (s *State) Clone() State {
 	c.Errands, c.Favours = slices.Clone(s.Errands), slices.Clone(s.Favours)
 	c.Rates.Links, c.Rates.Ends = slices.Clone(s.Rates.Links), maps.Clone(s.Rates.Ends)
 	for _, t := range s.Trials {
-		c.Trials = append(c.Trials, &Trial{t.ID, slices.Clone(t.Flows), slices.Clone(t.Probes), slices.Clone(t.Traces), slices.Clone(t.Siblings), t.News, 0})
+		c.Trials = append(c.Trials, &Trial{t.ID, t.Named, slices.Clone(t.Flows), slices.Clone(t.Probes), slices.Clone(t.Traces), slices.Clone(t.Siblings), t.News, 0})
 	}
 	return c
 }

@@ -24,8 +24,6 @@ const (
 	overrun = 1500 * time.Millisecond
 	// RenewEvery is how often they must be granted again, at the next cut, so that this never runs out.
 	RenewEvery = overrun / 2
-	// policedShare of what a policer forwards is for steady probes. Traces and trials have the rest.
-	policedShare = 0.7
 )
 
 // Probe is a standing order.
@@ -86,6 +84,7 @@ func (d *Desk) Obey(orders *seam.Orders) {
 }
 
 func (d *Desk) obey(t *Trial, o *seam.Order) {
+	t.Named = o.Named
 	for i := range o.Draws {
 		if draw := &o.Draws[i]; draw.Shards == 0 || draw.Shards>>d.Shard&1 != 0 {
 			d.draw(t, draw)
@@ -226,7 +225,7 @@ func (d *Desk) Requests() (requests []planner.Request) {
 		requests = append(requests, planner.Request{Probes: probes})
 	}
 	d.warmProbed()
-	probes := d.probes[:0]
+	probes, rations := d.probes[:0], d.newRations()
 	for rank, t := range d.Trials {
 		first := len(probes)
 		probes = d.traces(probes, &t.Traces)
@@ -240,6 +239,9 @@ func (d *Desk) Requests() (requests []planner.Request) {
 				}
 			}
 			probes = append(probes, planner.Probe{Flow: p.Flow, TTL: p.TTL, Rate: p.Rate})
+		}
+		if !t.Named {
+			probes = probes[:first+len(rations.apply(probes[first:]))]
 		}
 		if len(probes) > first {
 			requests = append(requests, planner.Request{Priority: float64(-rank), Probes: slices.Clip(probes[first:])})
@@ -306,28 +308,4 @@ func (d *Desk) Steady(id topo.FlowID, rate, share float32) float32 {
 	}
 	f.Planned, f.Lately, f.Share = rate, f.Planned, share
 	return rate
-}
-
-// police shares what each policer forwards evenly among the flows that cross it.
-func (d *Desk) police() {
-	for i := range d.Flows {
-		d.Flows[i].Most = 0
-	}
-	d.Counted = make([]int, len(d.Policed))
-	var flows []topo.FlowID
-	for i, p := range d.Policed {
-		flows = d.planned(flows[:0], p.Match)
-		all := len(flows)
-		if d.Counted[i] = all; i < len(d.Crossing) {
-			all = max(all, d.Crossing[i])
-		}
-		for _, id := range flows {
-			if d.Tally.Flows[id].Echo {
-				id = d.Map.Flows[id].Mirror // A peer answers each probe with one of its own.
-			}
-			if f, most := &d.Flows[id], policedShare*p.PerSecond/float32(all); f.Most == 0 || most < f.Most {
-				f.Most = most
-			}
-		}
-	}
 }

@@ -76,6 +76,7 @@ func (d *Desk) setPins(orders []seam.Pin) {
 
 func (p *Pin) merge(o *seam.Pin) {
 	p.Rate, p.Retrace = max(p.Rate, o.Rate), max(p.Retrace, o.Retrace)
+	p.Urgent = p.Urgent || o.Urgent
 	if p.Past == 0 || o.Past != 0 && o.Past < p.Past {
 		p.Past = o.Past
 	}
@@ -147,6 +148,9 @@ func (d *Desk) pinRequest() planner.Request {
 		f, probed := &d.Map.Flows[p.Flow], p.Flow
 		if f.Recorded {
 			continue
+		}
+		if !p.Urgent && d.hushed(p.Flow) {
+			p = &Pin{Pin: seam.Pin{Key: p.Key, Rate: min(p.Rate, hushedPinRate)}, Flow: p.Flow}
 		}
 		if p.Flow != 0 && !f.Guest && f.Traced < p.Retrace && d.live(p.Flow) {
 			r.Probes = append(r.Probes, planner.Probe{Flow: p.Flow, Retrace: d.retraceStamp(p)})

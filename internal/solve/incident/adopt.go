@@ -61,6 +61,7 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 	in.Unlisted = v.Record.Unlisted
 	for _, r := range v.Record.Groups {
 		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Unmoved: r.Unmoved, ShiftMs: r.ShiftMs, Onset: onset}
+		g.BeganLight = r.AddedMs == 0 && r.Rate < light
 		for _, w := range r.Witnesses {
 			g.Members = append(g.Members, adoptWitness(w))
 		}

@@ -58,6 +58,8 @@ type group struct {
 	// ShiftMs is what the round trips of its sufferers gained as the harm ended, until that is undone. TripsKept is when it last noted them under the harm.
 	ShiftMs   float64
 	TripsKept clock.Time
+	// BeganLight is set if it was made for a light loss, whatever Rate has come to be.
+	BeganLight bool
 	// Unmoved is set once a delay has been seen on flows that kept their ways.
 	Unmoved bool
 	// Kills is set once its stretch has been seen to drop all of some flows, beside the lesser loss that it is about.
@@ -135,6 +137,7 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 		return
 	case g == nil:
 		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now, Strong: now.Add(-lately)}
+		g.BeganLight = p.Added == 0 && p.Rate < light
 		if in.Pause > 0 && p.Added == 0 {
 			g.Baseline = min(g.Baseline, usualLoss) // The flows' past holds earlier spells.
 		}

@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -85,6 +86,11 @@ type Incident struct {
 	Unlisted clock.Time
 	// NotBefore is when that verdict was closed, if the harm was not in sight then. An earlier onset is that verdict's.
 	NotBefore clock.Time
+	// Tested are the witnesses that an experiment rests on. They share TestRate probes a second, and get no others.
+	Tested   []seam.Key
+	TestRate float64
+	// Policed is set if its loss was shown to be a limit's, and never a fault's. The calm that ends it is then no repair.
+	Policed bool
 	// Stale is set while the record lacks a change.
 	Stale bool
 }
@@ -154,6 +160,7 @@ func (in *Incident) Describe(f *Finding, now clock.Time) {
 		v.Explain("")
 		v.State, v.Place, v.Candidates, v.LastNamed = verdict.Named, f.Place, nil, nil
 		in.Former, in.Stale = nil, in.Stale || in.Former != nil
+		in.Policed = false
 		in.Prove(f.Seen)
 		if in.isRecorded() {
 			in.Prove(now) // A recording cannot be asked for fresh proof, so its name lasts as long as its trial stands by it.
@@ -303,6 +310,10 @@ func (in *Incident) advance(w *World, now clock.Time, passed time.Duration) {
 	faint := slices.ContainsFunc(in.Groups, func(g *group) bool { return g.Rate*g.Share < clumpedUnder || g.AddedMs > 0 })
 	if in.paused(r.Pause); faint && in.Phase == HoldDown && r.sight == readHurt && r.LastHurt > in.Entered {
 		in.paused(settling) // Faint harm that has once passed for a calm comes in clumps.
+	}
+	if r.sight == readWell && in.Policed {
+		in.Close(verdict.NoFault, verdict.Closing{At: now})
+		return
 	}
 	in.on(r.sight, now)
 	if v.State == verdict.Named && in.proofIsOld(now) {

@@ -55,7 +55,12 @@ func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time
 		if w.Agent == "" {
 			continue
 		}
-		pin := seam.Pin{Key: w.key(), Rate: awayRate, Past: w.Past}
+		pin := seam.Pin{Key: w.key(), Rate: awayRate, Past: w.Past, Urgent: in.Verdict.State == verdict.Named}
+		if slices.Contains(in.Tested, pin.Key) {
+			pin.Rate, pin.Urgent = float32(min(mostEach, in.TestRate/float64(len(in.Tested)))), true
+			pins = append(pins, pin)
+			continue
+		}
 		if w.crosses() {
 			pin.Rate = coarse(min(rate, world.allowed(w.Flow)) / float64(len(crossing)))
 		}

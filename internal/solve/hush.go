@@ -1,0 +1,347 @@
+package solve
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
+	"hopscope/internal/model/verdict"
+	"hopscope/internal/solve/incident"
+)
+
+// A trial can swing only its own probes, and most of a full policer's load is others'. So loss that stays without a name gets a hush:
+// the whole fleet's probes that lose with its witnesses are cut to a trickle. A limit's loss then falls, stays down, and is back
+// as soon as the hush is lifted. A fault's does not fall, or else it was repaired and does not come back. See journal/the-hush.md.
+
+const (
+	// Loss is first hushed once it has had no name for hushAfter, by when few names are still to come, or for half that if a limit is likely.
+	hushAfter = 90 * time.Second
+	// Witnesses are picked by their loss over pickSpan, and it is then sized on fresh probes for sizeFor.
+	pickSpan, sizeFor = 30 * time.Second, 10 * time.Second
+	// Plans take some of fallsWithin to reach all agents, and the traces that loss has drawn take the rest to die down.
+	fallsWithin = 36 * time.Second
+	// The loss must stay down in each hushStep for as long as the longest hold-down, which outlasts a fault's pauses.
+	hushStep, downFor = 8 * time.Second, 48 * time.Second
+	// A calm ends no verdict within returnsWithin of a hush. Loss that is not back within awaitedFor may be a new fault's.
+	returnsWithin, awaitedFor = 15 * time.Second, 30 * time.Second
+	// Loss that stays is hushed again after hushAgain, which doubles up to mostHushDoublings times.
+	hushAgain, mostHushDoublings = 30 * time.Second, 6
+	// So many hushes are on at once, each with so many places.
+	mostHushes, mostHushed = 12, 6
+	// A flow plainly loses heavily if it has lost plainLosses probes, and twice the share heavy.
+	plainLosses = 3
+	// Heavy loss has gone if no more than strayLoss is left. Agents' own traces still fill a small policer now and then.
+	strayLoss = 0.03
+)
+
+// A hushPhase is how far an experiment has got.
+type hushPhase uint8
+
+const (
+	idle hushPhase = iota
+	sizing
+	hushing
+	lifted
+)
+
+// A hush is a problem's experiment.
+type hush struct {
+	Phase hushPhase
+	// Entered is when the phase began.
+	Entered clock.Time
+	// Places are where the tested witnesses seem to lose. Around holds all addresses on their paths, if they lose heavily.
+	Places []hushedPlace
+	Around []netip.Addr
+	// Rate is what they lost before it. It must fall to Goal, and Left is what it did fall to.
+	Rate, Goal, Left float64
+	// Failures counts those that the loss has outlasted.
+	Failures int
+	// Named is when the problem last had a name.
+	Named clock.Time
+}
+
+// A hushedPlace let at least Passed probes a second through while it was losing.
+type hushedPlace struct {
+	Place  place
+	Passed float64
+}
+
+// hush moves each problem's experiment on.
+func (s *Solver) hush() {
+	running := 0
+	for _, p := range s.Problems {
+		if !p.open() || p.verdict().State == verdict.Named {
+			p.Hush, p.life.Tested = hush{Named: s.Now}, nil
+		}
+		running += int(oneIf(p.Hush.Phase != idle))
+	}
+	for _, p := range s.Problems {
+		if p.Symptom != loss || p.Hush.Named == s.Now || p.life.ReadAt != s.Now {
+			continue
+		}
+		if running > 0 && s.starved(p) {
+			p.life.HoldOpen(s.Now.Add(s.params.Patience))
+		}
+		switch p.Hush.Phase {
+		case idle:
+			if running < mostHushes && s.dueForHush(p) {
+				s.pickTested(p)
+				running++
+			}
+		case sizing:
+			s.sizeLoss(p)
+		case hushing:
+			s.awaitFall(p)
+		case lifted:
+			s.awaitReturn(p)
+		}
+	}
+}
+
+// starved reports whether another's hush leaves some witnesses of a problem too few probes to show their loss.
+func (s *Solver) starved(p *problem) bool {
+	other := func(o *problem) bool { return o != p && o.Hush.Phase == hushing }
+	return p.life.Mostly(func(f *seam.Flow) bool { return s.hushed.any(f, other) })
+}
+
+func (s *Solver) dueForHush(p *problem) bool {
+	h, wait := &p.Hush, hushAfter
+	if reason := p.verdict().ReasonCode; reason == mayBeLimit || reason == verdict.UnlikeALimit || reason == refuted {
+		wait /= 2
+	}
+	rested := s.Now.Sub(h.Entered) >= hushAgain<<min(max(0, h.Failures-1), mostHushDoublings)
+	return p.life.Phase == incident.Hurt && rested && s.Now.Sub(max(p.Opened, h.Named)) >= wait-sizeFor
+}
+
+func (s *Solver) enter(p *problem, phase hushPhase, why string) {
+	h := &p.Hush
+	if s.Log != nil {
+		s.Log(fmt.Sprintf("%.2f hush of %s %s: %d flows, %.3f to %.3f, of %.3f at most, at %v", second(s.Now), p.ID, why, len(p.life.Tested), h.Rate, h.Left, h.Goal, h.Places))
+	}
+	h.Phase, h.Entered = phase, s.Now
+	if phase == idle {
+		h.Places, h.Around, p.life.Tested = nil, nil, nil
+	}
+}
+
+func (s *Solver) failHush(p *problem, why string) {
+	p.Hush.Failures++
+	s.enter(p, idle, why)
+}
+
+// pickTested chooses the witnesses of an experiment: those that lose heavily if they have much of the loss, or else all across the places that lose.
+func (s *Solver) pickTested(p *problem) {
+	h, all := &p.Hush, p.life.Unexplained(s.Now.Add(-pickSpan))
+	slices.SortStableFunc(all, func(a, b incident.Tally) int { return cmp.Compare(b.Lost, a.Lost) })
+	tested := slices.DeleteFunc(slices.Clone(all), func(t incident.Tally) bool { return t.Lost < plainLosses || t.Lost < 2*heavy*t.Sent })
+	if len(tested) > 0 && 3*sumTallies(tested).K >= sumTallies(all).K {
+		h.Places, h.Around = s.lossyPlaces(tested), addressesOn(tested)
+	} else {
+		h.Places = s.lossyPlaces(all)
+		tested = slices.DeleteFunc(all, func(t incident.Tally) bool {
+			return !slices.ContainsFunc(h.Places, func(at hushedPlace) bool { return s.crossing(at.Place)(t.Flow) })
+		})
+	}
+	for _, t := range tested {
+		p.life.Tested = including(p.life.Tested, t.Flow.Key())
+	}
+	h.Rate, h.Left, h.Goal = sumTallies(tested).rate(), 0, 0
+	// About two lost probes a second, and at most half of what the smallest common policers forward.
+	p.life.TestRate = min(50, max(leastPoliced, 2/max(slightLoss, h.Rate)))
+	s.enter(p, sizing, "picks its flows")
+}
+
+func sumTallies(tallies []incident.Tally) (sum count) {
+	for _, t := range tallies {
+		sum.add(count{t.Sent, t.Lost}, 1)
+	}
+	return sum
+}
+
+func addressesOn(tallies []incident.Tally) (addrs []netip.Addr) {
+	for _, t := range tallies {
+		for _, step := range t.Flow.Steps() {
+			addrs = append(addrs, step.Near)
+		}
+	}
+	return distinct(addrs, netip.Addr.Compare)
+}
+
+// lossyPlaces returns, for the witnesses that lose most, the place on each one's path that has the largest part in the fleet's loss.
+// A full policer drops from all flows alike, so no place that loses far less than they do is why.
+func (s *Solver) lossyPlaces(tallies []incident.Tally) (places []hushedPlace) {
+	const farLess = 3
+	least := max(slightLoss, sumTallies(tallies).rate()/farLess)
+	for _, t := range tallies {
+		var worst *gauge
+		for _, step := range t.Flow.Steps() {
+			for _, at := range placesOf(s.atlas, step) {
+				if g := s.Gauges.at(at); g != nil && g.gross().All.rate() >= least && (worst == nil || g.gross().Blame > worst.gross().Blame) {
+					worst = g
+				}
+			}
+		}
+		if t.Lost > 1 && worst != nil && len(places) < mostHushed {
+			places = including(places, s.hushedAt(worst))
+		}
+	}
+	return places
+}
+
+func (g *gauge) gross() *gross { return &g.Meters[loss].Gross }
+
+func (s *Solver) hushedAt(g *gauge) hushedPlace {
+	const slots = int(sizeFor / slotLength)
+	load := g.perSecond()
+	for _, extra := range s.Gauges.loads.extra(s.Gauges.across(s.atlas.selector(g.Place)), slotOf(s.Now)-int64(slots), slots) {
+		load += extra / float64(slots)
+	}
+	return hushedPlace{g.Place, max(leastPoliced, load*(1-min(1, g.gross().All.rate())))}
+}
+
+func (p *problem) testedLoss(from, to clock.Time) count {
+	sent, lost := p.life.TestedLoss(from, to)
+	return count{sent, lost}
+}
+
+// sizeLoss begins the hush once fresh probes have shown the loss that must fall. No load makes an outage.
+func (s *Solver) sizeLoss(p *problem) {
+	h := &p.Hush
+	if s.obeyed().Sub(h.Entered) < sizeFor {
+		return
+	}
+	lost := p.testedLoss(h.Entered, s.Now)
+	h.Rate = lost.rate()
+	if lost.versus(slightLoss, leastBase) < s.params.Witness || h.Rate > mostPolicedLoss {
+		s.enter(p, idle, "has nothing to test")
+		return
+	}
+	h.Goal = min(strayLoss, h.Rate/3)
+	if h.Around != nil && p.mostlyChoked() {
+		// Their policer has always been full, and agents' own traces may keep it so. It is enough that it plainly lets more through.
+		const more = 1.4
+		h.Goal = max(h.Rate/more, 1-more*(1-h.Rate))
+	}
+	s.enter(p, hushing, "begins")
+}
+
+// mostlyChoked reports whether three in four of the tested witnesses have never been well.
+func (p *problem) mostlyChoked() bool {
+	var choked []seam.Key
+	for _, t := range p.life.Unexplained(p.life.ReadAt) {
+		if key := t.Flow.Key(); t.Flow.Choked && slices.Contains(p.life.Tested, key) {
+			choked = including(choked, key)
+		}
+	}
+	return 4*len(choked) >= 3*len(p.life.Tested)
+}
+
+// awaitFall lifts the hush once the loss has stayed down, or has failed to.
+func (s *Solver) awaitFall(p *problem) {
+	h := &p.Hush
+	p.life.HoldOpen(s.Now.Add(returnsWithin))
+	// down is the latest time in which the loss was never back at its old level, and was at its goal in all.
+	var down time.Duration
+	var left count
+	for span := hushStep; span <= min(downFor, s.Now.Sub(h.Entered)); span += hushStep {
+		from := s.Now.Add(-span - settled)
+		step := p.testedLoss(from, from.Add(hushStep))
+		if step.rate() >= h.Rate && step.versus(h.Rate, h.Goal) >= s.params.Margin {
+			break
+		}
+		if left.add(step, 1); left.N > 0 && left.rate() <= h.Goal {
+			down, h.Left = span, left.rate()
+		}
+	}
+	age := s.obeyed().Sub(h.Entered)
+	switch {
+	case down == downFor && left.versus(max(leastBase, h.Left), h.Rate) >= s.params.Margin:
+		s.enter(p, lifted, "has kept the loss down")
+	case age > fallsWithin && down == 0, age > fallsWithin+downFor+hushStep:
+		s.failHush(p, "leaves the loss")
+	}
+}
+
+// awaitReturn takes the loss for a limit's if it comes back once the hush is lifted.
+func (s *Solver) awaitReturn(p *problem) {
+	h := &p.Hush
+	back := p.testedLoss(max(h.Entered, s.Now.Add(-returnsWithin)), s.Now)
+	switch age := s.obeyed().Sub(h.Entered); {
+	case back.rate() > h.Goal && back.versus(min(back.rate(), h.Rate), max(2*leastBase, h.Left)) >= s.params.Margin:
+		s.learnHushed(p)
+	case age > awaitedFor:
+		s.enter(p, idle, "was not why the loss fell")
+	}
+}
+
+// learnHushed keeps the fleet under the limit that a hush has shown, and lets go of the witnesses that showed it.
+func (s *Solver) learnHushed(p *problem) {
+	for _, at := range p.Hush.Places {
+		l := first(s.Limits, func(l *limit) bool { return l.Place == at.Place })
+		if l == nil {
+			l = &limit{Place: at.Place}
+			s.Limits = append(s.Limits, l)
+		}
+		if l.Firm {
+			at.Passed = max(leastPoliced, min(at.Passed, settledShare*l.PerSecond)) // It was too high.
+		}
+		l.Firm, l.PerSecond, l.Passed, l.Until, l.Rises, l.Raised = true, at.Passed, at.Passed, s.Now.Add(limitFor), 0, 0
+	}
+	left := p.life.DropTested(p.Hush.Left)
+	p.life.Policed, p.Hush.Failures = !p.Dosed && !p.wasNamed(), 0
+	s.enter(p, idle, "shows a limit")
+	if left == 0 {
+		s.end(p, nil)
+	}
+}
+
+func (s *Solver) indexHushes() {
+	s.hushed = newIndex[*problem]()
+	for _, p := range s.Problems {
+		for i := 0; p.Hush.Phase >= hushing && i < len(p.Hush.Places); i++ {
+			s.hushed.add(s.atlas.selector(p.Hush.Places[i].Place), p)
+		}
+	}
+}
+
+// disturbed reports whether a flow's loss may come and go with a hush.
+func (s *Solver) disturbed(f *seam.Flow) bool {
+	return s.hushed.any(f, func(*problem) bool { return true })
+}
+
+// mostlyDisturbed reports whether the trial could take the end of a hush for the onset of a fault.
+func (v *view) mostlyDisturbed() bool {
+	sufferers := v.hurt(v.panel)
+	return v.p <= mostPolicedLoss && 2*len(keep(sufferers, func(w *witness) bool { return v.disturbed(w.Flow) })) > len(sufferers)
+}
+
+// policed lists the places that shards must keep the fleet under.
+func (s *Solver) policed() (all []seam.Policed) {
+	const forTrials, hushedShare = 0.2, 0.3
+	add := func(at place, p seam.Policed) {
+		if through := s.atlas.selector(at).Through; len(through) > 0 {
+			p.Match = through[0]
+			all = append(all, p)
+		}
+	}
+	for _, l := range s.Limits {
+		add(l.Place, seam.Policed{PerSecond: float32(l.PerSecond), Firm: l.Firm, ForTrials: float32(forTrials * l.PerSecond)})
+	}
+	for _, p := range s.Problems {
+		h := &p.Hush
+		if h.Phase != hushing {
+			continue
+		}
+		for _, at := range h.Places {
+			add(at.Place, seam.Policed{PerSecond: float32(hushedShare * at.Passed), Firm: true})
+		}
+		if h.Around != nil {
+			all = append(all, seam.Policed{Match: seam.Match{Near: h.Around}, PerSecond: leastPoliced, Firm: true, Losing: float32(max(heavy, h.Rate/3)), Since: h.Entered})
+		}
+	}
+	return all
+}
