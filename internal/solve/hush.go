@@ -18,12 +18,13 @@ import (
 // as soon as the hush is lifted. A fault's does not fall, or else it was repaired and does not come back. See journal/the-hush.md.
 
 const (
-	// Loss is first hushed once it has had no name for hushAfter, by when few names are still to come, or for half that if a limit is likely.
-	hushAfter = 90 * time.Second
+	// Loss is tested once it has had no name for hushAfter, by when few names are still to come. Heavy loss that a limit may well explain waits less.
+	hushAfter, hushSuspectAfter = 90 * time.Second, 35 * time.Second
 	// Witnesses are picked by their loss over pickSpan, and it is then sized on fresh probes for sizeFor.
 	pickSpan, sizeFor = 30 * time.Second, 10 * time.Second
 	// Plans take some of fallsWithin to reach all agents, and the traces that loss has drawn take the rest to die down.
-	fallsWithin = 36 * time.Second
+	// Light loss draws few.
+	fallsWithin, lightFallsWithin = 36 * time.Second, 24 * time.Second
 	// The loss must stay down in each hushStep for as long as the longest hold-down, which outlasts a fault's pauses.
 	hushStep, downFor = 8 * time.Second, 48 * time.Second
 	// A calm ends no verdict within returnsWithin of a hush. Loss that is not back within awaitedFor may be a new fault's.
@@ -90,7 +91,7 @@ func (s *Solver) hush() {
 		case idle:
 			if running < mostHushes && s.dueForHush(p) {
 				s.pickTested(p)
-				running++
+				running += int(oneIf(p.Hush.Phase != idle))
 			}
 		case sizing:
 			s.sizeLoss(p)
@@ -109,13 +110,16 @@ func (s *Solver) starved(p *problem) bool {
 }
 
 func (s *Solver) dueForHush(p *problem) bool {
-	h, wait := &p.Hush, hushAfter
-	if reason := p.verdict().ReasonCode; reason == mayBeLimit || reason == verdict.UnlikeALimit || reason == refuted {
-		wait /= 2
-	}
+	h := &p.Hush
 	rested := s.Now.Sub(h.Entered) >= hushAgain<<min(max(0, h.Failures-1), mostHushDoublings)
-	return p.life.Phase == incident.Hurt && rested && s.Now.Sub(max(p.Opened, h.Named)) >= wait-sizeFor
+	wait := hushAfter
+	if reason := p.verdict().ReasonCode; reason == mayBeLimit || reason == verdict.UnlikeALimit || reason == refuted || p.verdict().RefutedAt != 0 {
+		wait = hushSuspectAfter
+	}
+	return p.life.Phase == incident.Hurt && rested && s.unnamedFor(p) >= wait
 }
+
+func (s *Solver) unnamedFor(p *problem) time.Duration { return s.Now.Sub(max(p.Opened, p.Hush.Named)) }
 
 func (s *Solver) enter(p *problem, phase hushPhase, why string) {
 	h := &p.Hush
@@ -138,9 +142,12 @@ func (s *Solver) pickTested(p *problem) {
 	h, all := &p.Hush, p.life.Unexplained(s.Now.Add(-pickSpan))
 	slices.SortStableFunc(all, func(a, b incident.Tally) int { return cmp.Compare(b.Lost, a.Lost) })
 	tested := slices.DeleteFunc(slices.Clone(all), func(t incident.Tally) bool { return t.Lost < plainLosses || t.Lost < 2*heavy*t.Sent })
-	if len(tested) > 0 && 3*sumTallies(tested).K >= sumTallies(all).K {
+	switch {
+	case len(tested) > 0 && 3*sumTallies(tested).K >= sumTallies(all).K:
 		h.Places, h.Around = s.lossyPlaces(tested), addressesOn(tested)
-	} else {
+	case s.unnamedFor(p) < hushAfter:
+		return
+	default:
 		h.Places = s.lossyPlaces(all)
 		tested = slices.DeleteFunc(all, func(t incident.Tally) bool {
 			return !slices.ContainsFunc(h.Places, func(at hushedPlace) bool { return s.crossing(at.Place)(t.Flow) })
@@ -216,11 +223,11 @@ func (s *Solver) sizeLoss(p *problem) {
 	}
 	lost := p.testedLoss(h.Entered, s.Now)
 	h.Rate = lost.rate()
-	if lost.versus(slightLoss, leastBase) < s.params.Witness || h.Rate > mostPolicedLoss {
-		s.enter(p, idle, "has nothing to test")
+	if h.Rate < 1.5*slightLoss || lost.K < plainLosses || h.Rate > mostPolicedLoss {
+		s.enter(p, idle, fmt.Sprintf("has nothing to test in %.0f probes", lost.N))
 		return
 	}
-	h.Goal = min(strayLoss, h.Rate/3)
+	h.Goal = min(strayLoss, max(h.Rate/3, slightLoss/2))
 	if h.Around != nil && p.mostlyChoked() {
 		// Their policer has always been full, and agents' own traces may keep it so. It is enough that it plainly lets more through.
 		const more = 1.4
@@ -250,7 +257,7 @@ func (s *Solver) awaitFall(p *problem) {
 	for span := hushStep; span <= min(downFor, s.Now.Sub(h.Entered)); span += hushStep {
 		from := s.Now.Add(-span - settled)
 		step := p.testedLoss(from, from.Add(hushStep))
-		if step.rate() >= h.Rate && step.versus(h.Rate, h.Goal) >= s.params.Margin {
+		if step.versus(h.Rate, h.Goal) >= s.params.Margin || step.dead() {
 			break
 		}
 		if left.add(step, 1); left.N > 0 && left.rate() <= h.Goal {
@@ -261,7 +268,7 @@ func (s *Solver) awaitFall(p *problem) {
 	switch {
 	case down == downFor && left.versus(max(leastBase, h.Left), h.Rate) >= s.params.Margin:
 		s.enter(p, lifted, "has kept the loss down")
-	case age > fallsWithin && down == 0, age > fallsWithin+downFor+hushStep:
+	case down == 0 && (age > fallsWithin || h.Around == nil && age > lightFallsWithin), age > fallsWithin+downFor+hushStep:
 		s.failHush(p, "leaves the loss")
 	}
 }
@@ -292,7 +299,7 @@ func (s *Solver) learnHushed(p *problem) {
 		l.Firm, l.PerSecond, l.Passed, l.Until, l.Rises, l.Raised = true, at.Passed, at.Passed, s.Now.Add(limitFor), 0, 0
 	}
 	left := p.life.DropTested(p.Hush.Left)
-	p.life.Policed, p.Hush.Failures = !p.Dosed && !p.wasNamed(), 0
+	p.life.Policed, p.Hush.Failures = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0, 0
 	s.enter(p, idle, "shows a limit")
 	if left == 0 {
 		s.end(p, nil)

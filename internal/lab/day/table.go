@@ -59,9 +59,9 @@ func (t *Tally) Write(w io.Writer) error {
 	line := func(cells ...any) { fmt.Fprintf(table, strings.Repeat("| %v\t", len(cells))+"|\n", cells...) }
 	figures := func(name string, r *row) {
 		s := r.report.Summary()
-		line(name, r.days, r.failed, s.FalseAllClear, s.Hidden, s.Stuck, s.SecondID, s.Unmerged, s.FalseBlame)
+		line(name, r.days, r.failed, s.FalseAllClear, s.Hidden, s.Stuck, s.OpenInCalm, s.StalePages, s.SecondID, s.Unmerged, s.FalseBlame)
 	}
-	head := []any{"days with", "days", "failed", "false all-clear", "hidden", "stuck", "second id", "never merged", "false blame"}
+	head := []any{"days with", "days", "failed", "false all-clear", "hidden", "stuck", "open in calm", "stale page", "second id", "never merged", "false blame"}
 	line(head...)
 	line(slices.Repeat([]any{"---"}, len(head))...)
 	for _, rows := range []map[string]*row{t.courses, t.upsets, t.twists} {

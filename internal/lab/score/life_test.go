@@ -145,7 +145,7 @@ func TestBlemishes(t *testing.T) {
 		"marked as unknown": {[]verdict.Line{at(110, unknown), at(310, unknown)}, "", 0},
 		"a late end":        {[]verdict.Line{at(110, timed(verdict.Named, 101, 0)), at(310, timed(verdict.Cleared, 101, 308))}, "WRONG END", 0},
 		"slow to show":      {[]verdict.Line{at(135, first), at(310, first)}, "UNNOTICED", 0},
-		"in calm":           {[]verdict.Line{at(50, suspecting("v-9", onAE)), at(70), at(110, first), at(310, first)}, "IN CALM", 0},
+		"in calm":           {[]verdict.Line{at(50, suspecting("v-9", onAE)), at(70), at(110, first), at(310, first)}, "IN CALM,OPEN IN", 0},
 		"astray":            {[]verdict.Line{at(110, first, suspecting("v-9", onAE)), at(310, first)}, "ASTRAY", 0},
 		"a new id":          {[]verdict.Line{at(110, first), at(210), at(240, naming("v-2", onAB1))}, "SECOND ID,CLEARED IN", 1},
 		"a merged id":       {[]verdict.Line{at(110, first, suspecting("v-2", onAB1)), at(120, first, merged), at(310, first)}, "SECOND ID", 0},

@@ -86,6 +86,9 @@ type Report struct {
 	Faults []Fault `json:"faults"`
 	Claims []Claim `json:"claims"`
 	Strays []Stray `json:"strays,omitempty"`
+	// OpenInCalm are the verdicts that were open while nothing was wrong, and StalePages those that paged after all that they were about.
+	OpenInCalm []Overstay `json:"open_in_calm,omitempty"`
+	StalePages []Overstay `json:"stale_pages,omitempty"`
 	// Seconds is the time that the history covers.
 	Seconds float64 `json:"seconds"`
 }
@@ -135,6 +138,7 @@ func (j *Judge) Score(history []verdict.Line) Report {
 	t.judgePlaced(faults)
 	t.judgeTimes(faults, startOf(history))
 	report.Claims, report.Strays = t.judgeNetworks(report.Claims), t.strays()
+	report.OpenInCalm, report.StalePages = t.overstays()
 	for i, fault := range faults {
 		if !survey.IsFault(&events[i]) || events[i].AtS >= j.view.Scenario.DurationS {
 			continue

@@ -39,6 +39,9 @@ type Summary struct {
 	Astray int    `json:"astray"`
 	Since  Stamps `json:"since"`
 	Ended  Stamps `json:"ended"`
+	// OpenInCalm verdicts were open while nothing was wrong, whenever they appeared. StalePages outlasted their faults.
+	OpenInCalm int `json:"open_in_calm"`
+	StalePages int `json:"stale_pages"`
 	// Nameable faults have a name at their ceiling, and Reached of those were named in time.
 	Nameable int `json:"nameable,omitempty"`
 	Reached  int `json:"reached,omitempty"`
@@ -59,6 +62,8 @@ func (r *Report) Add(other Report) {
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Claims = append(r.Claims, other.Claims...)
 	r.Strays = append(r.Strays, other.Strays...)
+	r.OpenInCalm = append(r.OpenInCalm, other.OpenInCalm...)
+	r.StalePages = append(r.StalePages, other.StalePages...)
 	r.Seconds += other.Seconds
 }
 
@@ -67,7 +72,7 @@ func (f *Fault) InTime() bool { return f.Found && f.TimeS <= DeadlineS }
 
 // Summary counts the report up.
 func (r *Report) Summary() Summary {
-	s := Summary{Faults: len(r.Faults)}
+	s := Summary{Faults: len(r.Faults), OpenInCalm: len(r.OpenInCalm), StalePages: len(r.StalePages)}
 	var times []float64
 	for _, f := range r.Faults {
 		s.InTime += count(f.InTime())
@@ -190,6 +195,12 @@ func (r *Report) Blemishes() (lines []string) {
 		note(s.Calm, "IN CALM %s", s.Said)
 		note(!s.Calm, "ASTRAY %s", s.Said)
 	}
+	for _, o := range r.OpenInCalm {
+		note(true, "OPEN IN CALM %v", o)
+	}
+	for _, o := range r.StalePages {
+		note(true, "STALE PAGE %v", o)
+	}
 	return lines
 }
 
@@ -205,6 +216,7 @@ func (r *Report) Figures() []string {
 		fmt.Sprintf("ends: %d false all-clear, %d still open %d s after the repair, %d cleared in a pause", s.FalseAllClear, s.Stuck, graceS, s.ClearedInPause),
 		fmt.Sprintf("faults with a second id: %d, of them never merged: %d; with no verdict in %d s: %d", s.SecondID, s.Unmerged, noticeS, s.Unnoticed),
 		fmt.Sprintf("verdicts in calm: %d; beside a fault that they never covered: %d", s.InCalm, s.Astray),
+		fmt.Sprintf("verdicts open in calm: %d; pages that outlasted their fault by %d s: %d", s.OpenInCalm, graceS, s.StalePages),
 		fmt.Sprintf("since: %v; ended: %v", s.Since, s.Ended))
 	if causes := r.Causes(); len(causes) > 0 {
 		lines = append(lines, fmt.Sprintf("against the ceiling: named %d of %d, as one link %d of %d",

@@ -35,8 +35,9 @@ func (v *Verdict) Follow(old *Verdict) {
 		old = &Verdict{State: v.State, Severity: Info, Shown: v.Watermark}
 	}
 	v.Shown = cmp.Or(old.Shown, old.Watermark)
-	// An alert that grew quieter would read as a repair.
-	if v.Severity = v.deserves(v.Shown); old.Graded().Above(v.Severity) {
+	// An alert that grew quieter would read as a repair. But what a name deserved goes with it.
+	v.Severity = v.deserves(v.Shown)
+	if old.Graded().Above(v.Severity) && v.RefutedAt <= old.RefutedAt {
 		v.Severity = old.Graded()
 	}
 	if v.Site = old.Site; v.Evidence != nil {

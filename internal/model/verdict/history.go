@@ -22,8 +22,10 @@ func (v *Verdict) Claim() string {
 	return fmt.Sprint(v.State, v.Symptom, v.Place)
 }
 
-// Standing is equal for two versions that also agree on whether they are unconfirmed or closed.
-func (v *Verdict) Standing() string { return fmt.Sprint(v.Claim(), v.Unconfirmed, v.Closed != nil) }
+// Standing is equal for two versions that also agree on whether they are unconfirmed or closed, and on when they gave up a name.
+func (v *Verdict) Standing() string {
+	return fmt.Sprint(v.Claim(), v.Unconfirmed, v.Closed != nil, int64(v.RefutedAt))
+}
 
 // Brief returns the answer without its verdicts' evidence, and with empty
 // lists in place of nil ones, as clients expect it.

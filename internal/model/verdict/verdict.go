@@ -121,6 +121,8 @@ type Verdict struct {
 	ReasonCode ReasonCode `json:"reason_code,omitempty"`
 	// LastNamed is set while a verdict that has had a name is undetermined.
 	LastNamed *LastNamed `json:"last_named,omitempty"`
+	// RefutedAt is when it last gave up a name for good. It then has nothing of that name, and is graded anew.
+	RefutedAt clock.Time `json:"refuted_at,omitzero"`
 	// Unconfirmed is set once nothing has shown the place for UnprobedFor. The verdict stays open, but should not page.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Closed is set in the last version of a verdict that ends with no proof of repair. It is undetermined, and ReasonCode says how it ended.
@@ -140,7 +142,7 @@ type Verdict struct {
 	Ended     clock.Time `json:"ended,omitzero"`
 	EndUnseen bool       `json:"end_unseen,omitempty"`
 	Watermark clock.Time `json:"watermark"`
-	// A cluster adds these, by Follow. Severity never falls, and Shown is the verdict's first watermark.
+	// A cluster adds these, by Follow. Severity falls only at RefutedAt, and Shown is the verdict's first watermark.
 	Severity Severity   `json:"severity,omitempty"`
 	Shown    clock.Time `json:"shown,omitzero"`
 	// Site is set if one site alone sees the harm, and its place is not in transit.

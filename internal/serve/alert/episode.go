@@ -64,12 +64,19 @@ func (e *episode) gone() clock.Time {
 // takes reports whether a version belongs to this episode, and does not begin another.
 func (e *episode) takes(v *verdict.Verdict) bool {
 	switch {
+	case v.RefutedAt > e.labelled().RefutedAt:
+		return false
 	case !v.Open(), v.Maintenance != "":
 		return true
 	case e.ends != 0:
 		return e.gone() == 0 && v.Watermark < e.ends
 	}
 	return e.lost == 0 || v.Unconfirmed
+}
+
+// isOfRefuted reports whether the episode still pages for a name that a version has given up.
+func (e *episode) isOfRefuted(v *verdict.Verdict) bool {
+	return v.RefutedAt > e.labelled().RefutedAt && (e.ends == 0 || e.ends > v.RefutedAt)
 }
 
 // follow takes the next version. One that is not logged among the changes has a time that moves with each answer.

@@ -82,6 +82,8 @@ func (e *episode) summary(ended bool) string {
 		return fmt.Sprintf("Closed by %s, with no proof of repair (%s): %s", v.Closed.By, v.Closed.Note, what)
 	case e.outcome == outcomeNoFault:
 		return "No fault in the network after all: " + what
+	case e.outcome == outcomeRefuted:
+		return "No longer explains the harm, and what is left of that does not page: " + what
 	case e.outcome == outcomeLongerRoute:
 		return "Still slower, and taken for a longer route: " + what
 	case e.outcome == outcomeMaintenance:

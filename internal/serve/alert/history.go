@@ -64,7 +64,7 @@ func (h *history) pass(v *verdict.Verdict, listed bool) {
 	for _, rider := range riders {
 		if !h.merge(rider, v.ID, &verdict.Closing{At: v.Watermark}, listed) {
 			as := *v
-			as.ID, as.Severity = rider.ID, rider.Graded()
+			as.ID, as.Severity, as.RefutedAt = rider.ID, rider.Graded(), rider.RefutedAt
 			h.step(&as, listed)
 		}
 	}
@@ -85,6 +85,10 @@ func (h *history) merge(v *verdict.Verdict, into string, when *verdict.Closing, 
 
 func (h *history) step(v *verdict.Verdict, listed bool) {
 	e := h.latest[v.ID]
+	if e != nil && e.isOfRefuted(v) && v.Graded() == verdict.Info {
+		e.ends = 0 // It may have come back before its repair was told.
+		e.end(v.RefutedAt, outcomeRefuted)
+	}
 	if e == nil || !e.takes(v) {
 		// An episode begins with its end if the history has lost its start.
 		if v.Graded() == verdict.Info || v.Maintenance != "" || listed && !v.Open() {

@@ -24,7 +24,7 @@ func (e *episode) settled(r Reading) (clock.Time, string) { return e.ended(r), e
 // jointEnd returns how several faults have ended, or 0 while any has not. It is a repair only if each that ended by itself was one.
 func jointEnd(faults []*episode, r Reading, end func(*episode, Reading) (clock.Time, string)) (ends clock.Time, outcome string) {
 	rank := func(outcome string) int {
-		return slices.Index([]string{outcomeReplaced, outcomeMerged, outcomeNoFault, outcomeCleared, outcomeLongerRoute, outcomeMaintenance, outcomeClosed, outcomeUnconfirmed}, outcome)
+		return slices.Index([]string{outcomeReplaced, outcomeMerged, outcomeNoFault, outcomeCleared, outcomeLongerRoute, outcomeRefuted, outcomeMaintenance, outcomeClosed, outcomeUnconfirmed}, outcome)
 	}
 	for _, e := range faults {
 		at, how := end(e, r)

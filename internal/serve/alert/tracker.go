@@ -35,6 +35,7 @@ const (
 	outcomeMerged      = "merged"
 	outcomeClosed      = "closed_by_hand"
 	outcomeNoFault     = "no_fault"
+	outcomeRefuted     = "refuted"
 	outcomeLongerRoute = "longer_route"
 	outcomeMaintenance = "maintenance"
 	outcomeReplaced    = "replaced"

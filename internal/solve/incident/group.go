@@ -137,7 +137,9 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 		return
 	case g == nil:
 		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now, Strong: now.Add(-lately)}
-		g.BeganLight = p.Added == 0 && p.Rate < light
+		// A trial that has outlasted a light fault takes the flows that still lose for its own.
+		g.BeganLight = p.Added == 0 && p.Rate < light || p.Placed && in.PlacedLight
+		in.PlacedLight = in.PlacedLight || p.Placed && g.BeganLight
 		if in.Pause > 0 && p.Added == 0 {
 			g.Baseline = min(g.Baseline, usualLoss) // The flows' past holds earlier spells.
 		}

@@ -37,7 +37,7 @@ func (in *Incident) Unexplained(from clock.Time) (all []Tally) {
 			continue
 		}
 		for _, w := range g.withoutChoked(keep(g.Members, (*witness).crosses)) {
-			if w.Flow != nil && w.Cover == 0 {
+			if w.Flow != nil && w.Flow.Live && w.Cover == 0 {
 				all = append(all, in.tally(w, from, in.ReadAt))
 			}
 		}
@@ -70,16 +70,12 @@ func (in *Incident) DropTested(left float64) int {
 	tested := func(w *witness) bool { return slices.Contains(in.Tested, w.key()) }
 	in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool {
 		rest := slices.DeleteFunc(slices.Clone(g.Members), tested)
-		switch {
-		case len(rest) == len(g.Members):
-			return false
-		case g.represented(keep(rest, (*witness).crosses)) && slices.ContainsFunc(rest, suffered):
-			g.Members, in.Stale = rest, true
+		mayHide := g.Rate < light && left >= g.Rate/2 && !slices.ContainsFunc(keep(rest, (*witness).crosses), suffered)
+		if len(rest) == len(g.Members) || mayHide {
 			return false
 		}
-		onlyTheLimit := g.Rate >= light || left < g.Rate/2
-		in.Stale = in.Stale || onlyTheLimit
-		return onlyTheLimit
+		g.Members, in.Stale = rest, true
+		return !g.represented(keep(rest, (*witness).crosses))
 	})
 	return len(in.Groups)
 }

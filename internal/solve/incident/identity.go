@@ -32,6 +32,17 @@ func (in *Incident) Revert(place verdict.Place, at clock.Time) {
 	}
 }
 
+// Disown has an open incident give up its refuted name, with the figures that came of it. Its witnesses then stand for harm with no place.
+func (in *Incident) Disown(now clock.Time) {
+	v := &in.Verdict
+	v.LastNamed, v.Candidates, v.Impact, v.Evidence, v.RefutedAt = nil, nil, nil, nil, now
+	v.Explain(verdict.TooWeak)
+	for _, g := range in.Groups {
+		g.Placed = false
+	}
+	in.Former, in.PlacedLight, in.Inherited, in.Stale = nil, false, false, true
+}
+
 // Suffers reports whether it has a group with the id, which was last read as hurt.
 func (in *Incident) Suffers(id uint32) bool {
 	g := in.group(id)

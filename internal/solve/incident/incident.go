@@ -86,6 +86,8 @@ type Incident struct {
 	Unlisted clock.Time
 	// NotBefore is when that verdict was closed, if the harm was not in sight then. An earlier onset is that verdict's.
 	NotBefore clock.Time
+	// PlacedLight is set once a light loss has been placed in its present spell.
+	PlacedLight bool
 	// Tested are the witnesses that an experiment rests on. They share TestRate probes a second, and get no others.
 	Tested   []seam.Key
 	TestRate float64
@@ -196,6 +198,7 @@ func (in *Incident) Relapse(since, now clock.Time) {
 	}
 	v := &in.Verdict
 	in.Former, in.Stale = &verdict.Spell{From: v.Since, To: max(v.Ended, v.Measured)}, true
+	in.PlacedLight, in.Policed = false, false
 	in.paused(max(since.Sub(in.Former.To), time.Second))
 	in.Date(since, false)
 	if v.Ended, v.EndUnseen = 0, false; v.Scope != "" {
