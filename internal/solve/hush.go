@@ -25,10 +25,11 @@ const (
 	// Plans take some of fallsWithin to reach all agents, and the traces that loss has drawn take the rest to die down.
 	// Light loss draws few.
 	fallsWithin, lightFallsWithin = 36 * time.Second, 24 * time.Second
-	// The loss must stay down in each hushStep for as long as the longest hold-down, which outlasts a fault's pauses.
-	hushStep, downFor = 8 * time.Second, 48 * time.Second
+	// The loss must stay down in each hushStep for leastDown, and longer than it has ever paused, up to mostDown.
+	// A fault that is repaired under a hush must still clear within a minute.
+	hushStep, leastDown, mostDown = 8 * time.Second, 32 * time.Second, 56 * time.Second
 	// A calm ends no verdict within returnsWithin of a hush. Loss that is not back within awaitedFor may be a new fault's.
-	returnsWithin, awaitedFor = 15 * time.Second, 30 * time.Second
+	returnsWithin, awaitedFor = 10 * time.Second, 30 * time.Second
 	// Loss that stays is hushed again after hushAgain, which doubles up to mostHushDoublings times.
 	hushAgain, mostHushDoublings = 30 * time.Second, 6
 	// So many hushes are on at once, each with so many places.
@@ -59,6 +60,8 @@ type hush struct {
 	Around []netip.Addr
 	// Rate is what they lost before it. It must fall to Goal, and Left is what it did fall to.
 	Rate, Goal, Left float64
+	// DownFor is how long it must stay there.
+	DownFor time.Duration
 	// Failures counts those that the loss has outlasted.
 	Failures int
 	// Named is when the problem last had a name.
@@ -126,7 +129,7 @@ func (s *Solver) enter(p *problem, phase hushPhase, why string) {
 	if s.Log != nil {
 		s.Log(fmt.Sprintf("%.2f hush of %s %s: %d flows, %.3f to %.3f, of %.3f at most, at %v", second(s.Now), p.ID, why, len(p.life.Tested), h.Rate, h.Left, h.Goal, h.Places))
 	}
-	h.Phase, h.Entered = phase, s.Now
+	h.Phase, h.Entered, p.life.Hushed = phase, s.Now, phase == hushing
 	if phase == idle {
 		h.Places, h.Around, p.life.Tested = nil, nil, nil
 	}
@@ -227,6 +230,7 @@ func (s *Solver) sizeLoss(p *problem) {
 		s.enter(p, idle, fmt.Sprintf("has nothing to test in %.0f probes", lost.N))
 		return
 	}
+	h.DownFor = min(mostDown, max(leastDown, p.life.Pause.Truncate(hushStep)+2*hushStep))
 	h.Goal = min(strayLoss, max(h.Rate/3, slightLoss/2))
 	if h.Around != nil && p.mostlyChoked() {
 		// Their policer has always been full, and agents' own traces may keep it so. It is enough that it plainly lets more through.
@@ -254,10 +258,10 @@ func (s *Solver) awaitFall(p *problem) {
 	// down is the latest time in which the loss was never back at its old level, and was at its goal in all.
 	var down time.Duration
 	var left count
-	for span := hushStep; span <= min(downFor, s.Now.Sub(h.Entered)); span += hushStep {
+	for span := hushStep; span <= min(h.DownFor, s.Now.Sub(h.Entered)); span += hushStep {
 		from := s.Now.Add(-span - settled)
 		step := p.testedLoss(from, from.Add(hushStep))
-		if step.versus(h.Rate, h.Goal) >= s.params.Margin || step.dead() {
+		if step.versus(h.Rate, h.Goal) >= s.params.Witness || step.dead() {
 			break
 		}
 		if left.add(step, 1); left.N > 0 && left.rate() <= h.Goal {
@@ -266,9 +270,9 @@ func (s *Solver) awaitFall(p *problem) {
 	}
 	age := s.obeyed().Sub(h.Entered)
 	switch {
-	case down == downFor && left.versus(max(leastBase, h.Left), h.Rate) >= s.params.Margin:
+	case down == h.DownFor && left.versus(max(leastBase, h.Left), h.Rate) >= s.params.Margin:
 		s.enter(p, lifted, "has kept the loss down")
-	case down == 0 && (age > fallsWithin || h.Around == nil && age > lightFallsWithin), age > fallsWithin+downFor+hushStep:
+	case down == 0 && (age > fallsWithin || h.Around == nil && age > lightFallsWithin), age > fallsWithin+h.DownFor+hushStep:
 		s.failHush(p, "leaves the loss")
 	}
 }
@@ -276,7 +280,7 @@ func (s *Solver) awaitFall(p *problem) {
 // awaitReturn takes the loss for a limit's if it comes back once the hush is lifted.
 func (s *Solver) awaitReturn(p *problem) {
 	h := &p.Hush
-	back := p.testedLoss(max(h.Entered, s.Now.Add(-returnsWithin)), s.Now)
+	back := p.testedLoss(max(h.Entered, s.Now.Add(-2*hushStep)), s.Now)
 	switch age := s.obeyed().Sub(h.Entered); {
 	case back.rate() > h.Goal && back.versus(min(back.rate(), h.Rate), max(2*leastBase, h.Left)) >= s.params.Margin:
 		s.learnHushed(p)
@@ -298,10 +302,13 @@ func (s *Solver) learnHushed(p *problem) {
 		}
 		l.Firm, l.PerSecond, l.Passed, l.Until, l.Rises, l.Raised = true, at.Passed, at.Passed, s.Now.Add(limitFor), 0, 0
 	}
-	left := p.life.DropTested(p.Hush.Left)
+	// Light loss leaves traces whole, so the limit holds its flows, and their own calm will show that it is over.
+	if p.Hush.Around != nil {
+		p.life.DropTested(p.Hush.Left)
+	}
 	p.life.Policed, p.Hush.Failures = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0, 0
 	s.enter(p, idle, "shows a limit")
-	if left == 0 {
+	if len(p.life.Groups) == 0 {
 		s.end(p, nil)
 	}
 }

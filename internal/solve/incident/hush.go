@@ -57,6 +57,10 @@ func (in *Incident) TestedLoss(from, to clock.Time) (sent, lost float64) {
 	return sent, lost
 }
 
+func (in *Incident) testRate() float32 {
+	return float32(min(mostEach, in.TestRate/float64(len(in.Tested))))
+}
+
 // HoldOpen keeps any calm from ending the incident before a time.
 func (in *Incident) HoldOpen(until clock.Time) {
 	for _, g := range in.Groups {
@@ -64,9 +68,9 @@ func (in *Incident) HoldOpen(until clock.Time) {
 	}
 }
 
-// DropTested lets go of the tested witnesses, whose loss has proved to be a limit's, and returns how many groups are left.
+// DropTested lets go of the tested witnesses, whose loss has proved to be a limit's.
 // They still lost the share left under a hush. That could hide a light fault, so they stay if nothing else would show one.
-func (in *Incident) DropTested(left float64) int {
+func (in *Incident) DropTested(left float64) {
 	tested := func(w *witness) bool { return slices.Contains(in.Tested, w.key()) }
 	in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool {
 		rest := slices.DeleteFunc(slices.Clone(g.Members), tested)
@@ -77,5 +81,4 @@ func (in *Incident) DropTested(left float64) int {
 		g.Members, in.Stale = rest, true
 		return !g.represented(keep(rest, (*witness).crosses))
 	})
-	return len(in.Groups)
 }

@@ -88,9 +88,10 @@ type Incident struct {
 	NotBefore clock.Time
 	// PlacedLight is set once a light loss has been placed in its present spell.
 	PlacedLight bool
-	// Tested are the witnesses that an experiment rests on. They share TestRate probes a second, and get no others.
+	// Tested are the witnesses that an experiment rests on. They share TestRate probes a second, and no others while Hushed.
 	Tested   []seam.Key
 	TestRate float64
+	Hushed   bool
 	// Policed is set if its loss was shown to be a limit's, and never a fault's. The calm that ends it is then no repair.
 	Policed bool
 	// Stale is set while the record lacks a change.
@@ -314,6 +315,7 @@ func (in *Incident) advance(w *World, now clock.Time, passed time.Duration) {
 	if in.paused(r.Pause); faint && in.Phase == HoldDown && r.sight == readHurt && r.LastHurt > in.Entered {
 		in.paused(settling) // Faint harm that has once passed for a calm comes in clumps.
 	}
+	in.Policed = in.Policed && (in.Phase != HoldDown || r.sight != readHurt) // Loss that comes back under the limit may be a fault's.
 	if r.sight == readWell && in.Policed {
 		in.Close(verdict.NoFault, verdict.Closing{At: now})
 		return

@@ -56,13 +56,17 @@ func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time
 			continue
 		}
 		pin := seam.Pin{Key: w.key(), Rate: awayRate, Past: w.Past, Urgent: in.Verdict.State == verdict.Named}
-		if slices.Contains(in.Tested, pin.Key) {
-			pin.Rate, pin.Urgent = float32(min(mostEach, in.TestRate/float64(len(in.Tested)))), true
+		tested := slices.Contains(in.Tested, pin.Key)
+		if tested && in.Hushed {
+			pin.Rate, pin.Urgent = in.testRate(), true
 			pins = append(pins, pin)
 			continue
 		}
 		if w.crosses() {
 			pin.Rate = coarse(min(rate, world.allowed(w.Flow)) / float64(len(crossing)))
+		}
+		if tested {
+			pin.Rate, pin.Urgent = max(pin.Rate, in.testRate()), true
 		}
 		if ttl, each := g.hopOf(w), g.hopShare(w, len(crossing), doubted); ttl > 0 && w.traceable() && each > 0 {
 			shift, _ := w.find(w.Flow, world)
