@@ -276,7 +276,7 @@ func (v *view) showAtRest() {
 		}
 		return
 	}
-	if v.alwaysChoked() {
+	if v.alwaysChoked() || v.mostlyHushed() || v.atFullLimit() {
 		v.end = wasUnplaced
 		return
 	}

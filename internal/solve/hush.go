@@ -76,6 +76,7 @@ type hushedPlace struct {
 
 // hush moves each problem's experiment on.
 func (s *Solver) hush() {
+	s.FullLimits = slices.DeleteFunc(s.FullLimits, func(l fullLimit) bool { return l.Until < s.Now })
 	running := 0
 	for _, p := range s.Problems {
 		if !p.open() || p.verdict().State == verdict.Named {
@@ -108,8 +109,7 @@ func (s *Solver) hush() {
 
 // starved reports whether another's hush leaves some witnesses of a problem too few probes to show their loss.
 func (s *Solver) starved(p *problem) bool {
-	other := func(o *problem) bool { return o != p && o.Hush.Phase == hushing }
-	return p.life.Mostly(func(f *seam.Flow) bool { return s.hushed.any(f, other) })
+	return p.Hush.Phase != hushing && p.life.Mostly(func(f *seam.Flow) bool { return s.Now.Sub(f.Hushed) <= s.params.Patience })
 }
 
 func (s *Solver) dueForHush(p *problem) bool {
@@ -155,6 +155,10 @@ func (s *Solver) pickTested(p *problem) {
 		tested = slices.DeleteFunc(all, func(t incident.Tally) bool {
 			return !slices.ContainsFunc(h.Places, func(at hushedPlace) bool { return s.crossing(at.Place)(t.Flow) })
 		})
+	}
+	if len(tested) == 0 {
+		s.enter(p, idle, "finds no place that loses")
+		return
 	}
 	for _, t := range tested {
 		p.life.Tested = including(p.life.Tested, t.Flow.Key())
@@ -305,6 +309,7 @@ func (s *Solver) learnHushed(p *problem) {
 	// Light loss leaves traces whole, so the limit holds its flows, and their own calm will show that it is over.
 	if p.Hush.Around != nil {
 		p.life.DropTested(p.Hush.Left)
+		s.FullLimits = append(s.FullLimits, fullLimit{p.Hush.Around, p.Hush.Rate, s.Now.Add(limitFor)})
 	}
 	p.life.Policed, p.Hush.Failures = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0, 0
 	s.enter(p, idle, "shows a limit")
@@ -313,24 +318,29 @@ func (s *Solver) learnHushed(p *problem) {
 	}
 }
 
-func (s *Solver) indexHushes() {
-	s.hushed = newIndex[*problem]()
-	for _, p := range s.Problems {
-		for i := 0; p.Hush.Phase >= hushing && i < len(p.Hush.Places); i++ {
-			s.hushed.add(s.atlas.selector(p.Hush.Places[i].Place), p)
-		}
-	}
-}
-
-// disturbed reports whether a flow's loss may come and go with a hush.
-func (s *Solver) disturbed(f *seam.Flow) bool {
-	return s.hushed.any(f, func(*problem) bool { return true })
-}
-
-// mostlyDisturbed reports whether the trial could take the end of a hush for the onset of a fault.
-func (v *view) mostlyDisturbed() bool {
+// mostlyHushed reports whether the trial could take the end of a hush for the onset of a fault. The flows that are new since have no past to mislead it.
+func (v *view) mostlyHushed() bool {
 	sufferers := v.hurt(v.panel)
-	return v.p <= mostPolicedLoss && 2*len(keep(sufferers, func(w *witness) bool { return v.disturbed(w.Flow) })) > len(sufferers)
+	hushed := keep(sufferers, func(w *witness) bool { return v.now.Sub(w.Flow.Hushed) <= seam.HushedFor })
+	return v.p <= mostPolicedLoss && len(hushed) > 0 && 4*len(hushed) >= len(sufferers)
+}
+
+// A fullLimit is heavy loss on flows about some addresses, which a hush has shown to be a limit's.
+type fullLimit struct {
+	Around []netip.Addr
+	Rate   float64
+	Until  clock.Time
+}
+
+// atFullLimit reports whether the flows that suffer pass by such a limit, and get about as much through as it let.
+func (v *view) atFullLimit() bool {
+	const alike = 2
+	sufferers := v.hurt(v.panel)
+	passed := 1 - counted(sufferers).rate()
+	return slices.ContainsFunc(v.fullLimits, func(l fullLimit) bool {
+		near := keep(sufferers, func(w *witness) bool { return w.Flow.Crosses([]seam.Match{{Near: l.Around}}) })
+		return 4*len(near) >= 3*len(sufferers) && passed < 1-heavy && max(passed, 1-l.Rate) < alike*min(passed, 1-l.Rate)
+	})
 }
 
 // policed lists the places that shards must keep the fleet under.

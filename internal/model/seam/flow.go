@@ -35,6 +35,8 @@ type Flow struct {
 	Live bool
 	// Choked is set if it has never been well, and has lost a large part of its probes, as across a policer that is always full.
 	Choked bool
+	// Hushed is when a hush last held it, if one has lately. Trials are told when that begins.
+	Hushed clock.Time
 
 	// Hops[i] is the router at TTL i+1. The destination is no hop.
 	Hops []Hop

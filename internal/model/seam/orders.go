@@ -124,6 +124,9 @@ type Siblings struct {
 	Rate  float32
 }
 
+// HushedFor is how long a flow is known to have been hushed: as long as a trial looks back on its past.
+const HushedFor = 100 * time.Second
+
 // Policed is a place that forwards at most PerSecond of the fleet's probes.
 type Policed struct {
 	Match

@@ -31,6 +31,8 @@ type State struct {
 	// Held are the flows across firm limits, in id order, and Rations what trials may send across each of those limits. Both are replaced, never changed.
 	Held    []Held
 	Rations []float32
+	// Hushed are the flows that a hush has lately held, in id order. It is replaced, never changed.
+	Hushed []Hushed
 	// Errands wait for the next report, and Favours are those that other shards have sent.
 	Errands []Errand
 	Favours []Trace

@@ -28,6 +28,12 @@ type Held struct {
 	Limit int
 }
 
+// Hushed is a flow, and when a hush last held it.
+type Hushed struct {
+	Flow topo.FlowID
+	At   clock.Time
+}
+
 func findHeld(held []Held, id topo.FlowID) (int, bool) {
 	return slices.BinarySearchFunc(held, id, func(h Held, id topo.FlowID) int { return cmp.Compare(h.Flow, id) })
 }
@@ -74,6 +80,36 @@ func (d *Desk) police() {
 		return cmp.Or(cmp.Compare(a.Flow, b.Flow), cmp.Compare(rations[a.Limit], rations[b.Limit]))
 	})
 	d.Held, d.Rations = slices.CompactFunc(held, func(a, b Held) bool { return a.Flow == b.Flow }), rations
+	d.noteHushed()
+}
+
+// noteHushed dates the flows that are hushed, and forgets those that were long ago.
+func (d *Desk) noteHushed() {
+	now := d.Tally.Now
+	all := slices.DeleteFunc(slices.Clone(d.Hushed), func(h Hushed) bool { return d.hushed(h.Flow) || now.Sub(h.At) > seam.HushedFor })
+	var fresh []topo.FlowID
+	for _, h := range d.Held {
+		if d.Rations[h.Limit] > 0 {
+			continue
+		}
+		all = append(all, Hushed{h.Flow, now})
+		if now.Sub(d.lastHushed(h.Flow)) > 2*lookEvery {
+			fresh = append(fresh, h.Flow)
+		}
+	}
+	slices.SortFunc(all, func(a, b Hushed) int { return cmp.Compare(a.Flow, b.Flow) })
+	d.Hushed = all
+	for _, id := range fresh {
+		delete(d.views, id)
+		d.tellChanged(id)
+	}
+}
+
+func (d *Desk) lastHushed(id topo.FlowID) clock.Time {
+	if at, found := slices.BinarySearchFunc(d.Hushed, id, func(h Hushed, id topo.FlowID) int { return cmp.Compare(h.Flow, id) }); found {
+		return d.Hushed[at].At
+	}
+	return 0
 }
 
 // heldBy appends the flows across a firm limit. Those with no steady probes count too, since trials may draw them.
