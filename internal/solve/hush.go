@@ -144,7 +144,10 @@ func (s *Solver) failHush(p *problem, why string) {
 func (s *Solver) pickTested(p *problem) {
 	h, all := &p.Hush, p.life.Unexplained(s.Now.Add(-pickSpan))
 	slices.SortStableFunc(all, func(a, b incident.Tally) int { return cmp.Compare(b.Lost, a.Lost) })
-	tested := slices.DeleteFunc(slices.Clone(all), func(t incident.Tally) bool { return t.Lost < plainLosses || t.Lost < 2*heavy*t.Sent })
+	tested := slices.DeleteFunc(slices.Clone(all), func(t incident.Tally) bool {
+		plain := t.Lost >= plainLosses || t.Flow.Choked && t.Lost > 0
+		return !plain || t.Lost < 2*heavy*t.Sent
+	})
 	switch {
 	case len(tested) > 0 && 3*sumTallies(tested).K >= sumTallies(all).K:
 		h.Places, h.Around = s.lossyPlaces(tested), addressesOn(tested)
@@ -236,7 +239,7 @@ func (s *Solver) sizeLoss(p *problem) {
 	}
 	h.DownFor = min(mostDown, max(leastDown, p.life.Pause.Truncate(hushStep)+2*hushStep))
 	h.Goal = min(strayLoss, max(h.Rate/3, slightLoss/2))
-	if h.Around != nil && p.mostlyChoked() {
+	if h.Around != nil && s.alwaysFull(p) {
 		// Their policer has always been full, and agents' own traces may keep it so. It is enough that it plainly lets more through.
 		const more = 1.4
 		h.Goal = max(h.Rate/more, 1-more*(1-h.Rate))
@@ -244,15 +247,16 @@ func (s *Solver) sizeLoss(p *problem) {
 	s.enter(p, hushing, "begins")
 }
 
-// mostlyChoked reports whether three in four of the tested witnesses have never been well.
-func (p *problem) mostlyChoked() bool {
-	var choked []seam.Key
-	for _, t := range p.life.Unexplained(p.life.ReadAt) {
-		if key := t.Flow.Key(); t.Flow.Choked && slices.Contains(p.life.Tested, key) {
-			choked = including(choked, key)
+// alwaysFull reports whether three in four of the tested witnesses have never been well, or lose as at a limit that was shown before.
+func (s *Solver) alwaysFull(p *problem) bool {
+	var flows []*seam.Flow
+	choked := 0
+	for _, t := range p.life.Unexplained(s.Now) {
+		if slices.Contains(p.life.Tested, t.Flow.Key()) {
+			flows, choked = append(flows, t.Flow), choked+int(oneIf(t.Flow.Choked))
 		}
 	}
-	return 4*len(choked) >= 3*len(p.life.Tested)
+	return len(flows) > 0 && (4*choked >= 3*len(flows) || s.FullLimits.explain(flows, p.Hush.Rate))
 }
 
 // awaitFall lifts the hush once the loss has stayed down, or has failed to.
@@ -308,7 +312,7 @@ func (s *Solver) learnHushed(p *problem) {
 	}
 	// Light loss leaves traces whole, so the limit holds its flows, and their own calm will show that it is over.
 	if p.Hush.Around != nil {
-		p.life.DropTested(p.Hush.Left)
+		p.life.DropTested(p.Hush.Left, p.Hush.Entered.Add(-p.Hush.DownFor))
 		s.FullLimits = append(s.FullLimits, fullLimit{p.Hush.Around, p.Hush.Rate, s.Now.Add(limitFor)})
 	}
 	p.life.Policed, p.Hush.Failures = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0, 0
@@ -332,15 +336,28 @@ type fullLimit struct {
 	Until  clock.Time
 }
 
-// atFullLimit reports whether the flows that suffer pass by such a limit, and get about as much through as it let.
-func (v *view) atFullLimit() bool {
+type fullLimits []fullLimit
+
+// explain reports whether some flows that lose heavily pass by such a limit, and get about as much through as it let.
+func (all fullLimits) explain(flows []*seam.Flow, rate float64) bool {
 	const alike = 2
-	sufferers := v.hurt(v.panel)
-	passed := 1 - counted(sufferers).rate()
-	return slices.ContainsFunc(v.fullLimits, func(l fullLimit) bool {
-		near := keep(sufferers, func(w *witness) bool { return w.Flow.Crosses([]seam.Match{{Near: l.Around}}) })
-		return 4*len(near) >= 3*len(sufferers) && passed < 1-heavy && max(passed, 1-l.Rate) < alike*min(passed, 1-l.Rate)
+	return rate > heavy && slices.ContainsFunc(all, func(l fullLimit) bool {
+		near := 0
+		for _, f := range flows {
+			near += int(oneIf(f.Crosses([]seam.Match{{Near: l.Around}})))
+		}
+		return 4*near >= 3*len(flows) && 1-min(rate, l.Rate) < alike*(1-max(rate, l.Rate))
 	})
+}
+
+// atFullLimit reports whether one explains the flows that suffer.
+func (v *view) atFullLimit() bool {
+	sufferers := v.hurt(v.panel)
+	flows := make([]*seam.Flow, len(sufferers))
+	for i, w := range sufferers {
+		flows[i] = w.Flow
+	}
+	return v.fullLimits.explain(flows, counted(sufferers).rate())
 }
 
 // policed lists the places that shards must keep the fleet under.

@@ -22,6 +22,7 @@ func (b *Book) Adopt(verdicts []verdict.Verdict, now clock.Time) {
 }
 
 func adopt(v verdict.Verdict, now clock.Time) *Incident {
+	reopenUnheard(&v)
 	onset := v.Since
 	if v.Measured == 0 && v.Record == nil && v.Open() {
 		// It is the first release's, whose map is rebuilt. No flow's usual round trip is from before the fault, however old its path.
@@ -75,6 +76,23 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 		in.resume(now.Sub(v.Watermark), now)
 	}
 	return in
+}
+
+// reopenUnheard opens a verdict again that an operator closed before any solver heard of it. It still has its record.
+// The cut tells of the close once more, which then leaves the witnesses to a successor.
+func reopenUnheard(v *verdict.Verdict) {
+	if v.ReasonCode != verdict.ClosedByHand || v.Record == nil {
+		return
+	}
+	v.Closed = nil
+	switch {
+	case v.Record.UnseenSince != 0:
+		v.Explain(verdict.Unprobed)
+	case v.LastNamed != nil:
+		v.Explain(verdict.Retesting)
+	default:
+		v.Explain(verdict.TooWeak)
+	}
 }
 
 // record returns the witness as a verdict's record holds it.

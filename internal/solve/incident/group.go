@@ -60,6 +60,8 @@ type group struct {
 	TripsKept clock.Time
 	// BeganLight is set if it was made for a light loss, whatever Rate has come to be.
 	BeganLight bool
+	// AtLimit is set once some of its witnesses were shown to lose to a limit.
+	AtLimit bool
 	// Unmoved is set once a delay has been seen on flows that kept their ways.
 	Unmoved bool
 	// Kills is set once its stretch has been seen to drop all of some flows, beside the lesser loss that it is about.
@@ -318,6 +320,7 @@ func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
 		better := func(o *witness) bool { return o.RTTMs > 0 && o.key() == w.key() }
 		return g.useful(w, now) && (!w.Estimated || !slices.ContainsFunc(fresh, better))
 	})
+	fresh = keep(fresh, func(w *witness) bool { return g.takes(w.Flow) })
 	absent := func(w *witness) bool {
 		return !slices.ContainsFunc(members, func(o *witness) bool { return o.key() == w.key() })
 	}

@@ -11,7 +11,7 @@ import (
 // That is another harm, and mostly a full policer's. A fault that grew would show on the flows that had been well too.
 func (g *group) withoutChoked(ws []*witness) []*witness {
 	rest := keep(ws, func(w *witness) bool { return w.Flow == nil || !w.Flow.Choked })
-	if !g.BeganLight || len(rest) == len(ws) || !g.represented(rest) {
+	if !g.BeganLight && !g.AtLimit || len(rest) == len(ws) || !g.represented(rest) {
 		return ws
 	}
 	return rest
@@ -68,17 +68,23 @@ func (in *Incident) HoldOpen(until clock.Time) {
 	}
 }
 
-// DropTested lets go of the tested witnesses, whose loss has proved to be a limit's.
-// They still lost the share left under a hush. That could hide a light fault, so they stay if nothing else would show one.
-func (in *Incident) DropTested(left float64) {
-	tested := func(w *witness) bool { return slices.Contains(in.Tested, w.key()) }
+// DropTested lets go of the tested witnesses, whose loss has proved to be a limit's, and of those that lost with them since a time.
+// They still lost the share left under the hush. That could hide a light fault, so they stay if nothing else would show one.
+func (in *Incident) DropTested(left float64, since clock.Time) {
+	limited := func(w *witness) bool {
+		hushed := w.Flow != nil && w.Flow.Hushed >= since && w.counts().sum().rate() >= light
+		return hushed || slices.Contains(in.Tested, w.key())
+	}
 	in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool {
-		rest := slices.DeleteFunc(slices.Clone(g.Members), tested)
+		rest := slices.DeleteFunc(slices.Clone(g.Members), limited)
 		mayHide := g.Rate < light && left >= g.Rate/2 && !slices.ContainsFunc(keep(rest, (*witness).crosses), suffered)
 		if len(rest) == len(g.Members) || mayHide {
 			return false
 		}
-		g.Members, in.Stale = rest, true
+		g.Members, g.AtLimit, in.Stale = rest, true, true
 		return !g.represented(keep(rest, (*witness).crosses))
 	})
 }
+
+// takes reports whether a flow may become a witness. Others across a limit that has been shown would only show it again.
+func (g *group) takes(f *seam.Flow) bool { return !g.AtLimit || !f.Choked && f.Hushed == 0 }
