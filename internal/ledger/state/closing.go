@@ -25,7 +25,11 @@ func (s *State) closeByHand(id, by, note string) bool {
 			verdicts[j].Watermark = s.Committed.Time
 		}
 	}
+	record := verdicts[i].Record
 	verdicts[i].Close(verdict.ClosedByHand, verdict.Closing{At: s.LastCut, By: by, Note: note})
+	if !s.beforeVersion7() {
+		verdicts[i].Record = record // The solver may be lost before it hears, and the next needs the witnesses for a successor.
+	}
 	s.Committed.Verdicts = s.follow(verdicts)
 	return true
 }

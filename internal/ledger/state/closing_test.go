@@ -32,3 +32,18 @@ func TestARepairThatWasOnItsWayDoesNotUndoAClose(t *testing.T) {
 		t.Errorf("the verdict is %+v", got)
 	}
 }
+
+func TestACloseKeepsTheWitnessesUntilTheSolverHasHeardOfIt(t *testing.T) {
+	s, open := New(), linkVerdict(verdict.Named, "100.64.0.2", 0)
+	s.Version, open.Record = entryVersion, &verdict.Record{Revised: at(1)}
+	s.Committed.Verdicts = s.follow([]verdict.Verdict{open})
+	s.closeByHand(open.ID, "ops", "")
+	s.Committed.Verdicts = s.follow([]verdict.Verdict{open})
+	if heir := s.Bequeath(1).Verdicts[0]; heir.Open() || heir.Record == nil {
+		t.Errorf("a new solver inherits %+v", heir)
+	}
+	open.Close(verdict.ClosedByHand, verdict.Closing{At: at(2)})
+	if heard := s.follow([]verdict.Verdict{open})[0]; heard.Record != nil {
+		t.Error("the record outlasts the solver's own close")
+	}
+}

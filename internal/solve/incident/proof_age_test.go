@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -66,5 +67,23 @@ func TestATrialThatRepeatsAnOldProofRenewsNoName(t *testing.T) {
 	}
 	if v := b.Incidents[0].Verdict; v.ReasonCode != verdict.Retesting {
 		t.Errorf("17 s after its proof it is %s %s", v.State, v.ReasonCode)
+	}
+}
+
+func TestACloseThatOnlyTheNextSolverHearsOfLeavesASuccessor(t *testing.T) {
+	b := newBench(1, 0.1, 0, during(1e6, 0.1))
+	b.proveUntil(30)
+	v := &b.Incidents[0].Verdict
+	record, how := v.Record, verdict.Closing{At: b.Now, By: "ops"}
+	v.Close(verdict.ClosedByHand, how)
+	v.Record = record
+	b.handOver(t, 10)
+	b.Advance(&seam.Cut{Now: b.Now, Closed: []verdict.Verdict{{ID: "v-1", Closed: &how}}}, &b.world)
+	if v := b.Incidents[0].Verdict; v.ReasonCode != verdict.ClosedByHand || v.Record != nil || len(b.Incidents) != 2 {
+		t.Fatalf("there are %d incidents, and the first is %+v", len(b.Incidents), v)
+	}
+	b.Incidents = b.Incidents[1:]
+	if v := b.until(50); !v.Open() || v.ID == "v-1" || !b.Incidents[0].Listed() {
+		t.Errorf("the fault goes on, and its successor is %+v", v)
 	}
 }
