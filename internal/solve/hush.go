@@ -64,9 +64,14 @@ type hush struct {
 	DownFor time.Duration
 	// Failures counts those that the loss has outlasted.
 	Failures int
+	// Limited is set once one has shown a limit.
+	Limited bool
 	// Named is when the problem last had a name.
 	Named clock.Time
 }
+
+// castsDoubt reports whether the size of the witnesses' loss may be a limit's doing, or the hush's.
+func (h *hush) castsDoubt() bool { return h.Limited || h.Phase >= hushing }
 
 // A hushedPlace let at least Passed probes a second through while it was losing.
 type hushedPlace struct {
@@ -273,7 +278,7 @@ func (s *Solver) awaitFall(p *problem) {
 			break
 		}
 		if left.add(step, 1); left.N > 0 && left.rate() <= h.Goal {
-			down, h.Left = span, left.rate()
+			down, h.Left, s.HushWorked = span, left.rate(), s.Now
 		}
 	}
 	age := s.obeyed().Sub(h.Entered)
@@ -315,7 +320,8 @@ func (s *Solver) learnHushed(p *problem) {
 		p.life.DropTested(p.Hush.Left, p.Hush.Entered.Add(-p.Hush.DownFor))
 		s.FullLimits = append(s.FullLimits, fullLimit{p.Hush.Around, p.Hush.Rate, s.Now.Add(limitFor)})
 	}
-	p.life.Policed, p.Hush.Failures = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0, 0
+	p.life.Policed = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0
+	p.Hush.Failures, p.Hush.Limited = 0, true
 	s.enter(p, idle, "shows a limit")
 	if len(p.life.Groups) == 0 {
 		s.end(p, nil)
@@ -325,8 +331,10 @@ func (s *Solver) learnHushed(p *problem) {
 // mostlyHushed reports whether the trial could take the end of a hush for the onset of a fault. The flows that are new since have no past to mislead it.
 func (v *view) mostlyHushed() bool {
 	sufferers := v.hurt(v.panel)
-	hushed := keep(sufferers, func(w *witness) bool { return v.now.Sub(w.Flow.Hushed) <= seam.HushedFor })
-	return v.p <= mostPolicedLoss && len(hushed) > 0 && 4*len(hushed) >= len(sufferers)
+	hushed := keep(sufferers, func(w *witness) bool {
+		return v.now.Sub(w.Flow.Hushed) <= seam.HushedFor && w.Flow.Hushed <= v.hushWorked.Add(v.Patience)
+	})
+	return v.Symptom == loss && v.p <= mostPolicedLoss && len(hushed) > 0 && 4*len(hushed) >= len(sufferers)
 }
 
 // A fullLimit is heavy loss on flows about some addresses, which a hush has shown to be a limit's.
