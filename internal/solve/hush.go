@@ -38,6 +38,8 @@ const (
 	plainLosses = 3
 	// Heavy loss has gone if no more than strayLoss is left. Agents' own traces still fill a small policer now and then.
 	strayLoss = 0.03
+	// mostTestRate is the most probes a second on the tested witnesses.
+	mostTestRate = 50
 )
 
 // A hushPhase is how far an experiment has got.
@@ -58,6 +60,8 @@ type hush struct {
 	// Places are where the tested witnesses seem to lose. Around holds all addresses on their paths, if they lose heavily.
 	Places []hushedPlace
 	Around []netip.Addr
+	// Choked is set if they have never been well.
+	Choked bool
 	// Rate is what they lost before it. It must fall to Goal, and Left is what it did fall to.
 	Rate, Goal, Left float64
 	// DownFor is how long it must stay there.
@@ -145,23 +149,31 @@ func (s *Solver) failHush(p *problem, why string) {
 	s.enter(p, idle, why)
 }
 
-// pickTested chooses the witnesses of an experiment: those that lose heavily if they have much of the loss, or else all across the places that lose.
+// pickTested chooses the witnesses of an experiment. Those that lose heavily go first, if they have much of the loss, and among them the choked.
+// Otherwise it takes all that cross the places which lose.
 func (s *Solver) pickTested(p *problem) {
 	h, all := &p.Hush, p.life.Unexplained(s.Now.Add(-pickSpan))
 	slices.SortStableFunc(all, func(a, b incident.Tally) int { return cmp.Compare(b.Lost, a.Lost) })
-	tested := slices.DeleteFunc(slices.Clone(all), func(t incident.Tally) bool {
-		plain := t.Lost >= plainLosses || t.Flow.Choked && t.Lost > 0
-		return !plain || t.Lost < 2*heavy*t.Sent
+	losers := talliesWhere(all, func(t incident.Tally) bool {
+		return (t.Lost >= plainLosses || t.Flow.Choked) && t.Lost >= max(1, 2*heavy*t.Sent)
 	})
+	choked := talliesWhere(losers, func(t incident.Tally) bool { return t.Flow.Choked })
+	hasMuch := func(some []incident.Tally) bool { return len(some) > 0 && 3*sumTallies(some).K >= sumTallies(all).K }
+	tested := losers
+	// The two kinds take turns, so that neither can keep the other from its test.
+	h.Choked = hasMuch(losers) && len(choked) > 0 && (h.Failures%2 == 0 || len(choked) == len(losers))
 	switch {
-	case len(tested) > 0 && 3*sumTallies(tested).K >= sumTallies(all).K:
-		h.Places, h.Around = s.lossyPlaces(tested), addressesOn(tested)
+	case h.Choked:
+		tested = choked
+		fallthrough
+	case hasMuch(losers):
+		h.Places, h.Around = s.lossyPlaces(tested), addressesOn(losers)
 	case s.unnamedFor(p) < hushAfter:
 		return
 	default:
 		h.Places = s.lossyPlaces(all)
-		tested = slices.DeleteFunc(all, func(t incident.Tally) bool {
-			return !slices.ContainsFunc(h.Places, func(at hushedPlace) bool { return s.crossing(at.Place)(t.Flow) })
+		tested = talliesWhere(all, func(t incident.Tally) bool {
+			return slices.ContainsFunc(h.Places, func(at hushedPlace) bool { return s.crossing(at.Place)(t.Flow) })
 		})
 	}
 	if len(tested) == 0 {
@@ -172,9 +184,13 @@ func (s *Solver) pickTested(p *problem) {
 		p.life.Tested = including(p.life.Tested, t.Flow.Key())
 	}
 	h.Rate, h.Left, h.Goal = sumTallies(tested).rate(), 0, 0
-	// About two lost probes a second, and at most half of what the smallest common policers forward.
-	p.life.TestRate = min(50, max(leastPoliced, 2/max(slightLoss, h.Rate)))
+	// About two lost probes a second, and at most half of what the smallest common policers forward. A fall in part takes more to show.
+	p.life.TestRate = min(mostTestRate, max(leastPoliced, 2/max(slightLoss, h.Rate), 2*leastPoliced*oneIf(h.Choked)))
 	s.enter(p, sizing, "picks its flows")
+}
+
+func talliesWhere(all []incident.Tally, wanted func(incident.Tally) bool) []incident.Tally {
+	return slices.DeleteFunc(slices.Clone(all), func(t incident.Tally) bool { return !wanted(t) })
 }
 
 func sumTallies(tallies []incident.Tally) (sum count) {
@@ -244,24 +260,12 @@ func (s *Solver) sizeLoss(p *problem) {
 	}
 	h.DownFor = min(mostDown, max(leastDown, p.life.Pause.Truncate(hushStep)+2*hushStep))
 	h.Goal = min(strayLoss, max(h.Rate/3, slightLoss/2))
-	if h.Around != nil && s.alwaysFull(p) {
+	if h.Choked {
 		// Their policer has always been full, and agents' own traces may keep it so. It is enough that it plainly lets more through.
-		const more = 1.4
+		const more = 1.3
 		h.Goal = max(h.Rate/more, 1-more*(1-h.Rate))
 	}
 	s.enter(p, hushing, "begins")
-}
-
-// alwaysFull reports whether three in four of the tested witnesses have never been well, or lose as at a limit that was shown before.
-func (s *Solver) alwaysFull(p *problem) bool {
-	var flows []*seam.Flow
-	choked := 0
-	for _, t := range p.life.Unexplained(s.Now) {
-		if slices.Contains(p.life.Tested, t.Flow.Key()) {
-			flows, choked = append(flows, t.Flow), choked+int(oneIf(t.Flow.Choked))
-		}
-	}
-	return len(flows) > 0 && (4*choked >= 3*len(flows) || s.FullLimits.explain(flows, p.Hush.Rate))
 }
 
 // awaitFall lifts the hush once the loss has stayed down, or has failed to.
@@ -317,7 +321,7 @@ func (s *Solver) learnHushed(p *problem) {
 	}
 	// Light loss leaves traces whole, so the limit holds its flows, and their own calm will show that it is over.
 	if p.Hush.Around != nil {
-		p.life.DropTested(p.Hush.Left, p.Hush.Entered.Add(-p.Hush.DownFor))
+		p.life.DropTested(p.Hush.Left)
 		s.FullLimits = append(s.FullLimits, fullLimit{p.Hush.Around, p.Hush.Rate, s.Now.Add(limitFor)})
 	}
 	p.life.Policed = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0
@@ -344,28 +348,15 @@ type fullLimit struct {
 	Until  clock.Time
 }
 
-type fullLimits []fullLimit
-
-// explain reports whether some flows that lose heavily pass by such a limit, and get about as much through as it let.
-func (all fullLimits) explain(flows []*seam.Flow, rate float64) bool {
-	const alike = 2
-	return rate > heavy && slices.ContainsFunc(all, func(l fullLimit) bool {
-		near := 0
-		for _, f := range flows {
-			near += int(oneIf(f.Crosses([]seam.Match{{Near: l.Around}})))
-		}
-		return 4*near >= 3*len(flows) && 1-min(rate, l.Rate) < alike*(1-max(rate, l.Rate))
-	})
-}
-
-// atFullLimit reports whether one explains the flows that suffer.
+// atFullLimit reports whether the flows that suffer pass by such a limit, and get about as much through as it let.
 func (v *view) atFullLimit() bool {
+	const alike = 2
 	sufferers := v.hurt(v.panel)
-	flows := make([]*seam.Flow, len(sufferers))
-	for i, w := range sufferers {
-		flows[i] = w.Flow
-	}
-	return v.fullLimits.explain(flows, counted(sufferers).rate())
+	rate := counted(sufferers).rate()
+	return rate > heavy && slices.ContainsFunc(v.fullLimits, func(l fullLimit) bool {
+		near := keep(sufferers, func(w *witness) bool { return w.Flow.Crosses([]seam.Match{{Near: l.Around}}) })
+		return 4*len(near) >= 3*len(sufferers) && 1-min(rate, l.Rate) < alike*(1-max(rate, l.Rate))
+	})
 }
 
 // policed lists the places that shards must keep the fleet under.

@@ -13,8 +13,9 @@ import (
 	"hopscope/internal/lab/peers"
 )
 
-// Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, 4 storms, and 5 placed faults. Earlier results have none.
-const resultsVersion = 5
+// Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, 4 storms, 5 placed faults,
+// and 6 verdicts open in calm and stale pages. Earlier results have none.
+const resultsVersion = 6
 
 // Job names a whole bench, of which one machine may run only a share.
 type Job struct {

@@ -60,8 +60,6 @@ type group struct {
 	TripsKept clock.Time
 	// BeganLight is set if it was made for a light loss, whatever Rate has come to be.
 	BeganLight bool
-	// AtLimit is set once some of its witnesses were shown to lose to a limit.
-	AtLimit bool
 	// Unmoved is set once a delay has been seen on flows that kept their ways.
 	Unmoved bool
 	// Kills is set once its stretch has been seen to drop all of some flows, beside the lesser loss that it is about.
@@ -139,9 +137,7 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 		return
 	case g == nil:
 		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now, Strong: now.Add(-lately)}
-		// A trial that has outlasted a light fault takes the flows that still lose for its own.
-		g.BeganLight = p.Added == 0 && p.Rate < light || p.Placed && in.PlacedLight
-		in.PlacedLight = in.PlacedLight || p.Placed && g.BeganLight
+		g.BeganLight = in.beganLight(p)
 		if in.Pause > 0 && p.Added == 0 {
 			g.Baseline = min(g.Baseline, usualLoss) // The flows' past holds earlier spells.
 		}
@@ -320,7 +316,6 @@ func (in *Incident) fill(g *group, fresh []*witness, now clock.Time) {
 		better := func(o *witness) bool { return o.RTTMs > 0 && o.key() == w.key() }
 		return g.useful(w, now) && (!w.Estimated || !slices.ContainsFunc(fresh, better))
 	})
-	fresh = keep(fresh, func(w *witness) bool { return g.takes(w.Flow) })
 	absent := func(w *witness) bool {
 		return !slices.ContainsFunc(members, func(o *witness) bool { return o.key() == w.key() })
 	}

@@ -7,14 +7,21 @@ import (
 	"hopscope/internal/model/seam"
 )
 
-// withoutChoked leaves out the witnesses of a light loss that have lost heavily from their first probes, if the rest can speak for it.
-// That is another harm, and mostly a full policer's. A fault that grew would show on the flows that had been well too.
-func (g *group) withoutChoked(ws []*witness) []*witness {
-	rest := keep(ws, func(w *witness) bool { return w.Flow == nil || !w.Flow.Choked })
-	if !g.BeganLight && !g.AtLimit || len(rest) == len(ws) || !g.represented(rest) {
-		return ws
+// unchoked leaves out the witnesses that have lost heavily from their first probes, if the harm is light or a limit has been shown,
+// and the rest can speak for it. A fault that grew would show on the flows that had been well too.
+func (in *Incident) unchoked(g *group, crossing []*witness) []*witness {
+	rest := keep(crossing, func(w *witness) bool { return w.Flow == nil || !w.Flow.Choked })
+	if (g.BeganLight || in.AtLimit) && len(rest) < len(crossing) && g.represented(rest) {
+		return rest
 	}
-	return rest
+	return crossing
+}
+
+// beganLight reports whether a new group is for a light loss. A trial that has outlasted one takes the flows that still lose for its own.
+func (in *Incident) beganLight(p *Panel) bool {
+	light := p.Added == 0 && p.Rate < light || p.Placed && in.PlacedLight
+	in.PlacedLight = in.PlacedLight || p.Placed && light
+	return light
 }
 
 // A Tally is the probes of one witness in some time.
@@ -36,7 +43,7 @@ func (in *Incident) Unexplained(from clock.Time) (all []Tally) {
 		if g.Recorded || g.Sight == readWell {
 			continue
 		}
-		for _, w := range g.withoutChoked(keep(g.Members, (*witness).crosses)) {
+		for _, w := range in.unchoked(g, keep(g.Members, (*witness).crosses)) {
 			if w.Flow != nil && w.Flow.Live && w.Cover == 0 {
 				all = append(all, in.tally(w, from, in.ReadAt))
 			}
@@ -57,8 +64,16 @@ func (in *Incident) TestedLoss(from, to clock.Time) (sent, lost float64) {
 	return sent, lost
 }
 
-func (in *Incident) testRate() float32 {
-	return float32(min(mostEach, in.TestRate/float64(len(in.Tested))))
+// forTest gives a tested witness its share of the experiment's probes. Under the hush it gets no others.
+func (in *Incident) forTest(pin seam.Pin) seam.Pin {
+	if !slices.Contains(in.Tested, pin.Key) {
+		return pin
+	}
+	if in.Hushed {
+		pin = seam.Pin{Key: pin.Key, Past: pin.Past}
+	}
+	pin.Rate, pin.Urgent = max(pin.Rate, float32(min(mostEach, in.TestRate/float64(len(in.Tested))))), true
+	return pin
 }
 
 // HoldOpen keeps any calm from ending the incident before a time.
@@ -68,23 +83,17 @@ func (in *Incident) HoldOpen(until clock.Time) {
 	}
 }
 
-// DropTested lets go of the tested witnesses, whose loss has proved to be a limit's, and of those that lost with them since a time.
+// DropTested lets go of the tested witnesses, whose loss has proved to be a limit's. Choked ones count for little from then on.
 // They still lost the share left under the hush. That could hide a light fault, so they stay if nothing else would show one.
-func (in *Incident) DropTested(left float64, since clock.Time) {
-	limited := func(w *witness) bool {
-		hushed := w.Flow != nil && w.Flow.Hushed >= since && w.counts().sum().rate() >= light
-		return hushed || slices.Contains(in.Tested, w.key())
-	}
+func (in *Incident) DropTested(left float64) {
+	in.AtLimit = true
 	in.Groups = slices.DeleteFunc(in.Groups, func(g *group) bool {
-		rest := slices.DeleteFunc(slices.Clone(g.Members), limited)
+		rest := keep(g.Members, func(w *witness) bool { return !slices.Contains(in.Tested, w.key()) })
 		mayHide := g.Rate < light && left >= g.Rate/2 && !slices.ContainsFunc(keep(rest, (*witness).crosses), suffered)
 		if len(rest) == len(g.Members) || mayHide {
 			return false
 		}
-		g.Members, g.AtLimit, in.Stale = rest, true, true
+		g.Members, in.Stale = rest, true
 		return !g.represented(keep(rest, (*witness).crosses))
 	})
 }
-
-// takes reports whether a flow may become a witness. Others across a limit that has been shown would only show it again.
-func (g *group) takes(f *seam.Flow) bool { return !g.AtLimit || !f.Choked && f.Hushed == 0 }

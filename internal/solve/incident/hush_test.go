@@ -43,7 +43,7 @@ func TestALimitEndsAVerdictOnlyOnceItsOtherWitnessesAreWell(t *testing.T) {
 				in.Tested = append(in.Tested, w.key())
 			}
 		}
-		in.DropTested(0.01, b.Now)
+		in.DropTested(0.01)
 		in.Tested = nil
 		if v := b.until(210); v.Open() || b.Now < at(150) {
 			t.Errorf("seed %d: at %v it is %s %s", seed, b.Now.Sub(start), v.State, v.ReasonCode)
@@ -57,7 +57,7 @@ func TestALimitThatStaysFullClearsNoLightFaultBehindIt(t *testing.T) {
 		for w := range in.witnesses() {
 			in.Tested = append(in.Tested, w.key())
 		}
-		in.DropTested(left, start)
+		in.DropTested(left)
 		if has := slices.ContainsFunc(in.Groups, func(g *group) bool { return len(g.Members) > 0 }); has != kept {
 			t.Errorf("with %.3f left under the hush, it has witnesses: %v", left, has)
 		}

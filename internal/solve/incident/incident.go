@@ -92,6 +92,8 @@ type Incident struct {
 	Tested   []seam.Key
 	TestRate float64
 	Hushed   bool
+	// AtLimit is set once some of its witnesses were shown to lose to a limit.
+	AtLimit bool
 	// Policed is set if its loss was shown to be a limit's, and never a fault's. The calm that ends it is then no repair.
 	Policed bool
 	// Stale is set while the record lacks a change.
@@ -163,7 +165,7 @@ func (in *Incident) Describe(f *Finding, now clock.Time) {
 		v.Explain("")
 		v.State, v.Place, v.Candidates, v.LastNamed = verdict.Named, f.Place, nil, nil
 		in.Former, in.Stale = nil, in.Stale || in.Former != nil
-		in.Policed = false
+		in.AtLimit, in.Policed = false, false
 		in.Prove(f.Seen)
 		if in.isRecorded() {
 			in.Prove(now) // A recording cannot be asked for fresh proof, so its name lasts as long as its trial stands by it.
@@ -199,7 +201,7 @@ func (in *Incident) Relapse(since, now clock.Time) {
 	}
 	v := &in.Verdict
 	in.Former, in.Stale = &verdict.Spell{From: v.Since, To: max(v.Ended, v.Measured)}, true
-	in.PlacedLight, in.Policed = false, false
+	in.PlacedLight, in.AtLimit, in.Policed = false, false, false
 	in.paused(max(since.Sub(in.Former.To), time.Second))
 	in.Date(since, false)
 	if v.Ended, v.EndUnseen = 0, false; v.Scope != "" {

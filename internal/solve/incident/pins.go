@@ -56,17 +56,8 @@ func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time
 			continue
 		}
 		pin := seam.Pin{Key: w.key(), Rate: awayRate, Past: w.Past, Urgent: in.Verdict.State == verdict.Named}
-		tested := slices.Contains(in.Tested, pin.Key)
-		if tested && in.Hushed {
-			pin.Rate, pin.Urgent = in.testRate(), true
-			pins = append(pins, pin)
-			continue
-		}
 		if w.crosses() {
 			pin.Rate = coarse(min(rate, world.allowed(w.Flow)) / float64(len(crossing)))
-		}
-		if tested {
-			pin.Rate, pin.Urgent = max(pin.Rate, in.testRate()), true
 		}
 		if ttl, each := g.hopOf(w), g.hopShare(w, len(crossing), doubted); ttl > 0 && w.traceable() && each > 0 {
 			shift, _ := w.find(w.Flow, world)
@@ -80,7 +71,7 @@ func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time
 		if due != 0 && traces > 0 && w.traceable() && (moved || w.crosses()) && g.reports(w, now) && (!inTurn || w.Flow.Traced < max(own, w.Flow.Since)) {
 			pin.Retrace, traces = max(own, w.Flow.Since), traces-1
 		}
-		pins = append(pins, pin)
+		pins = append(pins, in.forTest(pin))
 	}
 	return g.timingPins(pins)
 }

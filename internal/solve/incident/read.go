@@ -131,7 +131,7 @@ func (g *group) read(in *Incident, off Rules, t terms) Reading {
 	if g.AddedMs > 0 {
 		crossing = g.timed(crossing, t.now)
 	}
-	crossing = g.withoutChoked(crossing)
+	crossing = in.unchoked(g, crossing)
 	uncovered := keep(crossing, func(w *witness) bool { return w.Cover == 0 })
 	telling, remnants := g.sift(uncovered, g != in.Groups[0] && in.Groups[0].Sight == readWell, off, t.now)
 	g.noteKilled(telling, remnants)
