@@ -276,7 +276,9 @@ func (v *view) showAtRest() {
 		}
 		return
 	}
-	if v.alwaysChoked() || v.mostlyHushed() || v.atFullLimit() {
+	// A host may be lossy at rest too, and gets a trial of its own.
+	oneHost := len(reachOf(v.hurt(v.panel)).Prefixes) == 1 && v.Rested > 0
+	if oneHost || v.alwaysChoked() || v.mostlyHushed() || v.atFullLimit() {
 		v.end = wasUnplaced
 		return
 	}
