@@ -167,7 +167,7 @@ func (s *Solver) pickTested(p *problem) {
 		tested = choked
 		fallthrough
 	case hasMuch(losers):
-		h.Places, h.Around = s.lossyPlaces(tested), addressesOn(losers)
+		h.Places, h.Around = s.lossyPlaces(tested), s.addressesOn(losers)
 	case s.unnamedFor(p) < hushAfter:
 		return
 	default:
@@ -200,10 +200,11 @@ func sumTallies(tallies []incident.Tally) (sum count) {
 	return sum
 }
 
-func addressesOn(tallies []incident.Tally) (addrs []netip.Addr) {
+// addressesOn returns those of the routers on some flows' paths, as flows in either direction show them.
+func (s *Solver) addressesOn(tallies []incident.Tally) (addrs []netip.Addr) {
 	for _, t := range tallies {
 		for _, step := range t.Flow.Steps() {
-			addrs = append(addrs, step.Near)
+			addrs = append(append(addrs, step.Near), s.atlas.kinOf(step.Near)...)
 		}
 	}
 	return distinct(addrs, netip.Addr.Compare)
@@ -371,6 +372,7 @@ func (s *Solver) policed() (all []seam.Policed) {
 	for _, l := range s.Limits {
 		add(l.Place, seam.Policed{PerSecond: float32(l.PerSecond), Firm: l.Firm, ForTrials: float32(forTrials * l.PerSecond)})
 	}
+	anyHeavy := false
 	for _, p := range s.Problems {
 		h := &p.Hush
 		if h.Phase != hushing {
@@ -381,7 +383,13 @@ func (s *Solver) policed() (all []seam.Policed) {
 		}
 		if h.Around != nil {
 			all = append(all, seam.Policed{Match: seam.Match{Near: h.Around}, PerSecond: leastPoliced, Firm: true, Losing: float32(max(heavy, h.Rate/3)), Since: h.Entered})
+			anyHeavy = true
 		}
+	}
+	if anyHeavy {
+		// A policer is also loaded by the answers of peers, whose own flows may share no address with the witnesses.
+		// Flows that have been choked for long are little use to any trial, wherever they are.
+		all = append(all, seam.Policed{Firm: true, Choked: true, Since: s.Now.Add(-time.Minute)})
 	}
 	return all
 }

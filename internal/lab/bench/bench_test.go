@@ -61,7 +61,7 @@ func TestMissIsReportedAndSaved(t *testing.T) {
 
 func TestOtherFilesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"": "no results", `{"at_s": 1}`: ":1: not a line", `{"version": 6}`: "newer", `{"version": 1, "job": {}}` + "\n{": ":2: unexpected EOF",
+		"": "no results", `{"at_s": 1}`: ":1: not a line", `{"version": 7}`: "newer", `{"version": 1, "job": {}}` + "\n{": ":2: unexpected EOF",
 	} {
 		if _, err := Load(saveAs(t, text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)

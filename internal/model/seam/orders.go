@@ -127,7 +127,7 @@ type Siblings struct {
 // HushedFor is how long a flow is known to have been hushed: as long as a trial looks back on its past.
 const HushedFor = 100 * time.Second
 
-// Policed is a place that forwards at most PerSecond of the fleet's probes.
+// Policed is a place that forwards at most PerSecond of the fleet's probes. With 0, steady probes go on as they are.
 type Policed struct {
 	Match
 	PerSecond float32
@@ -138,4 +138,6 @@ type Policed struct {
 	// Traces often fail to show a full policer, and its flows are then known only by their loss.
 	Losing float32
 	Since  clock.Time
+	// Choked leaves out all but the choked flows that have had their paths since before Since.
+	Choked bool
 }

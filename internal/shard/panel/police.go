@@ -67,7 +67,7 @@ func (d *Desk) police() {
 					held = append(held, Held{id, len(rations)})
 				}
 			}
-			if f, most := &d.Flows[id], policedShare*p.PerSecond/float32(all); f.Most == 0 || most < f.Most {
+			if f, most := &d.Flows[id], policedShare*p.PerSecond/float32(all); most > 0 && (f.Most == 0 || most < f.Most) {
 				f.Most = most
 			}
 		}
@@ -117,15 +117,21 @@ func (d *Desk) heldBy(ids []topo.FlowID, limit *seam.Policed) []topo.FlowID {
 	p := d.place([]seam.Match{limit.Match})
 	p.eachList(func(list []topo.FlowID, sure bool) {
 		for _, id := range list {
-			// One that is hushed stays so, since it then loses less.
-			losing := limit.Losing == 0 || d.hushed(id) || d.lostBefore(id, limit.Losing, limit.Since)
-			if losing && (sure || p.crossedBy(id)) && d.live(id) {
+			if d.losesAsHeld(id, limit) && (sure || p.crossedBy(id)) && d.live(id) {
 				ids = append(ids, id)
 			}
 		}
 	})
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+func (d *Desk) losesAsHeld(id topo.FlowID, limit *seam.Policed) bool {
+	if limit.Choked {
+		return d.choked(id) && d.Map.Flows[id].Since < limit.Since
+	}
+	// One that is hushed stays so, since it then loses less.
+	return limit.Losing == 0 || d.hushed(id) || d.lostBefore(id, limit.Losing, limit.Since)
 }
 
 // lostBefore reports whether a flow lost at least a share of its probes before a time. A fault that begins later must get its trial.

@@ -76,8 +76,8 @@ type Incident struct {
 	LastHurt, Found clock.Time
 	// ProvedAt is when probes last showed the harm at the named place. Only probes renew it.
 	ProvedAt clock.Time
-	// Resumed is when cuts last came again after a gap. Inherited is set from a handover until the name is proved anew.
-	Resumed   clock.Time
+	// Excused is the last time until which no trial could have renewed it. Inherited is set from a handover until the name is proved anew.
+	Excused   clock.Time
 	Inherited bool
 	// Idle is how long it has been unseen while its sites reported, and Retired is since when they all have been that.
 	Idle    time.Duration
@@ -167,8 +167,8 @@ func (in *Incident) Describe(f *Finding, now clock.Time) {
 		in.Former, in.Stale = nil, in.Stale || in.Former != nil
 		in.AtLimit, in.Policed = false, false
 		in.Prove(f.Seen)
-		if in.isRecorded() {
-			in.Prove(now) // A recording cannot be asked for fresh proof, so its name lasts as long as its trial stands by it.
+		if in.isRecorded() || v.Scope == verdict.ScopeReturnPath {
+			in.Excused = now // A recording cannot be asked for fresh proof, and the trials of a way back come one by one.
 		}
 	}
 	// The witnesses have fresher figures than a trial that has ended.
@@ -281,7 +281,7 @@ func (in *Incident) unexplained() verdict.ReasonCode {
 // resume goes on after a time in which nobody watched, whose counts are still to come. A name does not outlast a long one.
 func (in *Incident) resume(gap time.Duration, now clock.Time) {
 	const long = 45 * time.Second
-	in.Resumed = now
+	in.Excused = now
 	lost := gap > long && in.Verdict.State == verdict.Named && in.on(readUnseen, now)
 	if lost {
 		in.unname(verdict.Unproven, now.Add(-gap))

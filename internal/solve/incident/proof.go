@@ -32,17 +32,11 @@ func (in *Incident) Prove(at clock.Time) {
 
 // proofIsOld reports whether the name must be withdrawn.
 func (in *Incident) proofIsOld(now clock.Time) bool {
-	// The witnesses have suffered since then, with cuts coming all along.
-	due := max(in.ProvedAt, in.Entered, in.Resumed)
-	overdue := in.Phase == Hurt && now.Sub(due) > nameFor
-	switch {
-	case in.isRecorded():
-		return overdue
-	case now.Sub(in.ProvedAt) > longestName:
+	if now.Sub(in.ProvedAt) > longestName && (in.Inherited || !in.isRecorded()) {
 		return true
 	}
-	// A handover loses all trials, and those of a way back come one by one.
-	return overdue && !in.Inherited && in.Verdict.Scope != verdict.ScopeReturnPath
+	// A handover loses all trials, and new ones need longer.
+	return in.Phase == Hurt && !in.Inherited && now.Sub(max(in.ProvedAt, in.Entered, in.Excused)) > nameFor
 }
 
 func (in *Incident) isRecorded() bool {
