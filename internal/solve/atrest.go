@@ -298,8 +298,9 @@ func (v *view) showAtRest() {
 func (v *view) alwaysChoked() bool {
 	const leastCalm = 10
 	sufferers := v.hurt(v.panel)
-	choked := keep(sufferers, func(w *witness) bool { return w.Flow.Choked })
-	if 4*counted(choked).K < 3*counted(sufferers).K {
+	// Many had too few probes to be choked when the trial drew them.
+	choked := keep(sufferers, func(w *witness) bool { return w.Flow.Choked || !w.Flow.Well && w.rate() > 2*heavy })
+	if 2*counted(choked).K <= counted(sufferers).K {
 		return false
 	}
 	before, _ := splitAtRise(pastOf(choked))

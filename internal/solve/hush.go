@@ -320,12 +320,12 @@ func (s *Solver) learnHushed(p *problem) {
 		}
 		l.Firm, l.PerSecond, l.Passed, l.Until, l.Rises, l.Raised = true, at.Passed, at.Passed, s.Now.Add(limitFor), 0, 0
 	}
+	p.life.Policed = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0
 	// Light loss leaves traces whole, so the limit holds its flows, and their own calm will show that it is over.
 	if p.Hush.Around != nil {
 		p.life.DropTested(p.Hush.Left)
 		s.FullLimits = append(s.FullLimits, fullLimit{p.Hush.Around, p.Hush.Rate, s.Now.Add(limitFor)})
 	}
-	p.life.Policed = !p.Dosed && !p.wasNamed() && p.verdict().RefutedAt == 0
 	p.Hush.Failures, p.Hush.Limited = 0, true
 	s.enter(p, idle, "shows a limit")
 	if len(p.life.Groups) == 0 {

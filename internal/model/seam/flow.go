@@ -33,8 +33,9 @@ type Flow struct {
 	Echo bool
 	// Live is set if an agent takes orders for it. A recorded flow is not, nor one that was retired.
 	Live bool
-	// Choked is set if it has never been well, and has lost a large part of its probes, as across a policer that is always full.
-	Choked bool
+	// Well is set once it has had a run of probes with hardly any loss. Choked is set if it never has,
+	// and has lost a quarter of its probes, as across a policer that is always full.
+	Well, Choked bool
 	// Hushed is when a hush last held it, if one has lately. Trials are told when that begins.
 	Hushed clock.Time
 

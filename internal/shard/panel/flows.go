@@ -106,7 +106,7 @@ func (d *Desk) view(id topo.FlowID) *seam.Flow {
 	v := &seam.Flow{
 		ID: d.name(id), Agent: d.Map.Agents[f.Agent].Name, Site: d.Map.Sites[f.Site].Name, Tuple: f.Tuple.Flow(),
 		Prefix: d.Prefix(f.Dest), Share: d.share(id), Rate: d.steady(id),
-		Peer: d.Tally.Flows[id].Peer, Echo: d.Tally.Flows[id].Echo, Live: d.live(id), Choked: d.choked(id), Hushed: d.lastHushed(id),
+		Peer: d.Tally.Flows[id].Peer, Echo: d.Tally.Flows[id].Echo, Live: d.live(id), Well: d.Flows[id].Well, Choked: d.choked(id), Hushed: d.lastHushed(id),
 		Hops: d.hops(&f.Path), Reached: f.Path.Reached, Back: f.Path.DestBack,
 		Since: f.Since, Traced: f.Traced, Moved: f.Rerouted, MayHaveMoved: timing.Unsure,
 	}

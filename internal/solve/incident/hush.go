@@ -94,6 +94,15 @@ func (in *Incident) DropTested(left float64) {
 			return false
 		}
 		g.Members, in.Stale = rest, true
-		return !g.represented(keep(rest, (*witness).crosses))
+		rest = keep(rest, (*witness).crosses)
+		// A group that was made for the limit's loss has no repair to prove.
+		forTheLimit := !g.Placed && (g.Rate >= light || in.Policed)
+		return !g.represented(rest) || forTheLimit && !g.anySuffer(in.unchoked(g, rest), in.ReadAt.Add(-holdoutsOver))
 	})
+}
+
+// anySuffer reports whether some witnesses have lost more than their baseline since a time, together or alone.
+func (g *group) anySuffer(ws []*witness, from clock.Time) bool {
+	together := sum(ws, (*witness).counts, from).versus(g.over(leastLoss), g.Baseline) > 0
+	return together || slices.ContainsFunc(ws, func(w *witness) bool { return g.standsOut(w, from) })
 }
