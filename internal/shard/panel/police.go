@@ -126,21 +126,22 @@ func (d *Desk) heldBy(ids []topo.FlowID, limit *seam.Policed) []topo.FlowID {
 	return slices.Compact(ids)
 }
 
+// losesAsHeld reports whether a flow has the loss that a limit asks for, if it asks for any.
 func (d *Desk) losesAsHeld(id topo.FlowID, limit *seam.Policed) bool {
-	if limit.Choked {
+	_, lost := d.Tally.Flows[id].Worked()
+	switch {
+	case limit.Choked:
 		return d.choked(id) && d.Map.Flows[id].Since < limit.Since
+	case limit.Losing == 0:
+		return true
 	}
 	// One that is hushed stays so, since it then loses less.
-	return limit.Losing == 0 || d.hushed(id) || d.lostBefore(id, limit.Losing, limit.Since)
+	return lost > 0 && (d.lostBefore(id, limit.Losing, limit.Since) || d.hushed(id))
 }
 
 // lostBefore reports whether a flow lost at least a share of its probes before a time. A fault that begins later must get its trial.
 func (d *Desk) lostBefore(id topo.FlowID, share float32, at clock.Time) bool {
-	sent, lost := d.Tally.Flows[id].Worked()
-	switch {
-	case lost == 0:
-		return false
-	case !d.Flows[id].Well:
+	if sent, lost := d.Tally.Flows[id].Worked(); !d.Flows[id].Well {
 		return float32(lost) >= share*float32(sent)
 	}
 	ago := max(0, d.Tally.Now.Sub(at))
