@@ -14,7 +14,7 @@ import (
 )
 
 // Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, 4 storms, 5 placed faults,
-// and 6 verdicts open in calm and stale pages. Earlier results have none.
+// and 6 verdicts open in calm, stale pages and further fields of a verdict. Earlier results have none.
 const resultsVersion = 6
 
 // Job names a whole bench, of which one machine may run only a share.
