@@ -4,6 +4,15 @@ One file for each decision, and one for each [bug](bugs/README.md): the problem,
 
 Every tester, checker and reviewer in these entries is a model, and not a person.
 
+## The round of fixes after 7273763c
+
+- [A move is judged by its traffic, and by all that its route carries](a-move-is-judged-by-its-traffic.md)
+- [At full size, after the first fixes to overload and to verdicts' ends](full-size-after-the-first-fixes.md)
+- [One count of what a fault hurts, for 40 faults at once](one-count-of-what-is-hurt.md)
+- [Overload adds no work](overload-adds-no-work.md)
+- [Short memory rations flows](short-memory-rations-flows.md)
+- [How an agent proves itself to a restored cluster](vouchers.md)
+
 ## The ledger
 
 These stand.

@@ -31,9 +31,9 @@ const (
 	_
 	_
 	// AboutCrossing asks for the flows that meet Places, or if Back is set their links' other direction: Ends, Sites and Vicinity.
-	// It leaves out those that are bound to an egress, and sets Found if there are any.
-	// AboutBeside asks for those that a hash could send across the fault of Vicinity: Ends and Sites.
-	// AboutBehind asks where the flows end that go to Dests, into Prefixes, or to any host behind Lasts: Goals. All three read Since.
+	// It leaves out those that are bound to an egress, and sets Found if there are any. With Prefixes, Ends has only the flows to those.
+	// AboutBeside asks for those that a hash could send across Places, whose Vicinity it has: Ends and Sites.
+	// AboutBehind asks where the flows end that go to Dests, or into Prefixes: Goals. All three read Since.
 	AboutCrossing
 	AboutBeside
 	AboutBehind
@@ -57,7 +57,7 @@ const (
 	AboutWays
 )
 
-// Question is one step of a look-up. Every shard is asked it.
+// Question is one step of a look-up. Every shard that it concerns is asked it.
 type Question struct {
 	Topic  Topic
 	Query  api.Query
@@ -74,9 +74,13 @@ type Question struct {
 	// Owners has the networks of the addresses that the operator's list gives to another.
 	Owners map[netip.Addr]uint32
 
-	Back     bool
-	Vicinity *Vicinity
-	Lasts    []Node
+	Back bool
+	// Bare leaves out the Vicinity, which takes a walk over the map.
+	Bare bool
+	// OnlyHosts leaves out agents, and the hosts that no trace has shown for long.
+	OnlyHosts bool
+	Vicinity  *Vicinity
+	Lasts     []Node
 	// Since is when a fault began, and Until when it ended.
 	Since, Until clock.Time
 	// Lulls lie between its spells.
@@ -85,6 +89,11 @@ type Question struct {
 	Prefixes []netip.Prefix
 	Sites    []string
 	Dests    []topo.IP
+}
+
+// Concerns reports whether a shard can have anything to say. Those that cannot need not be asked.
+func (q *Question) Concerns(shard int) bool {
+	return q.Topic != AboutWays || Of(q.Query.Site) == shard
 }
 
 // Finding is one shard's part of the answer, as of its last cut.

@@ -276,6 +276,12 @@ func (v *view) showAtRest() {
 		}
 		return
 	}
+	// A host may be lossy at rest too, and gets a trial of its own.
+	oneHost := len(reachOf(v.hurt(v.panel)).Prefixes) == 1 && v.Rested > 0
+	if oneHost || v.alwaysChoked() || v.mostlyHushed() || v.atFullLimit() {
+		v.end = wasUnplaced
+		return
+	}
 	_, open := v.eliminate()
 	v.why, v.p = mayBeLimit, min(v.p, cmp.Or(v.Rested, 1)/shares[v.cell/len(rates)])
 	w := v.harmOf()
@@ -286,6 +292,20 @@ func (v *view) showAtRest() {
 	}
 	v.nominateFor(w)
 	v.harm, v.Owed = w, false
+}
+
+// alwaysChoked reports whether the flows that suffer have done so for as long as they are known. The place's calm was then other flows'.
+func (v *view) alwaysChoked() bool {
+	const leastCalm = 10
+	sufferers := v.hurt(v.panel)
+	// Many had too few probes to be choked when the trial drew them.
+	choked := keep(sufferers, func(w *witness) bool { return w.Flow.Choked || !w.Flow.Well && w.rate() > 2*heavy })
+	if 2*counted(choked).K <= counted(sufferers).K {
+		return false
+	}
+	before, _ := splitAtRise(pastOf(choked))
+	calm := sumOf(before)
+	return calm.N < leastCalm || calm.rate() > heavy
 }
 
 // restedRate returns the loss at rest that most of an alarm's flows have, or 0.

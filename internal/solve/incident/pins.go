@@ -55,7 +55,7 @@ func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time
 		if w.Agent == "" {
 			continue
 		}
-		pin := seam.Pin{Key: w.key(), Rate: awayRate, Past: w.Past}
+		pin := seam.Pin{Key: w.key(), Rate: awayRate, Past: w.Past, Urgent: in.Verdict.State == verdict.Named}
 		if w.crosses() {
 			pin.Rate = coarse(min(rate, world.allowed(w.Flow)) / float64(len(crossing)))
 		}
@@ -71,7 +71,7 @@ func (g *group) pins(pins []seam.Pin, in *Incident, world *World, now clock.Time
 		if due != 0 && traces > 0 && w.traceable() && (moved || w.crosses()) && g.reports(w, now) && (!inTurn || w.Flow.Traced < max(own, w.Flow.Since)) {
 			pin.Retrace, traces = max(own, w.Flow.Since), traces-1
 		}
-		pins = append(pins, pin)
+		pins = append(pins, in.forTest(pin))
 	}
 	return g.timingPins(pins)
 }

@@ -103,7 +103,7 @@ func (in *Incident) read(off Rules, now clock.Time) Reading {
 			g.PastStep = g.routersPastStep(now)
 		}
 		if g.PastStep > 1 && g.Placed {
-			in.NameUntil, g.Stepped = max(in.NameUntil, now.Add(nameFor)), now
+			in.Prove(now)
 		}
 		in.Stale = g.noteShift(now) || in.Stale
 		drained := !off.Drain && in.drained(g, now)
@@ -131,6 +131,7 @@ func (g *group) read(in *Incident, off Rules, t terms) Reading {
 	if g.AddedMs > 0 {
 		crossing = g.timed(crossing, t.now)
 	}
+	crossing = in.unchoked(g, crossing)
 	uncovered := keep(crossing, func(w *witness) bool { return w.Cover == 0 })
 	telling, remnants := g.sift(uncovered, g != in.Groups[0] && in.Groups[0].Sight == readWell, off, t.now)
 	g.noteKilled(telling, remnants)
