@@ -26,6 +26,8 @@ type enclosure struct {
 	// Holds are the places whose flows it explains.
 	Holds  []place
 	Proved clock.Time
+	// Doubt is why the fault may lie outside its networks, if it may. It then gives none.
+	Doubt verdict.ReasonCode
 }
 
 // enclose notes a claim that lacks only narrowness, a sure list of links, or a second witness of its direction.
@@ -44,10 +46,17 @@ func (v *view) enclose(c *claim, all []*rival, best *rival) {
 	if doubted {
 		return
 	}
-	if b.second() < v.Outward {
-		c.mirror() // Routers that hash a flow and its reply alike fool siblings.
+	twoWay, directed := v.orient(best, c, b)
+	if twoWay {
+		c.mirror()
 	}
 	v.enclosure = &enclosure{Place: c.Place, Holds: c.holds, Proved: v.now}
+	switch {
+	case !directed:
+		v.enclosure.Doubt = noDirection // Where routers hash a flow and its reply alike, any way back can fool siblings.
+	case v.sprays(c.along):
+		v.enclosure.Doubt = pathsUnsure
+	}
 }
 
 // touches reports whether an enclosure shares a link or a likely place with a problem's name or enclosure.
@@ -74,9 +83,18 @@ func (s *Solver) takeEnclosure(p *problem, h *harm) {
 		return
 	}
 	p.FirstEnclosure, p.Retries = cmp.Or(p.FirstEnclosure, e), 0
-	if old == nil || s.Now.Sub(old.Proved) >= enclosureStands || s.spread(e.Links) < s.spread(old.Links) {
+	if old == nil || s.replaces(e, old) {
 		p.Enclosure = e
 	}
+}
+
+// replaces reports whether an enclosure takes the place of an older one. One in doubt waits until a sure one has lapsed.
+func (s *Solver) replaces(e, old *enclosure) bool {
+	age := s.Now.Sub(old.Proved)
+	if sure := e.Doubt == ""; sure != (old.Doubt == "") {
+		return sure || age > enclosedFor
+	}
+	return age >= enclosureStands || s.spread(e.Links) < s.spread(old.Links)
 }
 
 // withEnclosure puts a problem's stretch in the place of all else that f, which may be nil, suspects.
@@ -87,7 +105,7 @@ func (s *Solver) withEnclosure(p *problem, f *incident.Finding) *incident.Findin
 	if f == nil {
 		f = new(incident.Finding)
 	}
-	f.Place, f.Reason, f.Candidates = verdict.Place{}, verdict.Placed, []verdict.Place{p.Enclosure.Place}
+	f.Place, f.Reason, f.Candidates = verdict.Place{}, cmp.Or(p.Enclosure.Doubt, verdict.Placed), []verdict.Place{p.Enclosure.Place}
 	if s.Now.Sub(p.Enclosure.Proved) > enclosedFor {
 		f.Reason = tooWide
 	}
@@ -95,11 +113,11 @@ func (s *Solver) withEnclosure(p *problem, f *incident.Finding) *incident.Findin
 }
 
 // inheritedEnclosure returns that of a published verdict, or nil.
-func (s *Solver) inheritedEnclosure(v *verdict.Verdict) *enclosure {
+func (s *Solver) inheritedEnclosure(v *verdict.Verdict, proved clock.Time) *enclosure {
 	if !v.IsPlaced() {
 		return nil
 	}
-	e := &enclosure{Place: v.Candidates[0], Proved: s.Now}
+	e := &enclosure{Place: v.Candidates[0], Proved: proved}
 	for _, l := range e.Links {
 		e.Holds = append(e.Holds, s.placeOf(l))
 	}

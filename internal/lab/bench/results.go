@@ -13,8 +13,8 @@ import (
 	"hopscope/internal/lab/peers"
 )
 
-// Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, 4 storms, and 5 placed faults. Earlier results have none.
-// Version 6 has a further field in a verdict.
+// Version 2 adds false all-clears and stuck verdicts, 3 second ids, strays, times and the causes of misses, 4 storms, 5 placed faults,
+// and 6 verdicts open in calm, stale pages and further fields of a verdict. Earlier results have none.
 const resultsVersion = 6
 
 // Job names a whole bench, of which one machine may run only a share.

@@ -22,6 +22,7 @@ func (b *Book) Adopt(verdicts []verdict.Verdict, now clock.Time) {
 }
 
 func adopt(v verdict.Verdict, now clock.Time) *Incident {
+	reopenUnheard(&v)
 	onset := v.Since
 	if v.Measured == 0 && v.Record == nil && v.Open() {
 		// It is the first release's, whose map is rebuilt. No flow's usual round trip is from before the fault, however old its path.
@@ -32,7 +33,8 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 			v.Measured = max(v.Since, v.Evidence.To)
 		}
 	}
-	in := &Incident{Phase: Hurt, Entered: now, ReadAt: now, LastHurt: max(v.Measured, v.Since), NameUntil: now.Add(adoptedNameFor)}
+	in := &Incident{Phase: Hurt, Entered: now, ReadAt: now, LastHurt: max(v.Measured, v.Since), ProvedAt: provedAt(&v), Inherited: true}
+	in.Stale = v.Record != nil && v.Record.ProvedAt != in.ProvedAt
 	// The cluster adds these to each answer.
 	v.Severity, v.Shown, v.Site, v.Recurrences, v.Spells, v.Held = "", 0, "", 0, nil, nil
 	if v.IsPlaced() {
@@ -60,6 +62,7 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 	in.Unlisted = v.Record.Unlisted
 	for _, r := range v.Record.Groups {
 		g := &group{ID: r.ID, Placed: r.Placed, Recorded: r.Recorded, Baseline: r.Baseline, Rate: r.Rate, Share: r.Share, AddedMs: r.AddedMs, Unmoved: r.Unmoved, ShiftMs: r.ShiftMs, Onset: onset}
+		g.BeganLight = r.AddedMs == 0 && r.Rate < light
 		for _, w := range r.Witnesses {
 			g.Members = append(g.Members, adoptWitness(w))
 		}
@@ -73,6 +76,23 @@ func adopt(v verdict.Verdict, now clock.Time) *Incident {
 		in.resume(now.Sub(v.Watermark), now)
 	}
 	return in
+}
+
+// reopenUnheard opens a verdict again that an operator closed before any solver heard of it. It still has its record.
+// The cut tells of the close once more, which then leaves the witnesses to a successor.
+func reopenUnheard(v *verdict.Verdict) {
+	if v.ReasonCode != verdict.ClosedByHand || v.Record == nil {
+		return
+	}
+	v.Closed = nil
+	switch {
+	case v.Record.UnseenSince != 0:
+		v.Explain(verdict.Unprobed)
+	case v.LastNamed != nil:
+		v.Explain(verdict.Retesting)
+	default:
+		v.Explain(verdict.TooWeak)
+	}
 }
 
 // record returns the witness as a verdict's record holds it.
