@@ -276,9 +276,7 @@ func (v *view) showAtRest() {
 		}
 		return
 	}
-	// A host may be lossy at rest too, and gets a trial of its own.
-	oneHost := len(reachOf(v.hurt(v.panel)).Prefixes) == 1 && v.Rested > 0
-	if oneHost || v.alwaysChoked() || v.mostlyHushed() || v.atFullLimit() {
+	if v.Rested > 0 && v.mostlyOneHost() || v.alwaysChoked() || v.mostlyHushed() || v.atFullLimit() {
 		v.end = wasUnplaced
 		return
 	}
@@ -291,7 +289,18 @@ func (v *view) showAtRest() {
 		w.Began = period{v.Onset.Add(-v.Window), v.Onset, v.Onset} // Their past also holds the limit's loss.
 	}
 	v.nominateFor(w)
+	v.trial.panel.AtRest = w.AtRest
 	v.harm, v.Owed = w, false
+}
+
+// mostlyOneHost reports whether one target has most of the sufferers' loss. A host may be lossy at rest too, and gets a trial of its own.
+func (v *view) mostlyOneHost() bool {
+	sufferers, lost, most := v.hurt(v.panel), map[netip.Addr]float64{}, 0.0
+	for _, w := range sufferers {
+		lost[w.Flow.Tuple.Dst] += w.K
+		most = max(most, lost[w.Flow.Tuple.Dst])
+	}
+	return 2*most > counted(sufferers).K
 }
 
 // alwaysChoked reports whether the flows that suffer have done so for as long as they are known. The place's calm was then other flows'.

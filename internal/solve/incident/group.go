@@ -60,6 +60,8 @@ type group struct {
 	TripsKept clock.Time
 	// BeganLight is set if it was made for a light loss, whatever Rate has come to be.
 	BeganLight bool
+	// AtRest is as in Panel.
+	AtRest bool
 	// Unmoved is set once a delay has been seen on flows that kept their ways.
 	Unmoved bool
 	// Kills is set once its stretch has been seen to drop all of some flows, beside the lesser loss that it is about.
@@ -83,6 +85,8 @@ type Panel struct {
 	Added                 time.Duration
 	// Bursts is set if the harm was seen to pause and come back.
 	Bursts bool
+	// AtRest is set if the harm was seen on a link's steady probes alone. A lossy host may then be among the flows that suffer, and is no part of it.
+	AtRest bool
 	// Flows come in the order of their worth.
 	Flows []Candidate
 	// Worse are flows across the same place that lose far more.
@@ -137,7 +141,7 @@ func (in *Incident) Watch(p *Panel, now clock.Time) {
 		return
 	case g == nil:
 		g = &group{ID: p.ID, Placed: p.Placed, Recorded: p.Recorded, Started: now, Baseline: p.Baseline, Onset: in.Verdict.Since, Seen: now, Strong: now.Add(-lately)}
-		g.BeganLight = in.beganLight(p)
+		g.BeganLight, g.AtRest = in.beganLight(p), p.AtRest
 		if in.Pause > 0 && p.Added == 0 {
 			g.Baseline = min(g.Baseline, usualLoss) // The flows' past holds earlier spells.
 		}

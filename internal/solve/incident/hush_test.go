@@ -63,3 +63,24 @@ func TestALimitThatStaysFullClearsNoLightFaultBehindIt(t *testing.T) {
 		}
 	}
 }
+
+// The loss at rest was a full policer's on some flows, and a host's that always loses 6%.
+func TestALossyHostHoldsNoLossAtRestOpen(t *testing.T) {
+	const host = 6 // flows
+	for seed := range uint64(5) {
+		b := newBench(seed, 0.06, 0, func(_ float64, flow int) float64 { return during(host, 0.06)(float64(flow), 0) })
+		g := b.Incidents[0].Groups[0]
+		g.Placed, g.AtRest, g.Share = false, true, 0.12
+		for i, w := range g.Members {
+			w.Suffered, w.Worst = i < 16, count{Sent: 100}
+			if i < host {
+				flow := *w.Flow
+				flow.Tuple.Dst = g.Members[0].Tuple.Dst
+				w.Flow, w.Tuple.Dst, b.flows[flow.Key()] = &flow, flow.Tuple.Dst, &flow
+			}
+		}
+		if v := b.until(180); v.Open() {
+			t.Errorf("seed %d: it is %s %s", seed, v.State, v.ReasonCode)
+		}
+	}
+}

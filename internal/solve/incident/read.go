@@ -133,7 +133,7 @@ func (g *group) read(in *Incident, off Rules, t terms) Reading {
 	}
 	crossing = in.unchoked(g, crossing)
 	uncovered := keep(crossing, func(w *witness) bool { return w.Cover == 0 })
-	telling, remnants := g.sift(uncovered, g != in.Groups[0] && in.Groups[0].Sight == readWell, off, t.now)
+	telling, remnants := g.sift(uncovered, g.AtRest || g != in.Groups[0] && in.Groups[0].Sight == readWell, off, t.now)
 	g.noteKilled(telling, remnants)
 	r := g.judge(telling, remnants, (*witness).telling, t)
 	if r.sight == readUnseen && len(uncovered) < len(crossing) {
