@@ -29,7 +29,7 @@ No probe shows that for a moved prefix, and the controller takes no routes from 
 | --- | --- |
 | Go straight to any better egress that has a next hop | Kept. It needs no knowledge of the router, and ends the script's case. |
 | Send the lightest prefix back once a minute, and read its traces | Built. It found the failover in under 9 s, but with no failover it put a prefix on a dead way, and failed `TestTheLesserHarmIsKept` on every seed. Taken out. |
-| **Learn from prefixes that the router has moved by itself** | Harms nothing. It is blind while all prefixes are moved, which stays a known issue. |
+| **Learn from prefixes that the router has moved by itself** | It takes three, since one may only have got its own route. It is blind while nearly all prefixes are moved, which stays a known issue. |
 
 ## Random days
 

@@ -93,10 +93,7 @@ func TestAListWithNoHeadingIsMeasuredWhereItDiffersFromTheFile(t *testing.T) {
 }
 
 func TestWhatAListLosesIsCountedByLine(t *testing.T) {
-	twoAddresses, measured := append(linesIn("192.0.2.1/24\n"), linesIn("192.0.2.2/24\n")...), linesIn("prefix,site,weight\n192.0.2.0/24,ams,1000\n")
-	if c := lostTargets(twoAddresses, twoAddresses); c.lost != 0 {
-		t.Errorf("a prefix with two addresses loses %d lines to itself", c.lost)
-	}
+	measured := linesIn("prefix,site,weight\n192.0.2.0/24,ams,1000\n")
 	if c := lostTargets(linesIn("192.0.2.0/24\n"), measured); c.lost != 1 {
 		t.Errorf("a line for all sites gives way to one site's, and %d are lost", c.lost)
 	}

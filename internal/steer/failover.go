@@ -12,7 +12,7 @@ const tracesLag = 3 * time.Minute
 // noteFailovers learns where the router now sends what it sent by an egress, from the prefixes that it has moved by itself.
 // The moved ones cannot show that, and the new choice may have no next hop here.
 func (c *Controller) noteFailovers(now clock.Time, r *reading) {
-	stillUsed := map[string]bool{}
+	stillUsed, left := map[string]bool{}, map[pair]int{}
 	for _, d := range r.all {
 		f, flapped := c.flaps[d.Prefix]
 		if c.moves[d.Prefix] != nil || c.held[d.Prefix] != "" || flapped && now.Sub(f.last) < takesEffectIn {
@@ -20,7 +20,11 @@ func (c *Controller) noteFailovers(now clock.Time, r *reading) {
 		}
 		stillUsed[d.InUse] = true
 		if d.MovedFrom != "" && (!flapped || now.Sub(f.last) > tracesLag) {
-			c.failedOver[d.MovedFrom] = d.InUse
+			key := pair{d.MovedFrom, d.InUse}
+			// One prefix may only have got a route of its own.
+			if left[key]++; left[key] == fewestWitnesses {
+				c.failedOver[key.from] = key.to
+			}
 		}
 	}
 	for egress := range stillUsed {

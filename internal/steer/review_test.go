@@ -69,10 +69,22 @@ func failOver(w *world, moved int) {
 
 func TestAMoveIsJudgedAgainstTheRoutersNewChoice(t *testing.T) {
 	play(t, onlyToB(), func(w *world) {
-		w.prefixes[0].noRoute = []string{"b"}
-		failOver(w, all-1)
+		for _, p := range w.prefixes[:fewestWitnesses] {
+			p.noRoute = []string{"b"}
+		}
+		failOver(w, all-fewestWitnesses)
 		w.stays("c", all, 60)
 	})
+}
+
+func TestOnePrefixsNewRouteIsNoFailover(t *testing.T) {
+	w := newWorld(t, 1, onlyToB(), 12)
+	w.prefixes[0].noRoute = []string{"b"}
+	w.lose("a", 1)
+	w.reaches("b", all-1, 12)
+	w.routes[w.prefixes[0].row.Prefix] = "c"
+	w.lose("b", 0.1)
+	w.stays("b", all-1, 60)
 }
 
 func TestKnownAFailoverIsUnseenWhileEveryPrefixIsMoved(t *testing.T) {

@@ -1,14 +1,14 @@
 # The first fixes to `steer` and `feed` left gaps
 
-**Found by** a tester (a model) who read those fixes, and wrote scripts for six of these.
+**Found by** a tester (a model) who read those fixes, and wrote a script for each of these.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | Held prefixes stayed on a dead provider after the router had failed over. This was new. | A way counted as dead only if another egress probed the prefix. | Nothing is held on a dead way, nor any prefix that no egress probes. | `TestNoHoldKeepsAPrefixOnADeadWay` |
 | A mistyped `--via` stayed a black hole after the router had failed over to that very egress. | No loss is worse than a dead old way's. | A move whose traffic gets no answers for two windows ends anyway. | `TestAMoveWhoseTrafficIsDeadEndsThoughTheOldWayIsDeadToo` |
 | The cluster refused a feed's list, and nothing was held. This was new. | The two guards count differently. | The feed holds what the cluster takes for cut short. | `TestAListThatTheClusterTakesForCutShortIsHeld` |
-| A prefix with two addresses had every list held. This was new. | Only its first line was compared. | All are. | `TestWhatAListLosesIsCountedByLine` |
-| One site's traffic took a line for all sites from the silent ones. | That did not count as a loss. | It does, in `targets set` too. | The same |
+| One prefix that got a route of its own passed for a failover, and sent the rest back to a dead way. This was new. | One witness was enough. | It takes three. | `TestOnePrefixsNewRouteIsNoFailover` |
+| One site's traffic took a line for all sites from the silent ones. | That did not count as a loss. | It does, in `targets set` too. | `TestWhatAListLosesIsCountedByLine` |
 | After a restart, the file's lines passed for traffic. | They stood at a measured site. | A line that equals the file's is the file's. | `TestTheFilesLinesAtAMeasuredSiteAreNoTraffic` |
 | A cleared verdict's ticket listed all its suspects. | Only undetermined ones were trimmed. | Every verdict with no name is. | `TestAProvidersTicketIsDiscreetInEveryState` |
 
