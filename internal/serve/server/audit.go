@@ -26,10 +26,11 @@ func (n *Node) audit(w http.ResponseWriter, r *http.Request, caller auth.Princip
 	if _, err := n.ReadAs(r.Context(), caller); err != nil {
 		return err
 	}
-	if !n.auditing.TryLock() {
-		return api.Errorf(api.Conflict, "this node is already being audited")
+	end, err := n.auditing.begin(r.Context())
+	if err != nil {
+		return err
 	}
-	defer n.auditing.Unlock()
+	defer end()
 	defer n.ledger.Hold()()
 	setContentType(w, contentLines)
 	report := api.Audit{Node: n.Addr()}

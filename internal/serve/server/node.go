@@ -95,7 +95,7 @@ type Node struct {
 	proposals  proposals
 	clocks     clocks
 	encoded    atomic.Pointer[encodedAnswer]
-	auditing   sync.Mutex
+	auditing   auditTurn
 	draining   atomic.Bool
 
 	listBodies, evidenceBodies budget

@@ -28,6 +28,15 @@ type priority string
 
 const urgent, background priority = "urgent", "background"
 
+// patience is how long a sender may be quiet. A checkpoint's snapshot that has begun to come is already made, however
+// its shard fares. It pauses whenever either end yields to the log, and a node that is behind that sees shards as stuck.
+func (p priority) patience(begun, stuck bool) time.Duration {
+	if !stuck || begun && p == background {
+		return stallAfter
+	}
+	return quietAfter
+}
+
 func (h *Host) serveSnapshot(w http.ResponseWriter, r *http.Request, id tier.ID) error {
 	index, err := strconv.ParseUint(r.FormValue("index"), 10, 64)
 	if err != nil {
@@ -149,13 +158,15 @@ func (h *Host) receive(ctx context.Context, p priority, addr string, id tier.ID,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var body progress
+	var begun atomic.Bool
 	go func() {
 		defer cancel()
 		body.watch(ctx, func(quiet time.Duration) bool {
-			return quiet >= stallAfter || !slices.Contains(h.others(id), addr) || quiet >= quietAfter && h.isStuck(id)
+			return !slices.Contains(h.others(id), addr) || quiet >= p.patience(begun.Load(), h.isStuck(id))
 		})
 	}()
 	return h.call(ctx, addr, fmt.Sprintf("%v/snapshot?index=%d&priority=%s", id, index, p), nil, func(r *http.Response) error {
+		begun.Store(true)
 		index, err := strconv.ParseUint(r.Header.Get(headerIndex), 10, 64)
 		if err != nil {
 			return err

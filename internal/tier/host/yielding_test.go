@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -24,4 +25,22 @@ func TestABackgroundFetchTricklesWhileTheLogIsLate(t *testing.T) {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestAFetchIsNotGivenUpForItsOwnPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		body := progress{Reader: &yielding{bytes.NewReader(make([]byte, 100<<10)), ctx, func() bool { return true }}}
+		go func() {
+			defer giveUp()
+			body.watch(ctx, func(quiet time.Duration) bool { return quiet >= background.patience(true, true) })
+		}()
+		if _, err := io.Copy(io.Discard, &body); err != nil || ctx.Err() != nil {
+			t.Errorf("a node that is behind the log got %v, and %v", err, ctx.Err())
+		}
+	})
+	if background.patience(false, true) != quietAfter || urgent.patience(true, true) != quietAfter {
+		t.Error("a stuck shard is waited for")
+	}
 }
