@@ -165,7 +165,9 @@ func (g *group) timed(ws []*witness, now clock.Time) []*witness {
 	late := keep(ws, func(w *witness) bool {
 		return g.Placed && (w.Suffered || w.Pinned <= fell && w.LateMs > g.AddedMs/2) && g.reports(w, now) && !fallen(w)
 	})
-	if g.represented(some) && float64(len(some)) > g.Share*float64(len(late)) {
+	// So a bare majority will not do where it hurt them all. Flows that have left it unseen fall too.
+	disputed := g.Share == 1 && len(late) >= tracedEnough && 3*len(late) > len(some)
+	if g.represented(some) && !disputed && float64(len(some)) > g.Share*float64(len(late)) {
 		return some
 	}
 	return ws
