@@ -26,7 +26,26 @@ The list of such suspects was there already, for retries. Asking which of them a
 
 ## Before and after
 
-RESULTS
+Both sweeps use fresh seeds. The build after has this rule, the test of direction for a stretch's networks, and the first fixes for moved traffic and outlasted names. They were not run apart, and later fixes were judged only by the pooled tests.
+
+| `lab days --seed 9100 --all`, the first 180 days | before | after |
+| --- | --- | --- |
+| False blames; false all-clears | 0; 3 | 0; the same 3 |
+| Misses; hidden for 90 s | 192; 17 | 192; 17 |
+| Second ids | 12 | 13, before the last fix above |
+| Stuck; verdicts in calm | 14; 7 | 13; 8 |
+
+| `lab bench --loop --faults 25 --gap 4 --hold 45 --runs 8 --seed 9300`, 200 faults | before | after |
+| --- | --- | --- |
+| Named in 90 s; median time | 158; 9.2 s | 154; 8.3 s |
+| Placed | 4 | 6 |
+| No verdict in 30 s | 22 | 25 |
+| False blames; false all-clears | 1; 0 | 1; 1 |
+| Second ids | 6 | 8 |
+
+Neither sweep shows a gain, and neither has many of the tester's cases. Five names went in one event, in which six branches of one diamond failed together.
+The false blame is a parallel link's twin. The false all-clear is a name through a silent router, one of whose listed links failed as its own fault ended. Neither was traced to this change, nor shown to be apart from it.
+The pooled tests' first throw and the tester's scripts are the rest of the evidence. The machine was too busy for more seeds.
 
 ## Left
 
