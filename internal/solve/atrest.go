@@ -276,7 +276,7 @@ func (v *view) showAtRest() {
 		}
 		return
 	}
-	if v.Rested > 0 && v.mostlyOneHost() || v.alwaysChoked() || v.mostlyHushed() || v.atFullLimit() {
+	if v.mostlyOldLoss() || v.mostlyHushed() || v.atFullLimit() {
 		v.end = wasUnplaced
 		return
 	}
@@ -293,28 +293,34 @@ func (v *view) showAtRest() {
 	v.harm, v.Owed = w, false
 }
 
-// mostlyOneHost reports whether one target has most of the sufferers' loss. A host may be lossy at rest too, and gets a trial of its own.
-func (v *view) mostlyOneHost() bool {
-	sufferers, lost, most := v.hurt(v.panel), map[netip.Addr]float64{}, 0.0
+// mostlyOldLoss reports whether most of the sufferers' loss says nothing of the link: that of flows which were never seen well, and at rest
+// that of the lossiest host too, which gets a trial of its own. The link's calm was then other flows'.
+func (v *view) mostlyOldLoss() bool {
+	sufferers := v.hurt(v.panel)
+	choked := v.alwaysChoked(sufferers)
+	byHost, worstHost := map[netip.Addr]float64{}, 0.0
 	for _, w := range sufferers {
-		lost[w.Flow.Tuple.Dst] += w.K
-		most = max(most, lost[w.Flow.Tuple.Dst])
+		if v.Rested > 0 && !slices.Contains(choked, w) {
+			byHost[w.Flow.Tuple.Dst] += w.K
+			worstHost = max(worstHost, byHost[w.Flow.Tuple.Dst])
+		}
 	}
-	return 2*most > counted(sufferers).K
+	return 2*(counted(choked).K+worstHost) > counted(sufferers).K
 }
 
-// alwaysChoked reports whether the flows that suffer have done so for as long as they are known. The place's calm was then other flows'.
-func (v *view) alwaysChoked() bool {
+// alwaysChoked returns the few of the suspect's flows that have lost heavily for as long as they are known.
+func (v *view) alwaysChoked(ws []*witness) []*witness {
 	const leastCalm = 10
-	sufferers := v.hurt(v.panel)
-	// Many had too few probes to be choked when the trial drew them.
-	choked := keep(sufferers, func(w *witness) bool { return w.Flow.Choked || !w.Flow.Well && w.rate() > 2*heavy })
-	if 2*counted(choked).K <= counted(sufferers).K {
-		return false
+	if v.widely() {
+		return nil // The link's calm was theirs.
 	}
+	// Many had too few probes to be choked when the trial drew them.
+	choked := keep(ws, func(w *witness) bool { return w.Flow.Choked || !w.Flow.Well && w.rate() > 2*heavy })
 	before, _ := splitAtRise(pastOf(choked))
-	calm := sumOf(before)
-	return calm.N < leastCalm || calm.rate() > heavy
+	if calm := sumOf(before); calm.N >= leastCalm && calm.rate() <= heavy {
+		return nil
+	}
+	return choked
 }
 
 // restedRate returns the loss at rest that most of an alarm's flows have, or 0.

@@ -245,7 +245,7 @@ func (g *group) sickHosts(ws []*witness, hostOf func(*witness) netip.Addr, from 
 		case g.AddedMs == 0 && h.rate() < g.Rate/farLess:
 		case g.Placed && g.Share == 1 && !few && h.exceeds(g.over(g.Rate)) >= sure:
 			// What is left of a fault does not lose more than all of it did.
-		case few && believed, len(keep(without(ws, h.ws), suffered)) < fewest:
+		case few && believed, !g.AtRest && len(keep(without(ws, h.ws), suffered)) < fewest:
 			continue
 		default:
 			believed = believed || few

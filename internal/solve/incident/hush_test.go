@@ -72,7 +72,7 @@ func TestALossyHostHoldsNoLossAtRestOpen(t *testing.T) {
 		g := b.Incidents[0].Groups[0]
 		g.Placed, g.AtRest, g.Share = false, true, 0.12
 		for i, w := range g.Members {
-			w.Suffered, w.Worst = i < 16, count{Sent: 100}
+			w.Suffered, w.Worst = i < 10, count{Sent: 100}
 			if i < host {
 				flow := *w.Flow
 				flow.Tuple.Dst = g.Members[0].Tuple.Dst
