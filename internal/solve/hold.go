@@ -79,7 +79,7 @@ func (v *view) review() {
 		}
 		v.reopen()
 		return
-	case faded && !v.steeredOff(), v.steeredOff() && v.underLaterFault():
+	case v.lacksProof(faded):
 		v.Fell = v.now
 		v.reopen()
 		return

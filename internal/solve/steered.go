@@ -21,6 +21,14 @@ func (v *view) steeredOff() bool {
 	return onlyEgresses(keep(v.panel, func(w *witness) bool { return w.N > 0 }))
 }
 
+// lacksProof reports whether a finding must be made anew. Egresses' counts are always thin, so those may have faded.
+func (v *view) lacksProof(faded bool) bool {
+	if v.steeredOff() {
+		return v.underLaterFault()
+	}
+	return faded
+}
+
 // underLaterFault reports whether most of a finding's flows may cross one that was made since, and is heavy enough to hide its repair.
 func (v *view) underLaterFault() bool {
 	f := &v.Finding
