@@ -67,7 +67,7 @@ func (v *view) review() {
 	case v.Sight == noWitnesses && (eased || faded && v.gain < 0):
 		v.end, f.Ended = hasHealed, since
 		return
-	case v.flowsAreLeaving(), eased && v.reading.LastHurt.Sub(since) < v.stretched(v.Patience)/2:
+	case eased && v.reading.LastHurt.Sub(since) < v.stretched(v.Patience)/2:
 		return
 	case eased || v.fell() || v.thinned() || v.leftItsFlows():
 		if late := time.Duration(v.reading.Size * float64(time.Millisecond)); eased && v.Symptom == delay && late > 0 {
@@ -89,8 +89,7 @@ func (v *view) review() {
 	all, open := v.eliminate()
 	// Another fault may hurt some of the same flows, and hide the repair of one that hurt them all.
 	if v.displaced(open) || f.Even && v.sum.even() < 0 || f.Kind == inNetwork && open[0].cleared > v.Margin*2/3 || !v.renew(all) || v.siblingsSufferAlike(all, open) {
-		v.Fell = 0
-		v.reopen()
+		v.refute()
 		return
 	}
 	if f.Doubt == unproven {
@@ -106,6 +105,15 @@ func (v *view) review() {
 	if f.Evidence != nil && v.now.Sub(f.Evidence.To) >= v.Patience {
 		v.prove(nil, open)
 	}
+}
+
+// refute takes back a finding that its probes speak against, unless those may be of flows that have left it.
+func (v *view) refute() {
+	if v.flowsAreLeaving() {
+		return
+	}
+	v.Fell = 0
+	v.reopen()
 }
 
 // restsOnNewestSlot reports whether the harm seems to have begun anew in the last slot, so that no older counts are weighed.

@@ -46,7 +46,7 @@ func (v *view) underLaterFault() bool {
 }
 
 // flowsAreLeaving reports whether an eighth of a finding's sufferers have just been traced on other paths.
-// More have left that are still to be traced, and their calm would seem to clear the place.
+// More have left that are still to be traced, and their calm would seem to clear the place. Dead flows are left to leftBehind.
 func (v *view) flowsAreLeaving() bool {
 	since := max(v.Finding.At, v.now.Add(-2*v.Patience))
 	sufferers, moved := 0, 0
@@ -59,7 +59,7 @@ func (v *view) flowsAreLeaving() bool {
 			moved++
 		}
 	}
-	return v.Live && moved >= leastAdrift && 8*moved > sufferers
+	return v.Live && v.Finding.Rate <= 0.9 && moved >= leastAdrift && 8*moved > sufferers
 }
 
 // affordable leaves egresses only the routers within a named segment to ask, since those are the ones that cut it down.

@@ -8,10 +8,11 @@
 
 **Fix.** While only egresses cross a name, it is not put to that test, nor taken back for thin counts. Probes that favour another place still withdraw it, and its witnesses still clear it.
 
-A name is also not weighed while its flows are leaving. On a link inside the provider, flows with stale traces had cleared it 4 s after the move.
+A name is also not refuted while its flows are leaving. On a link inside the provider, flows with stale traces had cleared it 4 s after the move.
 
 **What failed.** The first fix kept a repaired uplink named for good, on 2 seeds of 2, when the next link began to lose as much. Such a later name now takes the first back.
 Asking whether the flows cross that name's places never found it, since the egress enters the router by an address that no other flow shows. Its far address is asked for instead.
+Not weighing a name at all while its flows left cost a delay its name after any reroute, on 4 throws of 4: its trial put no new witnesses forward.
 
 **Tests.** `life.txt`, "a lossy uplink keeps its name once traffic has left it both ways", and the script after it. On the tester's network the name was lost or widened on 11 seeds of 11, and now on none of 6, nor of 10 with the first fix.
 
