@@ -22,6 +22,7 @@ The list of such suspects was there already, for retries. Asking which of them a
 - **The limit on traffic alone left a tiny delay hiding a large one.** The harm was found too large from second 48, and still got no verdict. A trial that takes its harm for an echo ends within 2 s, and new harm beside a fault waits 5 s. Each trial began that wait anew. It now runs from the cause's first doubt. The tiny outage's second verdict came at 53 s in place of 89 s.
 - **Comparing delay with a flapping cause's pauses found only harm that spares no flow.** Again the trials ended before they had 5 s of a pause. A trial is now not cut short while its cause pauses.
 - **Witnesses for all harm under an unproved name** kept a repaired delay open for good, on 2 throws of 2 that passed before. The flows had moved onto a longer way, whose delay became a group of witnesses. Delay now gets them only after a relapse.
+- **Flows that a rehash moved onto a named dead link** got a second verdict, which outlasted the repair. A reroute also stands in where the fault itself is among the harm's candidates.
 - **Reopening a cleared name only for its very link** gave a flapping link behind a silent router a second id, on 1 day of 180. Any step that leaves that silence by the same address now counts.
 
 ## Before and after
