@@ -21,6 +21,14 @@ func (v *view) steeredOff() bool {
 	return onlyEgresses(keep(v.panel, func(w *witness) bool { return w.N > 0 }))
 }
 
+// lacksProof reports whether a finding must be made anew. Egresses' counts are always thin, so those may have faded.
+func (v *view) lacksProof(faded bool) bool {
+	if v.steeredOff() {
+		return v.underLaterFault()
+	}
+	return faded
+}
+
 // underLaterFault reports whether most of a finding's flows may cross one that was made since, and is heavy enough to hide its repair.
 func (v *view) underLaterFault() bool {
 	f := &v.Finding
@@ -38,7 +46,7 @@ func (v *view) underLaterFault() bool {
 }
 
 // flowsAreLeaving reports whether an eighth of a finding's sufferers have just been traced on other paths.
-// More have left that are still to be traced, and their calm would seem to clear the place.
+// More have left that are still to be traced, and their calm would seem to clear the place. Dead flows are left to leftBehind.
 func (v *view) flowsAreLeaving() bool {
 	since := max(v.Finding.At, v.now.Add(-2*v.Patience))
 	sufferers, moved := 0, 0
@@ -51,7 +59,7 @@ func (v *view) flowsAreLeaving() bool {
 			moved++
 		}
 	}
-	return v.Live && moved >= leastAdrift && 8*moved > sufferers
+	return v.Live && v.Finding.Rate <= 0.9 && moved >= leastAdrift && 8*moved > sufferers
 }
 
 // affordable leaves egresses only the routers within a named segment to ask, since those are the ones that cut it down.
