@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -119,7 +120,7 @@ func (n *Node) postBatch(w http.ResponseWriter, r *http.Request, caller auth.Pri
 	var out state.Outcome
 	awaitPlan := n.findPlan(w, receipt.ID, from)
 	if entry != nil {
-		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog, grows: receipt.Growth.Flows > 0}
+		o := offer{agent: receipt.ID.Agent, backlog: from.Backlog}
 		o.shard, o.pressure = n.pressureOn(receipt.ID)
 		out, err = n.saveEvidence(r.Context(), caller, o, ticket, entry)
 		if err != nil {
@@ -163,7 +164,6 @@ func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, o offer,
 		return state.Outcome{}, errDraining
 	}
 	o.size = len(entry)
-	o.memory = n.config.Memory.Share()
 	if err := n.admission.admit(o, clock.Now()); err != nil {
 		return state.Outcome{}, err
 	}
@@ -201,7 +201,21 @@ func (n *Node) writeAck(w http.ResponseWriter, id evidence.BatchID, ack api.Ack,
 	}
 	shard, pressure := n.pressureOn(id)
 	api.SetThin(w.Header(), n.admission.thin(shard, pressure, clock.Now()))
-	writeBody(w, contentBinary, ack.Append(nil))
+	writeToAgent(w, ack.Append(nil))
+}
+
+// writeToAgent goes on for as long as the agent reads. A plan may hold a long do-not-probe list, which must get over any link.
+func writeToAgent(w http.ResponseWriter, body []byte) {
+	setContentType(w, contentBinary)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	for piece := range slices.Chunk(body, smallBody) {
+		if len(body) > smallBody {
+			extend(w, transferDeadline(smallBody))
+		}
+		if _, err := w.Write(piece); err != nil {
+			return
+		}
+	}
 }
 
 func (n *Node) getPlan(w http.ResponseWriter, r *http.Request, caller auth.Principal) error {
@@ -259,11 +273,14 @@ func (n *Node) postChunk(w http.ResponseWriter, r *http.Request, caller auth.Pri
 		} else if err != nil {
 			return err
 		}
+		if err := n.memoryForImports(); err != nil {
+			return err
+		}
 		entry = state.ChunkEntry(ticket, &chunk, b, now)
 		return n.chargeImport(b, now)
 	})
 	if err == nil && entry != nil {
-		o := offer{agent: importer, backlog: true, grows: true, shard: tier.Solver, pressure: n.pressure()}
+		o := offer{agent: importer, backlog: true, shard: tier.Solver, pressure: n.pressure()}
 		out, err = n.saveEvidence(r.Context(), caller, o, ticket, entry)
 	}
 	if err != nil {
