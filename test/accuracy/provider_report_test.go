@@ -97,7 +97,9 @@ func reportOnADay(t *testing.T, seed uint64, excused bool) (short error) {
 		}
 	}}.Run(ctx)
 	check(err)
-	past.Flush(ctx)
+	if err := past.Flush(ctx); err != nil {
+		t.Fatal(err)
+	}
 	return checkReports(t, past, archive.Present{Verdicts: [][]verdict.Verdict{log.State.Latest().Verdicts}}, faultsByNetwork(network.Scenario), named, excused)
 }
 

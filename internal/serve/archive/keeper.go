@@ -28,9 +28,7 @@ const (
 	// A read waits readWait for the additions before it. It is then served unless they are over mostLag ahead of the file.
 	readWait, mostLag = 500 * time.Millisecond, 30 * time.Second
 	// freshWait is how much longer a question about a period waits for them. It is then refused, in time for a client to ask elsewhere.
-	freshWait = 3 * time.Second
-	// flushWait keeps a hung file from stopping checkpoints.
-	flushWait     = 10 * time.Second
+	freshWait     = 3 * time.Second
 	complainEvery = time.Minute
 )
 
@@ -343,9 +341,6 @@ func (a *Archive) await(ctx context.Context, patience time.Duration, insist bool
 		}
 	}
 }
-
-// Flush returns once all additions so far are on disk, or cannot be.
-func (a *Archive) Flush(ctx context.Context) { a.await(ctx, flushWait, true) }
 
 // follows reports whether the queue leads from the file to the log's end. It needs mu.
 func (a *Archive) follows() bool { return a.confirmed && !a.stuck && a.saved >= a.missed }

@@ -163,6 +163,11 @@ func (n *Node) saveEvidence(ctx context.Context, caller auth.Principal, o offer,
 	if n.draining.Load() {
 		return state.Outcome{}, errDraining
 	}
+	if o.backlog {
+		if err := n.archive.RoomFor(o.agent == importer); err != nil {
+			return state.Outcome{}, err
+		}
+	}
 	o.size = len(entry)
 	if err := n.admission.admit(o, clock.Now()); err != nil {
 		return state.Outcome{}, err

@@ -12,8 +12,8 @@ import (
 type Past interface {
 	// Add must not wait. An addition that follows its own stamp says where a checkpoint stands.
 	Add(*tier.Addition)
-	// Flush returns once all additions so far are on disk, or cannot be.
-	Flush(context.Context)
+	// Flush returns nil once a checkpoint may pass all additions so far.
+	Flush(context.Context) error
 	// ServePeer answers AskPast.
 	ServePeer(http.ResponseWriter, *http.Request) error
 }

@@ -50,7 +50,10 @@ func (h *Host) Save(ctx context.Context, index uint64, c *tier.Checkpoint) (size
 	if err := cmp.Or(h.awaitApplied(ctx, last), h.awaitCopies(ctx), h.undecided()); err != nil {
 		return size, err
 	}
-	h.Past.Flush(ctx) // After a restart it is given only what follows the checkpoint.
+	// After a restart it is given only what follows the checkpoint.
+	if err := h.Past.Flush(ctx); err != nil {
+		return size, cmp.Or(c.Err(), err)
+	}
 	if h.ledger.Status().Disk.Short {
 		h.clearShelves()
 	}
