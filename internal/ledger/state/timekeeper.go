@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -63,13 +64,14 @@ func (k *Timekeeper) Median(at clock.Time) (clock.Time, bool) { return at.Add(k.
 // Kept reports whether the node has followed cluster time up to now, and so can break a tie.
 func (k *Timekeeper) Kept() bool { return k.ready || k.recalled }
 
-// Tied reports whether the voters' clocks, less their logged offsets, are split evenly between two times.
+// Tied reports whether the voters' clocks, less their logged offsets, are split between two times, and neither has a majority.
 func (k *Timekeeper) Tied(voters []string, logged map[string]time.Duration) bool {
 	_, earlier, later := k.poll(voters, logged)
 	return later-earlier > 2*offsetDrift
 }
 
-// poll returns the voters' readings and the middle two of their guesses at cluster time, or nothing without a majority.
+// poll returns the voters' readings and the two guesses at cluster time that it lies between, or nothing without a majority.
+// Those are the middle two, unless the middle has stepped away from the time that was kept, and the unheard could outvote it.
 func (k *Timekeeper) poll(voters []string, logged map[string]time.Duration) (readings []time.Duration, earlier, later time.Duration) {
 	var guesses, proven []time.Duration
 	for _, voter := range voters {
@@ -90,7 +92,16 @@ func (k *Timekeeper) poll(voters []string, logged map[string]time.Duration) (rea
 		guesses = proven
 	}
 	slices.Sort(guesses)
-	return readings, guesses[(len(guesses)-1)/2], guesses[len(guesses)/2]
+	earlier, later = guesses[(len(guesses)-1)/2], guesses[len(guesses)/2]
+	// Past these, a majority of all voters is on one side.
+	outer := max(len(guesses)-1-len(voters)/2, 0)
+	steadiest := slices.MinFunc(guesses[outer:len(guesses)-outer], func(a, b time.Duration) int {
+		return cmp.Compare((a - k.median).Abs(), (b - k.median).Abs())
+	})
+	if k.Kept() && max(earlier-steadiest, steadiest-later) > 2*offsetDrift {
+		earlier, later = min(earlier, steadiest), max(later, steadiest)
+	}
+	return readings, earlier, later
 }
 
 // Vote recomputes the median, given each voter's offset as last logged. It needs

@@ -23,7 +23,7 @@ func (c *condition) observe(holds bool, now clock.Time, a Alert, over string) []
 	if c.last.Ends != 0 && now.Sub(c.seen) > patience {
 		c.last = Alert{}
 	}
-	c.seen = now
+	c.seen, c.since = now, min(c.since, now)
 	switch {
 	case !holds:
 		c.since = 0
@@ -32,7 +32,8 @@ func (c *condition) observe(holds bool, now clock.Time, a Alert, over string) []
 			c.last = a
 		}
 		if c.last.Ends == 0 {
-			c.last.Ends, c.last.Outcome, c.last.Summary = max(now, c.last.Starts), outcomeCleared, over
+			c.last.end(now, outcomeCleared)
+			c.last.Summary = over
 		}
 	case c.since == 0:
 		c.since = now
@@ -44,4 +45,9 @@ func (c *condition) observe(holds bool, now clock.Time, a Alert, over string) []
 		c.last = a
 	}
 	return []Alert{c.last}
+}
+
+// end dates an alert's end now. A start that is later was a fast clock's, and an end after that would leave it firing.
+func (a *Alert) end(now clock.Time, outcome string) {
+	a.Starts, a.Ends, a.Outcome = min(a.Starts, now), now, outcome
 }

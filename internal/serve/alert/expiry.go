@@ -49,9 +49,10 @@ func (e *expiry) observe(node string, r Reading) (alerts []Alert) {
 		case a.Starts == 0 || a.Ends != 0 && r.Now.Sub(a.Ends) > conditionLease:
 			continue
 		case a.Ends == 0 && !urgent && left < expiryPage:
-			a.Ends, a.Outcome = max(r.Now, a.Starts), outcomeReplaced
+			a.end(r.Now, outcomeReplaced)
 		case a.Ends == 0:
-			a.Ends, a.Outcome, a.Summary = max(r.Now, a.Starts), outcomeCleared, "That credential is no longer in use at "+node+"."
+			a.end(r.Now, outcomeCleared)
+			a.Summary = "That credential is no longer in use at "+node+"."
 		}
 		alerts = append(alerts, *a)
 	}

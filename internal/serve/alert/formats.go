@@ -50,8 +50,8 @@ func (c *Config) summary(a *Alert) string {
 type postable struct {
 	Labels       map[string]string `json:"labels"`
 	Annotations  map[string]string `json:"annotations"`
-	StartsAt     clock.Time        `json:"startsAt"`
-	EndsAt       clock.Time        `json:"endsAt"`
+	StartsAt     clock.Time        `json:"startsAt,omitzero"`
+	EndsAt       clock.Time        `json:"endsAt,omitzero"`
 	GeneratorURL string            `json:"generatorURL"`
 }
 
@@ -63,7 +63,10 @@ func (c *Config) forAlertmanager(alerts []Alert, now clock.Time) any {
 			Annotations: map[string]string{"summary": c.summary(&a)},
 			StartsAt:    a.Starts, EndsAt: cmp.Or(a.Ends, a.expires(now)), GeneratorURL: c.link(&a),
 		}
-		if a.presumed {
+		if a.guessed && a.Ends == 0 {
+			// Alertmanager then dates it by its own clock, and ends it after its resolve_timeout.
+			p.StartsAt, p.EndsAt = 0, 0
+		} else if a.presumed {
 			// To an Alertmanager whose clock is behind, an end dated now would be an alert that fires.
 			p.StartsAt, p.EndsAt = a.Starts.Add(-conditionLease), a.Ends.Add(-conditionLease)
 		}

@@ -66,11 +66,14 @@ func Run(ctx context.Context, node *server.Node, config Config) {
 func reader(node *server.Node) func(context.Context) Reading {
 	// skew carries cluster time through a loss of quorum.
 	var skew time.Duration
+	dated := false
 	return func(ctx context.Context) (r Reading) {
 		view, err := node.Read(ctx)
 		if r.Now = clock.Now().Add(skew); err == nil {
 			r = Reading{Now: view.Now, Answer: view.Answer(view.Now), Changes: view.Changes, Past: view.Past, Last: view.Verdict}
-			skew, err = view.Now.Sub(clock.Now()), view.Fresh()
+			skew, dated, err = view.Now.Sub(clock.Now()), true, view.Fresh()
+		} else if !dated {
+			r.Now, r.Guessed = node.GuessTime(), true
 		}
 		r.Refusal, _ = errors.AsType[*api.Error](err)
 		r.FirstToExpire = node.FirstToExpire()

@@ -59,7 +59,7 @@ func (o *outbox) due(alerts []Alert, r Reading) (firing, ended []Alert) {
 		}
 		switch {
 		case o.leaderOnly && !r.Leads && !a.isOwn() && (told == nil || told.settled):
-		case knows && r.Now.Sub(told.last) < o.repeat:
+		case knows && r.Now.Sub(told.last).Abs() < o.repeat:
 		case a.Ends == 0:
 			firing = append(firing, *a)
 		case !knows || told.last.Sub(told.first) < o.repeatEndsFor:

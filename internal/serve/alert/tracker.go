@@ -64,6 +64,8 @@ type Alert struct {
 	news string
 	// presumed marks the end of a condition that this node did not see fire, though another run or node may have.
 	presumed bool
+	// guessed marks one whose dates may be off by any amount.
+	guessed bool
 	// urgent makes a warning critical.
 	urgent bool
 }
@@ -101,6 +103,8 @@ func (a *Alert) isOwn() bool { return a.Name == NoQuorum || a.Name == Expiring }
 // Reading is what a node learnt from one linearizable read.
 type Reading struct {
 	Now clock.Time
+	// Guessed is set until the node's first read. Now may then be off by any amount.
+	Guessed bool
 	// Refusal, if set, says why reads are refused. With api.NoQuorum the rest is empty.
 	Refusal *api.Error
 	Answer  verdict.Answer
@@ -138,6 +142,9 @@ func (t *Tracker) Observe(r Reading) []Alert {
 	alerts := t.noQuorum.observe(r.cutOff() && !r.Outside, r.Now,
 		Alert{Name: NoQuorum, Subject: t.Node, Summary: "Node " + t.Node + " refuses reads: " + why}, "Node "+t.Node+" is not waiting for a quorum.")
 	if alerts = append(alerts, t.expiry.observe(t.Node, r)...); r.cutOff() {
+		for i := range alerts {
+			alerts[i].guessed = r.Guessed
+		}
 		return alerts
 	}
 	// A cluster whose lists have no limit need not be told that none is passed.

@@ -181,6 +181,18 @@ func (c *clocks) hear(members []ledger.Member, logged map[string]time.Duration, 
 	return voters, k.HeardAll(voters)
 }
 
+// GuessTime is cluster time as well as the node can tell, even alone and just started. Its clock may have been set since its offset was logged.
+func (n *Node) GuessTime() clock.Time {
+	var kept bool
+	n.clocks.with(func(k *state.Timekeeper) { kept = k.Kept() })
+	now, _ := n.clocks.now()
+	if !kept {
+		self := n.Addr()
+		n.inspect(func(s *state.State) { now = max(clock.Now().Add(-s.LoggedOffsets()[self]), s.Time()) })
+	}
+	return now
+}
+
 func (n *Node) loggedOffsets() (offsets map[string]time.Duration) {
 	n.inspect(func(s *state.State) { offsets = s.LoggedOffsets() })
 	return offsets

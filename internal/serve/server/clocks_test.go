@@ -102,3 +102,28 @@ func TestAStallUsesUpNoPatienceInATie(t *testing.T) {
 		}
 	}
 }
+
+// Three voters of five are heard, and no leader logs the step. Two clocks are a minority, and three are not.
+func TestTwoClocksOfFiveDoNotMoveClusterTime(t *testing.T) {
+	const h = time.Hour
+	for steps, want := range map[[3]time.Duration]time.Duration{{h, h, 0}: 0, {-h, -h, 0}: 0, {h, 2 * h, 0}: 0, {h, -h, 0}: 0, {h, h, h}: h} {
+		var c clocks
+		began := clock.Now()
+		c.sawCut(began)
+		members := []ledger.Member{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}, {Addr: "d"}, {Addr: "e"}}
+		logged := map[string]time.Duration{"a": 0, "b": 0, "c": 0, "d": 0, "e": 0}
+		for second := range 60 {
+			for i := range members {
+				m := &members[i]
+				m.Voter, m.ClockKnown = true, second < 5 || i < len(steps)
+				if second >= 10 && i < len(steps) {
+					m.ClockOffset = steps[i]
+				}
+			}
+			c.hear(members, logged, true, began.Add(time.Duration(second)*time.Second))
+		}
+		if now, _ := c.keeper.Median(began); (now.Sub(began) - want).Abs() > time.Second {
+			t.Errorf("steps of %v moved the time by %v", steps, now.Sub(began))
+		}
+	}
+}
