@@ -30,7 +30,11 @@ func parseAsideName(name string) (a asideFile, ok bool) {
 	return a, err == nil && a.name() == name
 }
 
-func (g *segment) aside(now clock.Time) asideFile {
+// asideOf dates a file no earlier than the last agreed time. A node that has just started may have a slow clock, which would make it look expired.
+func (s *Store) asideOf(g *segment, now clock.Time) asideFile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now = max(now, s.timeline.Seen)
 	return asideFile{g.seq, g.first, int64(now / clock.Time(time.Millisecond)), g.size}
 }
 
@@ -56,7 +60,7 @@ func (s *Store) copyAside(now clock.Time, rest remainder) error {
 		return err
 	}
 	defer f.Close()
-	a := rest.segment.aside(now)
+	a := s.asideOf(rest.segment, now)
 	a.size -= rest.from
 	err = s.publish(func(w io.Writer) (string, error) {
 		_, err := io.Copy(w, io.NewSectionReader(f, rest.from, a.size))
@@ -75,7 +79,7 @@ func (s *Store) setAside(now clock.Time, files []*segment) error {
 		return nil
 	}
 	for _, g := range files {
-		a := g.aside(now)
+		a := s.asideOf(g, now)
 		err := s.opts.FS.Rename(s.path(g.name()), s.path(a.name()))
 		if err == nil {
 			s.noteAside(a)
@@ -90,12 +94,12 @@ func (s *Store) setAside(now clock.Time, files []*segment) error {
 }
 
 // trimAside deletes the files that were set aside before the retention period, or all of them if the disk is short.
-func (s *Store) trimAside(now clock.Time) error {
+func (s *Store) trimAside(now clock.Time, agreed bool) error {
 	_, disk := s.room()
 	var names []string
 	s.mu.Lock()
 	s.aside = slices.DeleteFunc(s.aside, func(a asideFile) bool {
-		goes := disk.Short || now.Sub(s.redate(clock.From(time.UnixMilli(a.ms)))) >= s.opts.Retain
+		goes := disk.Short || agreed && now.Sub(s.redate(clock.From(time.UnixMilli(a.ms)))) >= s.opts.Retain
 		if goes {
 			names = append(names, a.name())
 		}

@@ -42,7 +42,7 @@ func TestEntriesThatDamageCutsOffAreKeptLikeAnyOthers(t *testing.T) {
 		},
 	} {
 		for why, end := range map[string]func(*Store, *vfs.MemFS) error{
-			"the retention period": func(s *Store, _ *vfs.MemFS) error { return s.Trim(start.Add(time.Hour), 0, 0) },
+			"the retention period": func(s *Store, _ *vfs.MemFS) error { return s.Trim(start.Add(time.Hour), 1, 0) },
 			"a shortage": func(s *Store, fs *vfs.MemFS) error {
 				fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
 				return s.Trim(start, 0, 0)
@@ -61,6 +61,27 @@ func TestEntriesThatDamageCutsOffAreKeptLikeAnyOthers(t *testing.T) {
 			if check(t, end(s, fs)); isOnDisk(t, fs, entry) {
 				t.Errorf("rot in %s: the entry outlasts %s", what, why)
 			}
+		}
+	}
+}
+
+func TestAWrongClockAtAStartDeletesNothingThatWasSetAside(t *testing.T) {
+	const entry, day = 20, 24 * time.Hour
+	for _, wrong := range []time.Duration{day, -day} {
+		fs := vfs.NewMem()
+		s := started(t, fs)
+		write(t, s, 1, 1, entry)
+		s.NoteTime(start, start)
+		check(t, s.Trim(start, 0, 0))
+		spoil(t, s, s.segments[0].name(), s.log.extents[0].offset)
+		check(t, s.Close())
+		s, err := Open(options(fs))
+		check(t, err)
+		check(t, s.Start(start.Add(min(wrong, 0)), Owner{Addr: "a:1"}))
+		check(t, s.Trim(start.Add(wrong), 0, 0))
+		check(t, s.Trim(start.Add(time.Minute), 1, 0))
+		if !s.Damaged() || !isOnDisk(t, fs, entry) {
+			t.Errorf("with a clock that is off by %v the entry is gone; the damage is %v", wrong, s.Damage())
 		}
 	}
 }

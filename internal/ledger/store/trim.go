@@ -38,9 +38,9 @@ func (s *Store) Disk() Disk {
 }
 
 // Trim deletes what is too old, or what it must to make room. It never passes
-// covered, the newest checkpoint that a majority holds, nor applied.
+// covered, the newest checkpoint that a majority holds, nor applied. While covered is 0, now may be a wrong clock's, and nothing expires.
 func (s *Store) Trim(now clock.Time, covered, applied uint64) error {
-	if err := errors.Join(s.saveTimeline(), s.trimAside(now)); err != nil {
+	if err := errors.Join(s.saveTimeline(), s.trimAside(now, covered > 0)); err != nil {
 		return err
 	}
 	missing, _ := s.room()
