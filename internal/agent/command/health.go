@@ -55,6 +55,7 @@ func total(uplinks []*uplink.Uplink) (all uplink.Stats) {
 		all.Batches += s.Batches
 		all.Results += s.Results
 		all.Pending += s.Pending
+		all.Unspooled += s.Unspooled
 		all.SetAside += s.SetAside
 		all.Full = all.Full || s.Full
 		all.Thin = max(all.Thin, s.Thin)

@@ -82,10 +82,17 @@ func (u *Uplink) dispatch(ctx context.Context) {
 }
 
 // demote moves batches that have waited too long to the backlog.
+// Those that only memory holds go ahead of the spooled: the agent is idle while they wait, and a stop loses them.
 func (u *Uplink) demote(now time.Time) {
 	for len(u.fresh.waiting) > 0 && now.Sub(u.fresh.waiting[0].submitted) > freshFor {
-		u.postpone(u.fresh.waiting[0])
+		p := u.fresh.waiting[0]
 		u.fresh.waiting = u.fresh.waiting[1:]
+		firstSpooled := slices.IndexFunc(u.backlog.waiting, func(other *pending) bool { return other.spooled })
+		if p.spooled || firstSpooled < 0 {
+			u.postpone(p)
+		} else {
+			u.backlog.waiting = slices.Insert(u.backlog.waiting, firstSpooled, p)
+		}
 	}
 }
 

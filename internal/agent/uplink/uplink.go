@@ -35,8 +35,8 @@ type Options struct {
 type Stats struct {
 	// Batches and Results are those acknowledged.
 	Batches, Results uint64
-	// Pending batches are not acknowledged yet.
-	Pending int
+	// Pending batches are not acknowledged yet. Unspooled of them are only in memory.
+	Pending, Unspooled int
 	// SetAside batches were rejected for good, or were damaged on disk.
 	SetAside int
 	// Full asks the agent to stop making results. Submit still takes them.
@@ -176,6 +176,7 @@ func (u *Uplink) Stats() Stats {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	stats := u.stats
+	stats.Unspooled = u.unspooled
 	stats.Full = u.unspooled > maxUnspooled || u.spool.Bytes() >= u.options.SpoolBytes
 	stats.Throttled = time.Since(u.throttled) < throttledFor
 	return stats
@@ -187,7 +188,7 @@ const throttledFor = 3 * time.Second
 // A broken disk need not stop probing while the cluster keeps up.
 const maxUnspooled = 8
 
-// ErrUndelivered means that batches stay in the spool for the next start.
+// ErrUndelivered means that batches stay in the spool for the next start, and that nothing worse has happened.
 var ErrUndelivered = errors.New("not every batch was acknowledged")
 
 // Close sends what is pending until ctx ends, and then stops.
@@ -208,11 +209,13 @@ func (u *Uplink) Close(ctx context.Context) error {
 	u.stop()
 	u.running.Wait()
 	err := u.spool.Close()
-	if left := u.Stats().Pending; left > 0 {
-		err = errors.Join(err, fmt.Errorf("%w: %d stay in the spool", ErrUndelivered, left-u.unspooled))
-	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	if u.unspooled > 0 {
 		err = errors.Join(err, fmt.Errorf("%d batches that the disk refused are lost", u.unspooled))
+	}
+	if err == nil && u.stats.Pending > 0 {
+		return fmt.Errorf("%w: %d stay in the spool", ErrUndelivered, u.stats.Pending)
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -307,6 +308,34 @@ func TestABrokenDiskPushesBackAndDropsNothing(t *testing.T) {
 	c.with(func() { c.judge = takeAll })
 	if stats := drain(t, u); stats.Batches != 20 || stats.Full {
 		t.Errorf("%+v", stats)
+	}
+}
+
+func TestBatchesThatTheDiskRefusedAreNotCalledSpooled(t *testing.T) {
+	c, dir := newCluster(t), filepath.Join(t.TempDir(), "spool")
+	c.with(func() { c.judge = noQuorum })
+	u := c.open(t, dir, 0)
+	if err := os.Remove(dir); err != nil {
+		t.Fatal(err)
+	}
+	submit(t, u, 1, 1, 3)
+	if err := abandon(u); err == nil || errors.Is(err, ErrUndelivered) || u.Stats().Unspooled != 3 {
+		t.Errorf("it closes with %v, and %+v", err, u.Stats())
+	}
+}
+
+func TestBatchesThatTheDiskRefusedLeadTheBacklog(t *testing.T) {
+	var u Uplink
+	for seq, spooled := range []bool{true, true, false, false, true} {
+		u.fresh.waiting = append(u.fresh.waiting, &pending{id: evidence.BatchID{Seq: uint64(seq)}, spooled: spooled})
+	}
+	u.demote(time.Now())
+	var order []uint64
+	for _, p := range u.backlog.waiting {
+		order = append(order, p.id.Seq)
+	}
+	if !slices.Equal(order, []uint64{2, 3, 0, 1, 4}) {
+		t.Errorf("the backlog is %v", order)
 	}
 }
 
