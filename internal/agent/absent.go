@@ -28,6 +28,9 @@ func (a *absence) excuses(p *probe) bool {
 	return p.fate == lost && p.ttl == 0 && (a.present.holds(p.sent) || a.past.holds(p.sent))
 }
 
+// resume is for a peer that was answering before a restart. The new start cannot tell how long the cluster has missed it.
+func (a *absence) resume(now clock.Time) { a.present = interval{now, now.Add(rejoinTakes)} }
+
 // hearPeer takes the answer to a STAMP probe.
 func (c *Core) hearPeer(p *probe, r *reply) {
 	switch a := &p.flow.target.absence; {

@@ -183,6 +183,8 @@ func (c *Core) restoreFlow(t *target, saved *flowfile.Flow, hops []flowfile.Hop,
 	}
 	if saved.Dead {
 		f.misses, f.diedAt = deadAfter, c.now
+	} else if t.role == peer {
+		t.absence.resume(c.now)
 	}
 	path := append(make(graph.Path, 0, len(saved.Path)+1), c.graph.Root)
 	for _, at := range saved.Path {

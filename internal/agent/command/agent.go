@@ -201,9 +201,14 @@ func firstAddrs(targets []plan.Target) (addrs []netip.Addr) {
 	return addrs
 }
 
-// reservePorts binds the STAMP ports that are free. An agent that shares its
+// reservePorts binds the agent's ports that are free. An agent that shares its
 // host with another carries on without a reflector.
 func (c *Agent) reservePorts(cfg *agent.Config) (ports []io.Closer) {
+	if held, err := rawsock.ClaimTCP(plan.FirstPort, plan.FirstPort+plan.Ports-1); err != nil {
+		slog.Warn("this host's connections may take the probes' ports, which reads as loss; end net.ipv4.ip_local_port_range at 60999", "error", err)
+	} else {
+		ports = append(ports, held)
+	}
 	if c.ReflectPort != 0 {
 		if port, err := rawsock.Reserve(c.ReflectPort); err != nil {
 			slog.Warn("not reflecting for other agents; choose another --reflect-port", "error", err)
@@ -238,6 +243,6 @@ func drain(ups []*uplink.Uplink) error {
 	}
 	closing.Wait()
 	all := total(ups)
-	slog.Info("agent stopped", "results_acknowledged", all.Results, "batches_spooled", all.Pending)
+	slog.Info("agent stopped", "results_acknowledged", all.Results, "batches_spooled", all.Pending-all.Unspooled)
 	return errors.Join(errs...)
 }

@@ -22,3 +22,6 @@ func (Egress) table(netip.Addr) uint32 { return 0 }
 
 // Reserve fails on this system.
 func Reserve(uint16) (io.Closer, error) { return nil, errUnsupported }
+
+// ClaimTCP fails on this system.
+func ClaimTCP(_, _ uint16) (io.Closer, error) { return nil, errUnsupported }
