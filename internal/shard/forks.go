@@ -1,28 +1,42 @@
 package shard
 
 import (
-	"maps"
 	"math"
-	"math/bits"
 	"slices"
 
-	"github.com/bits-and-blooms/bitset"
-
-	"hopscope/internal/base/flat"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard/topo"
 )
 
-// A Branch is two nodes between which some flow goes by way of a fault.
+// Branches has, for a node after a fault, those before it from which some flow goes there by way of the fault, in order.
 // A route is the cheapest between any two of its nodes, so any flow that passes both could have been hashed onto that way.
-type Branch [2]Node
+type Branches map[Node][]Node
 
-// anywhere stands for the start of any branch.
-const anywhere Node = 0
+func (b Branches) has(from, to Node) bool {
+	_, found := slices.BinarySearch(b[to], from)
+	return found
+}
+
+// add reports whether the branch is new.
+func (b Branches) add(from, to Node) bool {
+	at, found := slices.BinarySearch(b[to], from)
+	if !found {
+		b[to] = slices.Insert(b[to], at, from)
+	}
+	return !found
+}
+
+// Count counts the pairs of nodes.
+func (b Branches) Count() (n int) {
+	for _, starts := range b {
+		n += len(starts)
+	}
+	return n
+}
 
 // Vicinity is what the map shows of the ways across a fault.
 type Vicinity struct {
-	Branches map[Branch]bool
+	Branches Branches
 	// Before has the fewest hops from each node to the fault's far end, and After those from there on, by any of the map's links.
 	Before, After map[Node]uint8
 	// Flows counts those across it.
@@ -31,7 +45,7 @@ type Vicinity struct {
 
 // NewVicinity returns an empty one.
 func NewVicinity() *Vicinity {
-	return &Vicinity{map[Branch]bool{}, map[Node]uint8{}, map[Node]uint8{}, 0}
+	return &Vicinity{Branches{}, map[Node]uint8{}, map[Node]uint8{}, 0}
 }
 
 // Add takes in another shard's part.
@@ -40,7 +54,11 @@ func (v *Vicinity) Add(part *Vicinity) {
 		return
 	}
 	v.Flows += part.Flows
-	maps.Copy(v.Branches, part.Branches)
+	for to, starts := range part.Branches {
+		for _, from := range starts {
+			v.Branches.add(from, to)
+		}
+	}
 	for node, hops := range part.Before {
 		lower(v.Before, node, hops)
 	}
@@ -58,16 +76,19 @@ func lower(distances map[Node]uint8, node Node, hops uint8) bool {
 	return true
 }
 
-// vicinity goes by all flows across the links, by whatever egress.
-func (r *courses) vicinity(links map[topo.LinkID][]int, since clock.Time) *Vicinity {
+// A walk of farHops from a fault covers most of the map. A list of traffic needs it only where packets are sprayed, which is over few hops.
+const sprayedHops, farHops = 3, 8
+
+// vicinity goes by all flows across the links, by whatever egress, and by the map for so many hops each way.
+func (r *courses) vicinity(links map[topo.LinkID][]int, since clock.Time, farthest uint8) *Vicinity {
 	v := NewVicinity()
 	if len(links) == 0 {
 		return v
 	}
-	r.spread(v.Before, links, true)
-	r.spread(v.After, links, false)
+	r.spread(v.Before, links, farthest, true)
+	r.spread(v.After, links, farthest, false)
 	for id := range r.warmed(r.across(links)) {
-		if !r.current(id, since) {
+		if !r.currentAt(id, links, since) {
 			continue
 		}
 		flow := &r.topo.Flows[id]
@@ -103,8 +124,7 @@ func (r *courses) mistraced(id topo.LinkID) bool {
 }
 
 // spread walks the map away from the links, upstream or downstream.
-func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, upstream bool) {
-	const farthest = 8
+func (r *courses) spread(distances map[Node]uint8, links map[topo.LinkID][]int, farthest uint8, upstream bool) {
 	var queue []Node
 	// Most links lead to an address that was reached as soon before. This has one more than the hops of that time.
 	reached := make([]uint8, len(r.topo.Addrs))
@@ -161,8 +181,7 @@ func (v *Vicinity) cross(c Course, ttl uint8) {
 	at := slices.IndexFunc(c, func(h Hop) bool { return h.TTL >= ttl })
 	for i := range at {
 		for j := at; j < len(c); j++ {
-			if b := (Branch{c[i].Node, c[j].Node}); !v.Branches[b] {
-				v.Branches[b], v.Branches[Branch{anywhere, b[1]}] = true, true
+			if v.Branches.add(c[i].Node, c[j].Node) {
 				lower(v.Before, c[i].Node, ttl-c[i].TTL)
 				lower(v.After, c[j].Node, c[j].TTL-ttl)
 			}
@@ -173,34 +192,16 @@ func (v *Vicinity) cross(c Course, ttl uint8) {
 // Fork returns the last node of a course from which a way leads across the fault to a later one, or -1.
 // Such a way is one that a flow has taken, or one that just fits where its packets are sprayed.
 func (v *Vicinity) Fork(c Course) int {
-	return v.fork(c, func(b Branch) bool { return v.Branches[b] })
-}
-
-// forks returns Fork for many courses.
-func (v *Vicinity) forks() func(Course) int {
-	hash := func(b Branch) uint32 { return flat.Hash(uint64(b[0]), uint64(b[1]), 0) }
-	// Most pairs of nodes are no branch, which a bit for each hash shows far sooner than the map does.
-	const bitsEach = 32
-	mask := uint32(1)<<bits.Len(uint(bitsEach*len(v.Branches))) - 1
-	hashes := bitset.New(uint(mask) + 1)
-	for b := range v.Branches {
-		hashes.Set(uint(hash(b) & mask))
-	}
-	has := func(b Branch) bool { return hashes.Test(uint(hash(b)&mask)) && v.Branches[b] }
-	return func(c Course) int { return v.fork(c, has) }
-}
-
-func (v *Vicinity) fork(c Course, has func(Branch) bool) int {
 	fork := -1
 	for j := len(c) - 1; j > fork+1; j-- {
 		if c[j].Sprayed && v.fitsSprayed(c[j-1], c[j]) {
 			return j - 1
 		}
-		if !has(Branch{anywhere, c[j].Node}) {
+		if !v.endsAt(c[j].Node) {
 			continue
 		}
 		for i := j - 1; i > fork; i-- {
-			if has(Branch{c[i].Node, c[j].Node}) {
+			if v.Branches.has(c[i].Node, c[j].Node) {
 				fork = i
 			}
 		}
@@ -209,33 +210,23 @@ func (v *Vicinity) fork(c Course, has func(Branch) bool) int {
 }
 
 // endsAt reports whether a flow goes on from the fault to a node.
-func (v *Vicinity) endsAt(node Node) bool { return v.Branches[Branch{anywhere, node}] }
+func (v *Vicinity) endsAt(node Node) bool { return len(v.Branches[node]) > 0 }
 
-// mayLeadTo is endsAt, unless too few flows are traced across the fault to tell.
-func (v *Vicinity) mayLeadTo(node Node) bool {
+// sparse reports whether too few flows are traced across the fault to show the ways that lead there and on.
+func (v *Vicinity) sparse() bool {
 	const enough = 32
+	return v.Flows < enough
+}
+
+// mayLeadTo is endsAt, unless that cannot be told.
+func (v *Vicinity) mayLeadTo(node Node) bool {
 	_, follows := v.After[node]
-	return follows && (v.Flows < enough || v.endsAt(node))
+	return follows && (v.sparse() || v.endsAt(node))
 }
 
 // fitsSprayed reports whether a way across the fault just fits between two hops.
 func (v *Vicinity) fitsSprayed(from, to Hop) bool {
 	return v.hops(from.Node, to.Node) == int(to.TTL-from.TTL) && v.mayLeadTo(to.Node)
-}
-
-// rejoining appends lists that hold every flow which has a Fork that leads to an address.
-func (r *courses) rejoining(lists [][]topo.FlowID, v *Vicinity, addr topo.AddrID) [][]topo.FlowID {
-	if !v.mayLeadTo(r.router(addr)) {
-		return lists
-	}
-	ends := v.endsAt(r.router(addr))
-	for _, l := range r.topo.In(addr) {
-		// Sprayed hops are hidden.
-		if ends || r.topo.Links[l].Hidden > 0 {
-			lists = append(lists, r.topo.LinkFlows(l))
-		}
-	}
-	return lists
 }
 
 // Ties reports whether the map has a way across the fault between two nodes of a course that takes just as many hops, and so may cost the same.
@@ -264,12 +255,21 @@ func (v *Vicinity) Touches(c Course) bool {
 // Hides reports whether a way across the fault fits into a hole of a course, which has so many unknown hops at its end.
 func (v *Vicinity) Hides(c Course, gap uint8) bool {
 	for i, to := range c[1:] {
-		if v.hops(c[i].Node, to.Node) <= int(to.TTL-c[i].TTL) {
+		if v.hops(c[i].Node, to.Node) <= int(to.TTL-c[i].TTL) || v.sparse() && v.fitsBefore(c[i], c[i+1:]) {
 			return true
 		}
 	}
 	before, leads := v.Before[c[len(c)-1].Node]
 	return leads && before <= gap
+}
+
+// fitsBefore reports whether the hops after a hole lie just as far behind the fault as they would if it were in that hole.
+func (v *Vicinity) fitsBefore(last Hop, rest Course) bool {
+	return rest[0].TTL > last.TTL+1 && slices.ContainsFunc(rest, func(h Hop) bool {
+		after, follows := v.After[h.Node]
+		farEnd := int(h.TTL) - int(after)
+		return follows && farEnd > int(last.TTL) && farEnd <= int(rest[0].TTL)
+	})
 }
 
 // Surfaces reports whether a course comes out of a hole at one of the fault's far ends.
