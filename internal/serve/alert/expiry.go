@@ -52,7 +52,7 @@ func (e *expiry) observe(node string, r Reading) (alerts []Alert) {
 			a.end(r.Now, outcomeReplaced)
 		case a.Ends == 0:
 			a.end(r.Now, outcomeCleared)
-			a.Summary = "That credential is no longer in use at "+node+"."
+			a.Summary = "That credential is no longer in use at " + node + "."
 		}
 		alerts = append(alerts, *a)
 	}
