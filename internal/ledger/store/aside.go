@@ -30,11 +30,7 @@ func parseAsideName(name string) (a asideFile, ok bool) {
 	return a, err == nil && a.name() == name
 }
 
-// asideOf dates a file no earlier than the last agreed time. A node that has just started may have a slow clock, which would make it look expired.
-func (s *Store) asideOf(g *segment, now clock.Time) asideFile {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now = max(now, s.timeline.Seen)
+func (g *segment) aside(now clock.Time) asideFile {
 	return asideFile{g.seq, g.first, int64(now / clock.Time(time.Millisecond)), g.size}
 }
 
@@ -60,7 +56,7 @@ func (s *Store) copyAside(now clock.Time, rest remainder) error {
 		return err
 	}
 	defer f.Close()
-	a := s.asideOf(rest.segment, now)
+	a := rest.segment.aside(now)
 	a.size -= rest.from
 	err = s.publish(func(w io.Writer) (string, error) {
 		_, err := io.Copy(w, io.NewSectionReader(f, rest.from, a.size))
@@ -79,7 +75,7 @@ func (s *Store) setAside(now clock.Time, files []*segment) error {
 		return nil
 	}
 	for _, g := range files {
-		a := s.asideOf(g, now)
+		a := g.aside(now)
 		err := s.opts.FS.Rename(s.path(g.name()), s.path(a.name()))
 		if err == nil {
 			s.noteAside(a)
