@@ -90,12 +90,12 @@ func (s *Store) setAside(now clock.Time, files []*segment) error {
 }
 
 // trimAside deletes the files that were set aside before the retention period, or all of them if the disk is short.
-func (s *Store) trimAside(now clock.Time) error {
+func (s *Store) trimAside(now clock.Time, agreed bool) error {
 	_, disk := s.room()
 	var names []string
 	s.mu.Lock()
 	s.aside = slices.DeleteFunc(s.aside, func(a asideFile) bool {
-		goes := disk.Short || now.Sub(s.redate(clock.From(time.UnixMilli(a.ms)))) >= s.opts.Retain
+		goes := disk.Short || agreed && now.Sub(s.redate(clock.From(time.UnixMilli(a.ms)))) >= s.opts.Retain
 		if goes {
 			names = append(names, a.name())
 		}
