@@ -30,6 +30,7 @@ type labBenchCommand struct {
 	Tune     bool         `xor:"mode" help:"Try many settings of those four, and print the best."`
 	Why      bool         `help:"With --loop, put each miss under one cause, and time each stage of a name."`
 	Without  []solve.Rule `placeholder:"RULE" help:"With --loop, switch off this rule of the solver. A wrong name lists them all."`
+	Gate     bool         `help:"With --loop, test each claim on fresh probes, and count those that would be held back."`
 	LinkRate float64      `default:"60" help:"Probes a second across the faulty link in a recording."`
 	Jobs     int          `short:"j" help:"Runs at a time. Default: one for each core."`
 	Save     string       `type:"path" placeholder:"DIR" help:"Keep the scenario and history of each run that has a problem."`
@@ -48,8 +49,8 @@ func (c *labBenchCommand) Validate() error {
 		return errors.New("--runs, --link-rate and --jobs must be above 0")
 	case c.Faults < 0 || c.Gap < 0 || c.Hold <= 0 || c.Faults > 0 && c.Class != nil:
 		return errors.New("--faults and --hold must be above 0, --gap at least 0, and --faults takes no --class")
-	case !c.Loop && (c.Why || len(c.Without) > 0):
-		return errors.New("--why and --without need --loop")
+	case !c.Loop && (c.Why || c.Gate || len(c.Without) > 0):
+		return errors.New("--why, --gate and --without need --loop")
 	case c.Share.Parts > 1 && c.Seed == nil:
 		return errors.New("--share needs a --seed, the same for every part")
 	}
@@ -101,7 +102,7 @@ func openResults(path string) (*os.File, error) {
 func (c *labBenchCommand) config() (bench.Config, error) {
 	cfg := bench.Config{
 		Classes: gen.Classes, Families: c.Family, Runs: c.Runs, Size: c.Size, Quirks: c.Quirks, Seed: seedOrFresh(c.Seed),
-		Loop: c.Loop, Analyze: c.Analyze, LinkRate: c.LinkRate, Jobs: c.Jobs, SaveDir: c.Save, Share: c.Share, Why: c.Why, Without: c.Without,
+		Loop: c.Loop, Analyze: c.Analyze, LinkRate: c.LinkRate, Jobs: c.Jobs, SaveDir: c.Save, Share: c.Share, Why: c.Why, Without: c.Without, Gate: c.Gate,
 	}
 	if c.Jobs == 0 {
 		cfg.Jobs = runtime.GOMAXPROCS(0)

@@ -16,6 +16,7 @@ import (
 	"hopscope/internal/lab/gen"
 	"hopscope/internal/lab/peers"
 	"hopscope/internal/lab/score"
+	"hopscope/internal/lab/shadow"
 	"hopscope/internal/solve"
 )
 
@@ -38,6 +39,10 @@ type Config struct {
 	// Why finds the cause of each miss, and the seconds of each stage. Without lists rules of the solver to switch off. Both need Loop.
 	Why     bool
 	Without []solve.Rule
+	// Gate runs the gate on fresh probes in the solver's shadow, and needs Loop. It shows which false and true claims that would hold back.
+	// It is off since its probes deal the luck again, and cost the solver some of its own. Turn it on to judge a change to the gate,
+	// or a rule that the gate may replace. See journal/a-gate-in-shadow.md.
+	Gate bool
 	// Schedule, if it has faults, is each run of the class Staggered.
 	Schedule gen.Schedule
 	// Peers read the same recordings.
@@ -66,6 +71,8 @@ type Result struct {
 	Contradictions []string `json:"contradictions,omitempty"`
 	// Why, if it was asked for, has an entry for each fault.
 	Why []Why `json:"why,omitempty"`
+	// Rulings are the gate's, if it was asked for.
+	Rulings []shadow.Ruling `json:"rulings,omitempty"`
 	// Storm is set for a class of storm that was run with agents.
 	Storm *score.Storm `json:"storm,omitempty"`
 	// Peers holds a summary for each of the job's.
@@ -85,7 +92,7 @@ func (r *Result) Problems() []string {
 	for _, why := range r.Contradictions {
 		lines = append(lines, "CONTRADICTED "+why)
 	}
-	return lines
+	return append(lines, r.gateProblems()...)
 }
 
 // Run runs every class, and calls done, one call at a time, as each run ends.

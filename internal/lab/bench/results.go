@@ -58,6 +58,9 @@ func (cfg *Config) Job() *Job {
 	if cfg.Why {
 		job.Command += " --why"
 	}
+	if cfg.Gate {
+		job.Command += " --gate"
+	}
 	for _, rule := range cfg.Without {
 		job.Command += " --without " + string(rule)
 	}

@@ -89,7 +89,7 @@ func Tables(results []*Result) string {
 		}
 		sources = append(sources, fmt.Sprintf("%s runs of `%s`", count, command))
 	}
-	page := strings.Join(sources, ", and\n") + ":\n\n" + classTable(results) + stormTable(results) + causeList(results) + whyTables(results)
+	page := strings.Join(sources, ", and\n") + ":\n\n" + classTable(results) + stormTable(results) + causeList(results) + whyTables(results) + gateTable(results)
 	if job := results[0].Job; job.tunes() {
 		page += "\n" + tuningTable(results)
 	} else if len(job.Peers) > 0 {

@@ -11,6 +11,7 @@ import (
 	"hopscope/internal/lab"
 	"hopscope/internal/lab/scenario"
 	"hopscope/internal/lab/score"
+	"hopscope/internal/lab/shadow"
 	"hopscope/internal/lab/survey"
 	"hopscope/internal/model/clock"
 	"hopscope/internal/model/evidence"
@@ -34,6 +35,8 @@ type Why struct {
 type diary struct {
 	mu    sync.Mutex
 	looks []solve.Look
+	// shadow is set if the gate ran.
+	shadow *shadow.Solver
 }
 
 func (d *diary) note(look solve.Look) {
