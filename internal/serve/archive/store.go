@@ -27,7 +27,7 @@ import (
 	"hopscope/internal/tier"
 )
 
-// fileVersion changes with the layout of the buckets, of chunks, of keys or of parcels. Version 1 differs only in its parcels.
+// fileVersion changes with the layout of the buckets, of chunks, of keys or of parcels. Version 1 differs only in its parcels, and in a field that verdicts lack.
 const fileVersion = 2
 
 // DefaultKeep covers 35 days whatever the hour.

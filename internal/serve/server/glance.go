@@ -41,6 +41,8 @@ type glances struct {
 	paged pagedRecord
 	hurt  hurtNetworks
 	ways  keptWays
+
+	directory keptDirectory
 }
 
 type glimpse struct {
@@ -79,7 +81,7 @@ func (g *glances) take(v *View, key string, look func(engine.Lookup) any) (seen 
 	var cost time.Duration
 	if key != atlasKey {
 		if !g.awaitTurn() {
-			return seen, throttled(1, "this node has too many look-ups waiting")
+			return seen, busy(1, "this node has too many look-ups waiting")
 		}
 		defer func() { time.AfterFunc(v.node.classes.lookups.spend(cost, time.Now()), func() { <-g.turn }) }()
 	}
