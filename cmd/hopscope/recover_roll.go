@@ -32,8 +32,10 @@ const (
 type roll struct {
 	// voters have answered.
 	voters []ledger.Status
-	// opening nodes are reading their directories. Only listed ones count as silent.
+	// These are listed, and either reading their directories or silent.
 	opening, silent []string
+	// othersOpening were left out of the list, as one whose disk hangs would be.
+	othersOpening []string
 }
 
 func (c *clusterRecoverCommand) callRoll(ctx context.Context) (r roll) {
@@ -60,8 +62,10 @@ func (c *clusterRecoverCommand) callRoll(ctx context.Context) (r roll) {
 func (r *roll) note(node string, listed bool, s *ledger.Status, err error) {
 	refusal, refused := errors.AsType[*api.Error](err)
 	switch {
-	case refused && refusal.Message == api.StillOpening:
+	case refused && refusal.Message == api.StillOpening && listed:
 		r.opening = append(r.opening, node)
+	case refused && refusal.Message == api.StillOpening:
+		r.othersOpening = append(r.othersOpening, node)
 	case listed && errors.Is(err, client.ErrUnreachable):
 		r.silent = append(r.silent, node)
 	case err == nil && memberOf(s, s.Self).Voter && !r.has(s.Self):
@@ -129,13 +133,15 @@ func (r *roll) awaited(waited time.Duration) ([]string, error) {
 	if slices.ContainsFunc(r.voters, func(s ledger.Status) bool { return s.Leader != "" && s.Waiting == "" }) {
 		return nil, nil
 	}
-	late := r.unheard()
+	late := append(r.unheard(), r.othersOpening...)
 	if r.missing() != nil || r.voters == nil {
 		late = append(late, r.silent...)
 	}
 	switch empty := r.wouldBeEmpty(); {
 	case r.opening != nil:
 		return r.opening, nil
+	case empty && r.othersOpening != nil:
+		return r.othersOpening, nil
 	case empty && late != nil && waited >= onlyLogPatience:
 		return nil, fmt.Errorf("nothing was changed: the cluster would be empty, since its voters have no word from %s; "+
 			"start that node or, if its disk is lost too, leave it out of --server", strings.Join(late, ", "))

@@ -48,6 +48,7 @@ func TestRecoverWaitsForTheVotersWithLogs(t *testing.T) {
 		"it is lost, and left out":            {"SEE", "SEE", "bc", turn, silentPatience, false},
 		"a better log may be slow":            {"SLE", "LLE", "abc", 4 * time.Second, 4 * time.Second, false},
 		"a lost voter is listed":              {"SLL", "SLL", "abc", turn, silentPatience, false},
+		"one whose disk hangs is left out":    {"OLL", "OLL", "bc", turn, silentPatience, false},
 		"a lost voter is left out":            {"SLL", "SLL", "bc", turn, 0, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -9,6 +9,7 @@
 | The cluster refused a feed's list, and nothing was held. This was new. | The two guards count differently. | The feed holds what the cluster takes for cut short. | `TestAListThatTheClusterTakesForCutShortIsHeld` |
 | One prefix that got a route of its own passed for a failover, and sent the rest back to a dead way. This was new. | One witness was enough. | It takes three. | `TestOnePrefixsNewRouteIsNoFailover` |
 | One site's traffic took a line for all sites from the silent ones. | That did not count as a loss. | It does, in `targets set` too. | `TestWhatAListLosesIsCountedByLine` |
+| A site lost all its own lines unnoticed, beside lines for all sites. | Those counted only in the new list. | They count in both. | `TestLinesForAllSitesCountBeforeAndAfter` |
 | After a restart, the file's lines passed for traffic. | They stood at a measured site. | A line that equals the file's is the file's. | `TestTheFilesLinesAtAMeasuredSiteAreNoTraffic` |
 | A cleared verdict's ticket listed all its suspects. | Only undetermined ones were trimmed. | Every verdict with no name is. | `TestAProvidersTicketIsDiscreetInEveryState` |
 

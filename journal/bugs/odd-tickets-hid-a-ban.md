@@ -11,3 +11,5 @@
 **Test.** `TestNoShapeOfTicketDropsARowOfANewDoNotProbeList`, which took over the expected failure's cases.
 
 **Cost.** A comment such as `#Room 4 uses 10.0.0.0/8` needs a space after its `#`.
+
+A second tester found that a ticket which looks like a year, or has only a mark before the address, was still dropped. Both now refuse the file. A line that starts with `##` or `# ` stays a comment.

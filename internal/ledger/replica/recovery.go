@@ -35,6 +35,8 @@ type recovery struct {
 	own heldOrder
 	// namingUntil is the tick until which the order takes in the voters that are heard.
 	namingUntil int
+	// named has the voters that an order in force was meant for, though they may have restarted since.
+	named []*peer
 	// alone is set from a start with ForceAlone until the node serves.
 	alone bool
 }
@@ -100,9 +102,12 @@ func (c *Core) forced() bool {
 // givesUpEveryLog reports that only empty voters have answered, though the order was also meant for one with a log.
 func (c *Core) givesUpEveryLog(t tally) bool {
 	return t.last.Index == 0 && slices.ContainsFunc(c.otherVoters(), func(p *peer) bool {
-		named := slices.ContainsFunc(c.orders(), func(o *heldOrder) bool { return slices.Contains(o.Runs, p.boot) })
-		return named && p.hello != nil && p.hello.Last.Index > 0
+		return c.isNamed(p) && p.hello != nil && p.hello.Last.Index > 0
 	})
+}
+
+func (c *Core) isNamed(p *peer) bool {
+	return slices.Contains(c.recovery.named, p) || slices.ContainsFunc(c.orders(), func(o *heldOrder) bool { return slices.Contains(o.Runs, p.boot) })
 }
 
 // ownOrder is what this node's hellos carry.
@@ -121,6 +126,11 @@ func (c *Core) hearOrder(p *peer, h *Hello) {
 }
 
 func (c *Core) tickRecovery() {
+	var named []*peer
+	if c.orders() != nil {
+		named = slices.DeleteFunc(slices.Clone(c.otherVoters()), func(p *peer) bool { return !c.isNamed(p) })
+	}
+	c.recovery.named = named
 	// A leader has logged an entry of the new era, which cannot be taken back.
 	c.rejoin.onOrder = c.rejoin.onOrder && (c.leader == 0 || !c.rejoin.admitted)
 	switch r := &c.recovery; {

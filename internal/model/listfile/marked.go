@@ -16,6 +16,8 @@ var (
 	ticket   = regexp.MustCompile(`^#([\pL_/-]*|(?:\p{Lu}{2,3}|(?i:inc|chg|ticket|case|ref)) )\d[\w-]*([./]\d+)?[.:)\]"']*[\s\x{a0},;|]`)
 	// joined matches a ticket with only a mark before the next number. No IPv6 address has a letter after f, or a dot in its second group.
 	joined = regexp.MustCompile(`(#[\pL_-]*[g-zG-Z][\pL_-]*\d+)[-–—:=>]+(\d)|(#\d+)[-–—:=>]+(\d+\.)`)
+	// runsIntoAddress matches a word and a number with only a mark before an IPv4 address.
+	runsIntoAddress = regexp.MustCompile(`^#\pL+ \d+[-–—:=>]+\d+\.\d+\.\d+\.\d`)
 	// parted matches what is no sentence running into the address after it: it has no words, or ends in a mark.
 	parted = regexp.MustCompile(`^\PL*$|[-–—:=>→]$`)
 	// term matches the words of a network's comments that have a ticket's shape.
@@ -31,6 +33,10 @@ func unjoined(text string) string { return joined.ReplaceAllString(text, "$1$3 $
 
 // mayBeNumbered reports whether a line that reads as a comment may be such a row.
 func (f *reading) mayBeNumbered(text string) bool {
+	// Doubt only refuses a new list.
+	if f.omitsNothing && !f.stored && runsIntoAddress.MatchString(text) && !term.MatchString(text) {
+		return true
+	}
 	if !numbered.MatchString(text) || !addressLike.MatchString(text) {
 		return false
 	}
@@ -93,7 +99,10 @@ func (f *reading) looksLikeARow(text string, lead []string) bool {
 	return words != nil && !slices.ContainsFunc(words, prose) && !clause.MatchString(text)
 }
 
-func mayBeTicket(word string) bool { return strings.ContainsAny(word, "0123456789") && !isDate(word) }
+// mayBeTicket takes a bare year for one too.
+func mayBeTicket(word string) bool {
+	return strings.ContainsAny(word, "0123456789") && (!isDate(word) || whole.MatchString(strings.Trim(word, "#.:")))
+}
 
 func isDate(word string) bool { return dateLike.MatchString(strings.Trim(word, "#.:")) }
 

@@ -174,6 +174,7 @@ func TestNoShapeOfTicketDropsARowOfANewDoNotProbeList(t *testing.T) {
 		"[#INC4411] ", "(#4411) ", "#INC4411.2 ", "#INC4411/2 ", "#RT 4411 ", "#4411:",
 		"Acme Networks #2,", "Subnet #1: ", "Host #3 ", "#AS 64500,", "#VLAN 10,",
 		"#Jira 4411 ", "#INC4411/A ", "#4411(abuse) ", "#ServiceNow RITM0012 ", "#Zendesk no. 77: ",
+		"#Jira 2044 ", "#2031 ", "#Jira 4411:", "#Jira 4411-",
 	} {
 		for _, text := range []string{lead + row + other, other + lead + row, "ticket,prefix\n" + lead + row + other} {
 			if got := reader(Forbidden)(text); !strings.HasPrefix(got, "f:") && !strings.Contains(got, "192.0.2.0/24") {

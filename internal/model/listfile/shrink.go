@@ -19,15 +19,12 @@ func LosesMuch(had, lost int) bool {
 	return lost > editedByHand && float64(lost) > mostShrinkage*float64(had)
 }
 
-// GuttedSite returns a site that loses much of the lines that it had, or "". A line for all sites counts for each of the active ones.
+// GuttedSite returns a site that loses much of the lines that it had, or "". A line for all sites counts for each that is listed or active.
 func GuttedSite(old, next []plan.Target, active []string) (site string, had, has int) {
 	before, shared := linesBySite(old)
-	for _, site := range active {
-		before[site] += shared
-	}
 	after, everywhere := linesBySite(next)
-	for _, site := range slices.Sorted(maps.Keys(before)) {
-		if had, has := before[site], after[site]+everywhere; LosesMuch(had, had-has) {
+	for _, site := range slices.Concat(slices.Sorted(maps.Keys(before)), active) {
+		if had, has := before[site]+shared, after[site]+everywhere; LosesMuch(had, had-has) {
 			return site, had, has
 		}
 	}

@@ -70,8 +70,20 @@ func (e *episode) key() string {
 
 const lostFromSight = "Lost from sight with no proof of repair: "
 
+// counted is the claim with the count of what it hurt. The history has it as it was named, before that was made.
+func (e *episode) counted() *verdict.Verdict {
+	was, is := e.claim.Impact, e.latest.Impact
+	if was == nil || is == nil || !was.Sample || is.Sample {
+		return e.claim
+	}
+	claim, impact := *e.claim, *was
+	impact.Sites, impact.Prefixes, impact.Sample = is.Sites, is.Prefixes, false
+	claim.Impact = &impact
+	return &claim
+}
+
 func (e *episode) summary(ended bool) string {
-	switch what, v := report.Trouble(e.claim), e.latest; {
+	switch what, v := report.Trouble(e.counted()), e.latest; {
 	case e.outcome == outcomeCleared && ended:
 		return "Over: " + what
 	case e.outcome == outcomeCleared:
