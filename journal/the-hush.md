@@ -47,7 +47,20 @@ Two cheaper rules keep most such verdicts from needing a hush. Choked witnesses 
 
 ## Results
 
-RESULTS
+One run each, in virtual time. "After" also holds that day's rule for echoes, but for the days, where both sides have it. The first and the last two rows are from builds without the last rules for loss at rest.
+
+| before, after | open at the end | named in 90 s | no verdict in 30 s | false blames | false all-clears |
+| --- | --- | --- | --- | --- | --- |
+| The small network above, 50 faults, ending as the last is repaired | 6, 2 | 39, 39 | 3, 6 | 0, 0 | 0, 0 |
+| Tiny 8816 for half an hour, 47 faults, and three calm minutes | 7, 0 | 12, 9 | 27, 35 | 0, 0 | 0, 0 |
+| Small 9901 with `policers=0.04`, 16 faults, and three calm minutes | 0, 0 | 12, 13 | 3, 2 | 0, 0 | 0, 0 |
+| 12 tiny networks with `policers=0.15`, 96 faults | 0, 1 | 43, 45 | 51, 50 | 3, 0 | 2, 0 |
+| About 60 fresh days from seed 4410000 | | | | 1, 1 | 0, 0 |
+
+The same days failed on both sides, but for one that was stuck before. The two left on the small network were held by lossy hosts, which the last rules are for; it was not run again.
+All three of the first networks played a part in the work. Faults with no verdict rose on two of them, and why was not traced. A stuck verdict that suspects a place counts as noticing its fault, and a hush starves trials.
+
+**A rule that cost a true fault.** "No verdict at rest on flows that were never well" hid 30% loss behind a policer in 3 runs of 4, against 1 before. Those flows had been choked at the start too. It now holds only where they are a minority of the link's flows, and 1 run of 6 misses.
 
 ## Left
 

@@ -11,7 +11,7 @@ import (
 // Overstay is a verdict that was open, or paged, with nothing to excuse it.
 type Overstay struct {
 	ID string `json:"id"`
-	// FromS and ToS are the first and the last time at which it did so.
+	// FromS and ToS are the first and the last time at which it did so. It may have had an excuse in between.
 	FromS float64 `json:"from_s"`
 	ToS   float64 `json:"to_s"`
 	// Said is its last state and reason then.
@@ -19,7 +19,7 @@ type Overstay struct {
 }
 
 func (o Overstay) String() string {
-	return fmt.Sprintf("%s was %s from %.1f to %.1f s", o.ID, o.Said, o.FromS, o.ToS)
+	return fmt.Sprintf("%s, first at %.1f s and last at %.1f s, as %s", o.ID, o.FromS, o.ToS, o.Said)
 }
 
 // overstays lists the verdicts that were open in calm, and those that paged after all that they were about.
