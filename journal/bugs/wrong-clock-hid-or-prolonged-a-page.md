@@ -8,6 +8,8 @@
 
 **Fix.** Until then, firing alerts go to Alertmanager without dates, so it uses its own clock. Webhooks get the node's best guess, from the time that it kept or its logged offset. An alert ends now, and its start gives way. Waits and repeats allow for a guess that falls.
 
-**Test.** `TestAWrongClockNeitherHidesNorProlongsAPageForNoQuorum`, `TestAGuessThatFallsPutsOffNoPage`.
+**The first fix broke the page after a reboot.** The guess was held at the log's last time while the clock was behind that, so the alert's 10 s of patience never passed. A second tester found it by changing the boot id, which the first script had not. The guess now runs on from that time.
+
+**Test.** `TestAWrongClockNeitherHidesNorProlongsAPageForNoQuorum`, `TestAGuessThatFallsPutsOffNoPage`, `TestAGuessFromASlowClockKeepsRunning`.
 
 **Cost.** If such a node dies, its page lapses after `resolve_timeout`, 5 minutes by default, and not 15. A webhook's dates are still wrong if the clock was set while the machine was down.

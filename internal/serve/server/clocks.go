@@ -42,6 +42,8 @@ type clocks struct {
 	untied clock.Time
 	// witnesses holds, by host, the time that senders gave before the node had any, less its own clock.
 	witnesses map[string]time.Duration
+	// behind is how far a guess at cluster time has been seen to lag the log.
+	behind time.Duration
 	// first is the first cluster time that this run of the node knew.
 	first atomic.Int64
 	// caughtUp is set once the node has applied all that was committed before it started.
@@ -188,9 +190,19 @@ func (n *Node) GuessTime() clock.Time {
 	now, _ := n.clocks.now()
 	if !kept {
 		self := n.Addr()
-		n.inspect(func(s *state.State) { now = max(clock.Now().Add(-s.LoggedOffsets()[self]), s.Time()) })
+		var logged clock.Time
+		n.inspect(func(s *state.State) { now, logged = clock.Now().Add(-s.LoggedOffsets()[self]), s.Time() })
+		now = n.clocks.notBefore(now, logged)
 	}
 	return now
+}
+
+// notBefore puts a guess forward to the log's last time. It runs on from there, since an alert's patience is counted on it.
+func (c *clocks) notBefore(guess, logged clock.Time) clock.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.behind = max(c.behind, logged.Sub(guess))
+	return guess.Add(c.behind)
 }
 
 func (n *Node) loggedOffsets() (offsets map[string]time.Duration) {

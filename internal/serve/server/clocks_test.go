@@ -127,3 +127,14 @@ func TestTwoClocksOfFiveDoNotMoveClusterTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuessFromASlowClockKeepsRunning(t *testing.T) {
+	var c clocks
+	logged := clock.Now()
+	slow := logged.Add(-time.Hour)
+	for _, since := range []time.Duration{0, 10 * time.Second, 2 * time.Hour} {
+		if got := c.notBefore(slow.Add(since), logged).Sub(logged); got != since {
+			t.Errorf("after %v, the guess is %v past the log", since, got)
+		}
+	}
+}
