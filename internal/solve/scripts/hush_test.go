@@ -11,7 +11,7 @@ import (
 	"hopscope/internal/model/verdict"
 )
 
-// A link with no siblings gets no name, so its loss is hushed from about second 130.
+// A link with no siblings gets no name, so its loss is hushed: from about second 85 if it is heavy, and 135 if it is light.
 func TestAFaultWithNoNameOutlastsItsHushAndClearsWithItsRepair(t *testing.T) {
 	for _, c := range []struct {
 		rate   float64
