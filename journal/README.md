@@ -6,6 +6,9 @@ Every tester, checker and reviewer in these entries is a model, and not a person
 
 ## The round of fixes after 7273763c
 
+- [A gate for names, in shadow](a-gate-in-shadow.md)
+- [One rule for an echo](one-rule-for-an-echo.md)
+- [The hush: settling loss that has no name](the-hush.md)
 - [A move is judged by its traffic, and by all that its route carries](a-move-is-judged-by-its-traffic.md)
 - [At full size, after the first fixes to overload and to verdicts' ends](full-size-after-the-first-fixes.md)
 - [One count of what a fault hurts, for 40 faults at once](one-count-of-what-is-hurt.md)

@@ -2,6 +2,33 @@
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../../docs/known-issues.md).
 
+- [An agent stayed with a cut-off node behind a load balancer](agent-stayed-behind-a-load-balancer.md)
+- [A repaired fault's alert went back to the sample](alert-went-back-to-the-sample.md)
+- [An audit was refused for one that was called off](audit-was-refused-for-one-that-had-ended.md)
+- [A checkpoint gave up for its own pauses](checkpoint-gave-up-for-its-own-pauses.md)
+- [A restart during a large import lost history for good](checkpoint-passed-unwritten-history.md)
+- [A verdict was cleared as its harm passed to another](cleared-as-its-harm-was-handed-over.md)
+- [A close just before a handover hid its fault](close-before-handover-hid-a-fault.md)
+- [A delay was cleared while a third of its witnesses were late](delay-cleared-by-a-bare-majority.md)
+- [A large fault passed for the echo of one that could not cause it](echo-of-a-fault-that-cannot-cause-it.md)
+- [The list of exchanges ignored its header](exchanges-header-was-ignored.md)
+- [The first fixes to `steer` and `feed` left gaps](first-fixes-to-steer-and-feed-left-gaps.md)
+- [A full disk kept an agent idle, and its lost batches were logged as spooled](full-disk-idled-an-agent-and-hid-losses.md)
+- [Each handover counted as proof of a name](handover-renewed-names.md)
+- [The host's own connections read as loss](hosts-connections-took-the-probes-ports.md)
+- [A first request that came 2 s late failed a test of sites](late-first-request-failed-a-test.md)
+- [Moving traffic off a lossy uplink withdrew its name](name-lost-once-traffic-left.md)
+- [A name outlasted its repair beside loss on a way back](name-outlasted-its-repair-beside-a-way-back.md)
+- [A paused agent makes other sites lossy (open)](paused-agent-makes-loss.md)
+- [`recover` beside a voter that keeps crashing, or whose disk hangs](recover-beside-a-crashing-or-hung-voter.md)
+- [A refuted name paged for good](refuted-name-paged-for-good.md)
+- [Harm elsewhere reopened a repaired link's verdict](repaired-name-took-later-harm.md)
+- [An agent that restarted while cut off wrote false loss](restart-while-cut-off-made-loss.md)
+- [A placed verdict paged the way out for a fault on the way back](stretch-paged-the-way-out.md)
+- [Two wrong clocks of five took cluster time with them](two-clocks-of-five-took-cluster-time.md)
+- [Verdicts with no fault opened at policers, and never ended](verdicts-at-policers-never-ended.md)
+- [A fast clock at a start deleted entries that were set aside](wrong-clock-deleted-files-set-aside.md)
+- [One wrong clock hid the page for no quorum, or kept it firing for hours](wrong-clock-hid-or-prolonged-a-page.md)
 - [A full node named no fault](a-full-node-named-no-fault.md)
 - [A long do-not-probe list never crossed a slow link](a-long-ban-never-crossed-a-slow-link.md)
 - [Advice called a way clear whose traces had a hole just where the fault was](advice-cleared-a-way-through-a-hole.md)
