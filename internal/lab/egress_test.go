@@ -3,6 +3,7 @@ package lab
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"hopscope/internal/engine"
@@ -159,6 +160,10 @@ func TestAPrefixThatNeverAnswersIsListedWithItsNeighbours(t *testing.T) {
 	sc := twoProviders(t, "{at_s: 40, kind: link_loss, link: out-d0, from: out, loss: 0.1}")
 	sc.Prefixes[1].Responds, sc.Prefixes[5].Responds = false, false
 	seen, _ := sightings(t, sc, 70)
+	// The verdict has no name, so it lists only the pairs that were measured.
+	if rows := seen[0].rows; len(rows) != 3*3 || slices.ContainsFunc(rows, func(r affected.Advice) bool { return !r.Measured }) {
+		t.Errorf("as a sample, got %+v", rows)
+	}
 	if rows := seen[0].ifNamed; len(rows) != 3*4 || rows[3].Prefix != sc.Prefixes[1].Prefix || rows[3].Measured {
 		t.Errorf("got %+v", rows)
 	}
