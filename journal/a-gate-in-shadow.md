@@ -119,4 +119,4 @@ Seed 552201 names a link whose own flows lost 1 of 546 fresh probes. Every way i
 The way that carried the harm had a hole, which costs 1.75. A side road had 4.8 nats by luck, of the panel's 100, which costs 0.33.
 
 Passing over a way with under 7 nats, when one from another router has 14, mends that seed. On 14 fresh runs it changed the score of 5. Names went from 279 to 274 of 420, and false names stayed at 2.
-None of the 5 gained, so that may be a cost and not luck. The mend is kept apart until more runs tell. Harm at 7 holds that claim back too.
+None of the 5 gained, so that may be a cost and not luck. The mend waits as [a patch](tried/side-road.patch) until more runs tell. Harm at 7 holds that claim back too.

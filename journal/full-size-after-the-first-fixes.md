@@ -32,7 +32,7 @@ The runs were too short, and too late in their watermarks, to score names.
 
 ## What a fault hurt
 
-With 31 to 34 faults open, and no controller yet, none of 22 names had its list under the first fix: surveys waited behind all other work. Under the second, 21 of 24 had one, and `impact` mostly agreed with it. The other three reads failed.
+With 31 to 34 faults open, and no controller yet, none of 22 names had its list under the first fix: surveys spent their whole allowance of CPU. Under the second, 21 of 24 had one, and `impact` mostly agreed with it. The other three reads failed.
 Rows were held to the scenario's routes. In 9 of 13 lists, 87% to 100% of those sampled were hurt, and in 4, 40% to 54%. Surveys cost the leader 360 CPU-s in 560 s. **How long a list takes was not measured**; the goal is 20 s.
 
 ## Where the time goes, with controllers

@@ -1,16 +1,24 @@
 package rawsock
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"hopscope/internal/base/wait"
 )
 
 // The host keeps at least three quarters of its own ports, and the agent half of its files.
 const hostPortsPerClaim, filesPerClaim = 4, 2
+
+const rebindEvery = time.Second
 
 // ClaimTCP keeps the host's own connections off the ports from first to last. One that had a flow's ports would turn its
 // probes into loss. It binds only those that the kernel hands out, which by default are none. Servers can still listen on them.
@@ -39,24 +47,38 @@ func claim(first, last, low, high int) (io.Closer, error) {
 	case uint64(shared*filesPerClaim) > files.Cur:
 		return nil, fmt.Errorf("the limit of %d open files is too low", files.Cur)
 	}
-	var held claimed
+	ctx, stop := context.WithCancel(context.Background())
+	c := &claimed{stop: stop}
+	taken := map[int]int{}
 	for port := from; port <= to; port++ {
 		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
-			return nil, errors.Join(err, held.Close())
+			return nil, errors.Join(err, c.Close())
 		}
-		held = append(held, fd)
-		// The kernel passes over a bound port in both IP versions. One that is taken already is left to its holder.
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
-		_ = unix.Bind(fd, &unix.SockaddrInet4{Port: port})
+		c.sockets, taken[port] = append(c.sockets, fd), fd
 	}
-	return held, nil
+	// The kernel passes over a bound port in both IP versions. One that is in use is bound once its holder has gone.
+	bind := func(port, fd int) bool { return unix.Bind(fd, &unix.SockaddrInet4{Port: port}) == nil }
+	maps.DeleteFunc(taken, bind)
+	c.binding.Go(func() {
+		for len(taken) > 0 && wait.Sleep(ctx, rebindEvery) {
+			maps.DeleteFunc(taken, bind)
+		}
+	})
+	return c, nil
 }
 
-type claimed []int
+type claimed struct {
+	sockets []int
+	stop    context.CancelFunc
+	binding sync.WaitGroup
+}
 
-func (c claimed) Close() (err error) {
-	for _, fd := range c {
+func (c *claimed) Close() (err error) {
+	c.stop()
+	c.binding.Wait()
+	for _, fd := range c.sockets {
 		err = errors.Join(err, unix.Close(fd))
 	}
 	return err

@@ -53,7 +53,7 @@ func TestEntriesThatDamageCutsOffAreKeptLikeAnyOthers(t *testing.T) {
 			for _, first := range []bool{true, false} {
 				check(t, s.Close())
 				s = started(t, fs)
-				check(t, s.Trim(start.Add(time.Minute), 0, 0))
+				check(t, s.Trim(start.Add(time.Minute), 1, 0))
 				if kept := isOnDisk(t, fs, entry); !kept || s.Damaged() != first {
 					t.Fatalf("rot in %s: the entry is kept: %v; the damage is %v", what, kept, s.Damage())
 				}
