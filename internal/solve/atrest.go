@@ -276,7 +276,7 @@ func (v *view) showAtRest() {
 		}
 		return
 	}
-	if v.mostlyOldLoss() || v.mostlyHushed() || v.atFullLimit() {
+	if v.mostlyOldLoss() || v.atFullLimit() {
 		v.end = wasUnplaced
 		return
 	}
@@ -314,14 +314,16 @@ func (v *view) alwaysChoked(ws []*witness) []*witness {
 	if v.widely() {
 		return nil // The link's calm was theirs.
 	}
-	// Many had too few probes to be choked when the trial drew them.
-	choked := keep(ws, func(w *witness) bool { return w.Flow.Choked || !w.Flow.Well && w.rate() > 2*heavy })
+	choked := keep(ws, (*witness).choked)
 	before, _ := splitAtRise(pastOf(choked))
 	if calm := sumOf(before); calm.N >= leastCalm && calm.rate() <= heavy {
 		return nil
 	}
 	return choked
 }
+
+// choked allows for flows that had too few probes to be that when the trial drew them.
+func (w *witness) choked() bool { return w.Flow.Choked || !w.Flow.Well && w.rate() > 2*heavy }
 
 // restedRate returns the loss at rest that most of an alarm's flows have, or 0.
 func (s *Solver) restedRate(a *alarm) float64 {

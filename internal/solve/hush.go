@@ -68,6 +68,9 @@ type hush struct {
 	DownFor time.Duration
 	// Failures counts those that the loss has outlasted.
 	Failures int
+	// Worked is when the loss was last down under one, unless that proved to be a repair. Returned is set if it came back after the last.
+	Worked   clock.Time
+	Returned bool
 	// Limited is set once one has shown a limit.
 	Limited bool
 	// Named is when the problem last had a name.
@@ -146,6 +149,7 @@ func (s *Solver) enter(p *problem, phase hushPhase, why string) {
 
 func (s *Solver) failHush(p *problem, why string) {
 	p.Hush.Failures++
+	p.Hush.Worked, p.Hush.Returned = 0, false
 	s.enter(p, idle, why)
 }
 
@@ -283,7 +287,7 @@ func (s *Solver) awaitFall(p *problem) {
 			break
 		}
 		if left.add(step, 1); left.N > 0 && left.rate() <= h.Goal {
-			down, h.Left, s.HushWorked = span, left.rate(), s.Now
+			down, h.Left, h.Worked = span, left.rate(), s.Now
 		}
 	}
 	age := s.obeyed().Sub(h.Entered)
@@ -299,10 +303,16 @@ func (s *Solver) awaitFall(p *problem) {
 func (s *Solver) awaitReturn(p *problem) {
 	h := &p.Hush
 	back := p.testedLoss(max(h.Entered, s.Now.Add(-2*hushStep)), s.Now)
-	switch age := s.obeyed().Sub(h.Entered); {
-	case back.rate() > h.Goal && back.versus(min(back.rate(), h.Rate), max(2*leastBase, h.Left)) >= s.params.Margin:
+	isBack := back.rate() > h.Goal && back.versus(min(back.rate(), h.Rate), max(2*leastBase, h.Left)) >= s.params.Margin
+	switch {
+	case isBack && (h.Choked || h.Returned):
 		s.learnHushed(p)
-	case age > awaitedFor:
+	case isBack:
+		// A fault may pause under one hush by chance, so flows that have been well need a second.
+		h.Returned, h.Failures = true, 0
+		s.enter(p, idle, "may be why the loss fell")
+	case s.obeyed().Sub(h.Entered) > awaitedFor:
+		h.Worked, h.Returned = 0, false
 		s.enter(p, idle, "was not why the loss fell")
 	}
 }
@@ -326,11 +336,30 @@ func (s *Solver) learnHushed(p *problem) {
 		p.life.DropTested(p.Hush.Left)
 		s.FullLimits = append(s.FullLimits, fullLimit{p.Hush.Around, p.Hush.Rate, s.Now.Add(limitFor)})
 	}
-	p.Hush.Failures, p.Hush.Limited = 0, true
+	p.Hush.Failures, p.Hush.Limited, s.HushWorked = 0, true, max(s.HushWorked, p.Hush.Worked)
 	s.enter(p, idle, "shows a limit")
 	if len(p.life.Groups) == 0 {
 		s.end(p, nil)
 	}
+}
+
+// lastHushWorked is when loss was last down under a hush that has shown a limit, or still may.
+func (s *Solver) lastHushWorked() clock.Time {
+	last := s.HushWorked
+	for _, p := range s.Problems {
+		last = max(last, p.Hush.Worked)
+	}
+	return last
+}
+
+// owedDespiteHush reports whether harm that can have no dose test, for a hush on its flows, must be shown without one.
+func (v *view) owedDespiteHush() bool {
+	if !v.testing() || !v.mostlyHushed() || v.atFullLimit() {
+		return false
+	}
+	sufferers := v.hurt(v.panel)
+	choked := keep(sufferers, (*witness).choked)
+	return 2*counted(choked).K <= counted(sufferers).K
 }
 
 // mostlyHushed reports whether the trial could take the end of a hush for the onset of a fault. The flows that are new since have no past to mislead it.

@@ -35,3 +35,19 @@ func TestAFaultWithNoNameOutlastsItsHushAndClearsWithItsRepair(t *testing.T) {
 		})
 	}
 }
+
+// The first spell is repaired under its hush, which is lifted at about second 135. The second begins just then, or once the verdict has cleared.
+func TestAHushHidesNoLossThatComesBack(t *testing.T) {
+	for _, back := range []int{140, 185} {
+		t.Run(fmt.Sprint(back), func(t *testing.T) {
+			t.Parallel()
+			spells := []object{between(25, 100, loss("out-d5", "out", 0.3)), between(float64(back), 999, loss("out-d5", "out", 0.3))}
+			answers := day{links: "in-out out-d5*" + edges, events: spells, seconds: float64(back + 100)}.run(t)
+			for at := back + 35; at < len(answers); at++ {
+				if !slices.ContainsFunc(answers[at], func(v verdict.Verdict) bool { return v.Open() }) {
+					t.Fatalf(pooled.FalseAllClear+": no verdict is open at %d s", at)
+				}
+			}
+		})
+	}
+}
