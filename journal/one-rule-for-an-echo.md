@@ -27,7 +27,7 @@ The list of such suspects was there already, for retries. Asking which of them a
 
 ## Before and after
 
-Both sweeps use fresh seeds. The build after has this rule, the test of direction for a stretch's networks, and the first fixes for moved traffic and outlasted names. They were not run apart, and later fixes were judged only by the pooled tests.
+Both sweeps use fresh seeds. The build after has this rule, the test of direction for a stretch's networks, and the fix for outlasted names, and one for moved traffic that was later taken back. They were not run apart, and later fixes were judged only by the pooled tests.
 
 | `lab days --seed 9100 --all`, the first 180 days | before | after |
 | --- | --- | --- |

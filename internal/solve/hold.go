@@ -79,7 +79,7 @@ func (v *view) review() {
 		}
 		v.reopen()
 		return
-	case v.lacksProof(faded):
+	case faded:
 		v.Fell = v.now
 		v.reopen()
 		return
@@ -144,7 +144,7 @@ func (v *view) renew(all []*rival) bool {
 	const enough, plenty = 0.9, 0.98
 	f := &v.Finding
 	b := v.along()
-	if f.Kind != inNetwork || !v.Live || b.witness == nil || v.steeredOff() {
+	if f.Kind != inNetwork || !v.Live || b.witness == nil {
 		f.Lapsed = 0
 		return true
 	}

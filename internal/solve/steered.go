@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"hopscope/internal/model/evidence"
-	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -13,36 +12,6 @@ import (
 
 func onlyEgresses(ws []*witness) bool {
 	return !slices.ContainsFunc(ws, func(w *witness) bool { return !evidence.IsEgress(w.Flow.Agent) })
-}
-
-// steeredOff reports whether only egresses are left on the suspect. They cannot remove its rivals again, as the traffic that has left did.
-// So its name stands until probes speak against it.
-func (v *view) steeredOff() bool {
-	return onlyEgresses(keep(v.panel, func(w *witness) bool { return w.N > 0 }))
-}
-
-// lacksProof reports whether a finding must be made anew. Egresses' counts are always thin, so those may have faded.
-func (v *view) lacksProof(faded bool) bool {
-	if v.steeredOff() {
-		return v.underLaterFault()
-	}
-	return faded
-}
-
-// underLaterFault reports whether most of a finding's flows may cross one that was made since, and is heavy enough to hide its repair.
-func (v *view) underLaterFault() bool {
-	f := &v.Finding
-	// They may enter its near router by an address that no other flow shows, so only its far one is asked for.
-	holdsMost := func(l verdict.Link) bool {
-		crosses := func(w *witness) bool {
-			return slices.ContainsFunc(w.Flow.Hops, func(h seam.Hop) bool { return h.Addr == l.Far })
-		}
-		return l.Far.IsValid() && 2*len(keep(v.panel, crosses)) > len(v.panel)
-	}
-	return slices.ContainsFunc(v.faults, func(t *trial) bool {
-		later := &t.Finding
-		return t.Symptom == v.Symptom && later.At > f.At && 2*later.Rate > f.Rate && slices.ContainsFunc(later.forward(), holdsMost)
-	})
 }
 
 // flowsAreLeaving reports whether an eighth of a finding's sufferers have just been traced on other paths.

@@ -17,7 +17,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Each handover counted as proof of a name](handover-renewed-names.md)
 - [The host's own connections read as loss](hosts-connections-took-the-probes-ports.md)
 - [A first request that came 2 s late failed a test of sites](late-first-request-failed-a-test.md)
-- [Moving traffic off a lossy uplink withdrew its name](name-lost-once-traffic-left.md)
+- [Moving traffic off a lossy uplink withdraws its name](name-lost-once-traffic-left.md) (open)
 - [A name outlasted its repair beside loss on a way back](name-outlasted-its-repair-beside-a-way-back.md)
 - [A paused agent makes other sites lossy (open)](paused-agent-makes-loss.md)
 - [`recover` beside a voter that keeps crashing, or whose disk hangs](recover-beside-a-crashing-or-hung-voter.md)

@@ -1,21 +1,21 @@
-# Moving traffic off a lossy uplink withdrew its name
+# Moving traffic off a lossy uplink withdraws its name
+
+**Still open.** A fix was built, and taken back.
 
 **Found by** an outside tester, in the web pages.
 
-**How it showed.** Within a minute of a move in both directions the verdict was `refuted`, or named a longer segment that other sites cross. The page said that the link may be sound, and then advised moving healthy sites.
+**How it shows.** Within a minute of a move in both directions the verdict is `refuted`, or names a longer segment that other sites cross. The page says that the link may be sound, and then advises moving healthy sites. On the tester's network that happened on 11 seeds of 11.
 
-**Cause.** A name has its rivals probed again once their counts have aged out. The flows between sites had removed the next link, and they had left. An egress's few probes could not, and `renew` took the want of proof for a refutation.
+**Cause.** A name has its rivals probed again once their counts have aged out. The flows between sites had removed the next link, and they have left.
+The router between the two links now answers by way of the next, so an egress cannot tell them apart. `renew` takes that want of proof for a refutation.
 
-**Fix.** While only egresses cross a name, it is not put to that test, nor taken back for thin counts. Probes that favour another place still withdraw it, and its witnesses still clear it.
+| tried | result |
+| --- | --- |
+| While only egresses cross a name, do not try its rivals again | The name stood on 10 seeds of 10. But a repaired uplink stayed named when the next link began to lose as much, on 2 of 2. |
+| That, unless its flows cross a later name | Mends those, on 5 of 5. A second tester then moved all sites off the next link, so that it got no name. The repaired uplink stayed named for over 7 minutes, on 3 seeds of 3. With a longer way back and no second fault, a repaired delay stayed named on 2 of 10. **Taken back:** a false name is worse than a lost one. |
+| Weigh no name while its flows are leaving | A delay lost its name after any reroute, on 4 throws of 4: its trial put no new witnesses forward. |
+| Only refute no name while its flows are leaving | **Kept.** On a link inside the provider, flows with stale traces had cleared the name 4 s after the move. |
 
-A name is also not refuted while its flows are leaving. On a link inside the provider, flows with stale traces had cleared it 4 s after the move.
+No probe tells a fault that stays from one that passes to the next link, so no name can safely stand. The next thing to try is a state that keeps the old place and its list, as `drained` does, and neither refutes nor widens it.
 
-**What failed.** The first fix kept a repaired uplink named for good, on 2 seeds of 2, when the next link began to lose as much. Such a later name now takes the first back.
-Asking whether the flows cross that name's places never found it, since the egress enters the router by an address that no other flow shows. Its far address is asked for instead.
-Not weighing a name at all while its flows left cost a delay its name after any reroute, on 4 throws of 4: its trial put no new witnesses forward.
-
-**Tests.** `life.txt`, "a lossy uplink keeps its name once traffic has left it both ways", and the script after it. On the tester's network the name was lost or widened on 11 seeds of 11, and now on none of 6, nor of 10 with the first fix.
-
-**Cost.** If the loss passes to the next link with no calm between, and that gets no name, the first name stands until the router between them is seen to answer.
-
-**Left.** On most seeds the verdict is `drained` or `retesting`, with its place and networks, for up to 14 s after the move. On 1 seed of 6, a link inside the provider lost its name a minute later, and came back as a longer segment.
+**Tests.** In `life.txt`, "a lossy uplink keeps its name once traffic has left it both ways" is an expected failure. The script after it fails with the fix that was taken back.
