@@ -14,3 +14,5 @@ Closing it and opening a successor would have needed less code. But true names a
 **Test.** `TestANameThatStaysRefutedGivesUpItsSeverityAndItsWindow`, `TestARefutedNameStopsPaging` and `TestLargeHarmPagesOnWithoutItsRefutedNetwork`.
 
 **Cost.** A true name that stays refuted for 45 s stops paging if it hurts under 1% of traffic, until it is named again. A window still holds a refuted name for those 45 s.
+
+**Still open.** A second tester showed that an id which has given up a true name can take a later fault's, with its own date, and beside that fault's id: 4 seeds of 4. The first cause is older: 15% loss on a way back refutes a link that loses 4%. `TestKnownAnIDThatGaveUpItsNameTakesALaterFaults` runs it.
