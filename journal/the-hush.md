@@ -38,6 +38,7 @@ The figures are the policer's load under the hush, from single runs in virtual t
 | Light loss drops no witness. Its limit is learnt, and the usual calm ends the verdict. | A flapping 3% would pass for a limit too often. |
 | It stays down for 32 s, or longer than any pause. | With 48 s and 15 s for the return, a fault that was repaired under a hush cleared 73 s later. |
 | No dose test passes on hushed flows for 100 s after their loss fell. | The first build named a policer 19 s after a lift: the calm under the hush passed for a place that was well. |
+| That holds back a name and no verdict, and ends if the loss stays away. Flows that were well need two hushes. | With one, and no verdict, [a repair under a hush hid the next fault](bugs/hush-hid-later-loss.md). The results below are from before this. |
 | A verdict under a hush vouches for no other trial. | Its loss passes through every size, and vouched for a light one at another policer, which was named. |
 
 Two cheaper rules keep most such verdicts from needing a hush. Choked witnesses hold no light fault open. And loss at rest opens no verdict on flows that were never seen well, or to one host.

@@ -322,8 +322,8 @@ func (v *view) alwaysChoked(ws []*witness) []*witness {
 	return choked
 }
 
-// choked allows for flows that had too few probes to be that when the trial drew them.
-func (w *witness) choked() bool { return w.Flow.Choked || !w.Flow.Well && w.rate() > 2*heavy }
+// choked reports whether a flow has never been well, and loses heavily in the trial. A fault that has eased leaves flows that only did.
+func (w *witness) choked() bool { return !w.Flow.Well && w.rate() > 2*heavy }
 
 // restedRate returns the loss at rest that most of an alarm's flows have, or 0.
 func (s *Solver) restedRate(a *alarm) float64 {

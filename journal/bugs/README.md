@@ -2,6 +2,7 @@
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../../docs/known-issues.md).
 
+- [A hush hid the next fault on its flows](hush-hid-later-loss.md)
 - [An agent stayed with a cut-off node behind a load balancer](agent-stayed-behind-a-load-balancer.md)
 - [A repaired fault's alert went back to the sample](alert-went-back-to-the-sample.md)
 - [An audit was refused for one that was called off](audit-was-refused-for-one-that-had-ended.md)
