@@ -22,18 +22,9 @@ func (t tx) unshownInOutages(now Present, in *api.Incident) (gaps []verdict.Spel
 		if from >= to {
 			continue
 		}
-		l := t.finest(from, to)
-		g := grid{api.Period{From: floor(from, widths[l]), To: ceiling(to, widths[l]), Step: widths[l]}, l}
-		steps, err := t.across(g, now, in.Verdict.Links)
+		g, steps, err := t.finestAcross(now, in.Verdict.Links, from, to)
 		if err != nil {
 			return nil, err
-		}
-		// A long step that reaches out of the outage has the harm from either side.
-		if l > minutes && g.From < from {
-			steps[0] = series.Cell{}
-		}
-		if l > minutes && g.To > to {
-			steps[len(steps)-1] = series.Cell{}
 		}
 		for _, gap := range unshown(g, steps, &in.Verdict) {
 			gaps = append(gaps, verdict.Spell{From: max(gap.From, from), To: min(gap.To, to)})
@@ -42,11 +33,41 @@ func (t tx) unshownInOutages(now Present, in *api.Incident) (gaps []verdict.Spel
 	return gaps, nil
 }
 
+// finestAcross returns the finest steps that hold all the probes which entered some links in a time.
+func (t tx) finestAcross(now Present, links []verdict.Link, from, to clock.Time) (g grid, steps []series.Cell, _ error) {
+	around := api.Period{From: floor(from, widths[tenMinutes]), To: ceiling(to, widths[tenMinutes])}
+	var most uint64
+	for _, l := range []level{tenMinutes, minutes, tenSeconds} {
+		around.Step = widths[l]
+		whole := grid{around, l}
+		cells, err := t.across(whole, now, links)
+		if err != nil {
+			return g, nil, err
+		}
+		var sum series.Cell
+		for _, c := range cells {
+			sum.Add(c)
+		}
+		if l == tenMinutes {
+			most = sum.Sent
+		}
+		if sum.Sent >= most {
+			g = grid{api.Period{From: floor(from, whole.Step), To: ceiling(to, whole.Step), Step: whole.Step}, l}
+			steps = cells[whole.index(g.From):whole.index(g.To)]
+		}
+	}
+	return g, steps, nil
+}
+
 // across adds up the probes that entered some links.
 func (t tx) across(g grid, now Present, links []verdict.Link) ([]series.Cell, error) {
 	steps := make([]series.Cell, g.index(g.To-1)+1)
 	for _, l := range entrances(links, now) {
-		cells, err := t.sum(g, now.link(l.Near, l.Far))
+		link := now.link(l.Near, l.Far)
+		cells, err := t.sum(g, link)
+		if err == nil && g.level < tenMinutes {
+			err = t.addKept(g, link, cells)
+		}
 		if err != nil {
 			return nil, err
 		}

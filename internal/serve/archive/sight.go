@@ -11,7 +11,7 @@ import (
 
 // seenParts cuts out of an incident the times in which nobody saw its place. The fault may have paused then.
 func (t tx) seenParts(now Present, in api.Incident, versions []verdict.Verdict) ([]api.Incident, error) {
-	unprobed, err := t.unprobed(in.Spell)
+	unprobed, err := t.unprobed(&in)
 	unshown, failure := t.unshownInOutages(now, &in)
 	parts := []api.Incident{in}
 	for _, gap := range slices.Concat(outOfSight(versions), unprobed, unshown) {
@@ -36,15 +36,15 @@ func outOfSight(versions []verdict.Verdict) (gaps []verdict.Spell) {
 	return gaps
 }
 
-// unprobed returns the times within a spell at which no agent sent anything. A cluster that is down then logs no version.
-func (t tx) unprobed(during verdict.Spell) (gaps []verdict.Spell, _ error) {
+// unprobed returns the times within an incident at which no agent sent anything. A cluster that is down then logs no version.
+func (t tx) unprobed(in *api.Incident) (gaps []verdict.Spell, err error) {
 	var probed []verdict.Spell
+	during := in.Spell
 	l := t.finest(during.From, during.To)
 	for p := range t.each(l, during.From, during.To) {
-		// Once the finer steps have expired, only this row shows a short outage. Earlier releases did not store it.
 		var seen uint64
 		if l == tenMinutes {
-			if _, err := t.scan(p, probedKey.Under(), func(row series.Row) { seen = row.Seen }); err != nil {
+			if seen, err = t.probedSlots(p, &in.Verdict); err != nil {
 				return nil, err
 			}
 		}
@@ -59,6 +59,26 @@ func (t tx) unprobed(during verdict.Spell) (gaps []verdict.Spell, _ error) {
 		}
 	}
 	return gaps, nil
+}
+
+// nearlyAll is the loss from which a fault may leave a slot with no answered probe.
+const nearlyAll = 0.9
+
+// probedSlots marks those of ten minutes that have any probes, or returns 0 if that is not known.
+// Earlier releases marked only the slots with answers, and a period may be partly theirs.
+func (t tx) probedSlots(p period, v *verdict.Verdict) (uint64, error) {
+	var probed, answered uint64
+	_, err := t.scan(p, series.Key(series.Watched).Under(), func(row series.Row) {
+		if row.Key == probedKey {
+			probed = row.Seen
+		} else {
+			answered |= row.Seen
+		}
+	})
+	if answered&^probed != 0 && v.Loss >= nearlyAll {
+		return 0, err // The silence may be the fault itself.
+	}
+	return probed | answered, err
 }
 
 // cut returns the part of an incident that lies in a time within it.

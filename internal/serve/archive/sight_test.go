@@ -103,3 +103,51 @@ func TestAnOldStepIsChargedOnlyForTheIncidentsPartOfIt(t *testing.T) {
 		t.Errorf("it is charged %d probes for 100", lost)
 	}
 }
+
+// The upgrade is at minute 16 of an incident from 5 to 25, and the agents are down in minute 22. A backlog for minute 9 comes later.
+func TestPeriodsThatAnEarlierReleaseBeganKeepTheirHarm(t *testing.T) {
+	for _, lost := range []uint64{10, 100} {
+		c, versions := newCluster(t, 1), life("v-1", 5, 25, []uint32{1}, repaired)
+		for i := range versions {
+			versions[i].Loss = float64(lost) / 100
+		}
+		count := func(from, to int) {
+			for n := from; n < to; n++ {
+				cell := series.Cell{Sent: 100, Lost: lost}
+				if n < 5 || n == 10 {
+					cell.Lost = min(lost, 99)
+				}
+				c.count(minute(n), true, cell, series.Network.Of(1))
+			}
+			c.settle()
+		}
+		count(0, 16)
+		c.nodes[0].dropProbedMarks()
+		count(16, 22)
+		count(23, 25)
+		count(9, 10)
+		fresh := c.reportOn(versions...).Minutes
+		if c.age(30); fresh != 19 || c.reportOn().Minutes != 19 {
+			t.Errorf("a loss of %d%% is charged %v minutes, and later %v", lost, fresh, c.reportOn().Minutes)
+		}
+	}
+}
+
+// dropProbedMarks leaves the file as an earlier release wrote it.
+func (n *node) dropProbedMarks() {
+	must(0, n.store.update(func(t tx) error {
+		for p, s := range t.manifest() {
+			if p.level() == tenMinutes {
+				var rows run
+				must(t.scan(p, series.Key("").Under(), func(row series.Row) {
+					if row.Key != probedKey {
+						rows = append(rows, row)
+					}
+				}))
+				must(0, t.drop(p))
+				must(0, t.merge(p, s.Stamp, rows, nil))
+			}
+		}
+		return nil
+	}))
+}

@@ -44,6 +44,7 @@ const (
 	tenMinutes
 	hours
 	routes
+	// blames also has the fine steps of named links, once those have expired.
 	blames
 	versions
 	// recent has the additions themselves, so that they can be taken back.
@@ -364,6 +365,11 @@ func (t tx) expire(now clock.Time, atOnce time.Duration) error {
 		}
 		if briefly[l] == 0 && old != nil {
 			if err := t.setNumber(numExpired, expired); err != nil {
+				return err
+			}
+		}
+		if l < tenMinutes && life < t.keep {
+			if err := t.keepNamed(old); err != nil {
 				return err
 			}
 		}

@@ -77,18 +77,24 @@ func readJSON[T any](t tx, start string) (all []T, _ error) {
 	for p := range t.versionDays {
 		cursor := t.periods.Bucket(p[:]).Cursor()
 		for key, sealed := cursor.Seek([]byte(start)); bytes.HasPrefix(key, []byte(start)); key, sealed = cursor.Next() {
-			packed, err := unseal(key, sealed)
+			value, err := openJSON[T](p, key, sealed)
 			if err != nil {
-				return nil, damage{p}
-			}
-			text, err := snappy.Decode(nil, packed)
-			all = append(all, *new(T))
-			if err := errors.Join(err, json.Unmarshal(text, &all[len(all)-1])); err != nil {
 				return nil, err
 			}
+			all = append(all, value)
 		}
 	}
 	return all, nil
+}
+
+func openJSON[T any](p period, key, sealed []byte) (value T, _ error) {
+	packed, err := unseal(key, sealed)
+	if err != nil {
+		return value, damage{p}
+	}
+	text, err := snappy.Decode(nil, packed)
+	err = errors.Join(err, json.Unmarshal(text, &value))
+	return value, err
 }
 
 func (t tx) addEvidence(v *verdict.Verdict) error {
