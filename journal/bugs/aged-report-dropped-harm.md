@@ -23,4 +23,4 @@ Silence in an earlier release's period may be the fault itself. So for a loss of
 **Cost.** An estimated 20 KB a day for a named link, or 200 KB with steps of 10 s. Each expiry walks the keys of all versions and reads each verdict's last, twice in 10 minutes. Neither is measured at Kestrel load.
 
 **What is left.** Where an earlier release has expired the fine steps, an outage is charged if its 10 minutes show the harm, as that release did.
-If no probe to any network was answered in an earlier release's part of a period, and this release adds to the period, that part still reads as unprobed after a day.
+If no probe to any network was answered in an earlier release's part of a period, and this release adds to the period, that part still reads as unprobed after a day (`TestKnownAnOldReportLacksATotalSilenceJustBeforeAnUpgrade`).
