@@ -63,7 +63,7 @@ func (s *Shard) rationFor(agent topo.AgentID, flow evidence.Flow) int {
 func (s *Shard) define(agent topo.AgentID, b *evidence.Batch) *evidence.Batch {
 	if s.Rationed == 0 {
 		for i := range b.Flows {
-			s.topo.Define(agent, b.ID.Incarnation, &b.Flows[i])
+			s.admit(agent, b.ID.Incarnation, &b.Flows[i])
 		}
 		return b
 	}
@@ -71,7 +71,7 @@ func (s *Shard) define(agent topo.AgentID, b *evidence.Batch) *evidence.Batch {
 	for i := range b.Flows {
 		def := &b.Flows[i]
 		s.topo.Ration = s.rationFor(agent, def.Flow)
-		if s.topo.Define(agent, b.ID.Incarnation, def) == 0 {
+		if !s.admit(agent, b.ID.Incarnation, def) {
 			refused[def.Ref] = true
 		}
 	}

@@ -107,3 +107,34 @@ func TestShortMemoryGivesARestartedAgentTheRowsOfItsLastStart(t *testing.T) {
 		t.Errorf("its last flow is %d, in a table of %d", refs.Get(5999), len(a.topo.Flows))
 	}
 }
+
+func TestASiteIsCrowdedWhileItProbesRefusedFlows(t *testing.T) {
+	a := newAbsence(t)
+	a.topo.MostFlows = 8
+	var seq uint64
+	crowdedAfter := func(span time.Duration, flows int, stated bool) bool {
+		a.wait(span, time.Second, func() {
+			b := a.flowsAndProbes(0, flows)
+			if seq++; !stated {
+				b.Flows = nil
+			}
+			a.send(seq, b)
+		})
+		return len(a.Crowded()) > 0
+	}
+	if crowdedAfter(5*time.Second, 8, true) {
+		t.Error("it is crowded though all fit")
+	}
+	if !crowdedAfter(5*time.Second, 9, true) {
+		t.Error("it is not crowded though a flow was refused")
+	}
+	a.restore()
+	a.topo.MostFlows = 8
+	if !crowdedAfter(2*fullFor, 9, false) {
+		t.Error("it is not crowded though it still probes that flow")
+	}
+	a.topo.MostFlows = 16
+	if crowdedAfter(fullFor+5*time.Second, 9, true) {
+		t.Error("it is still crowded though there is room")
+	}
+}

@@ -109,6 +109,8 @@ type own struct {
 	// ClearUntil is when disused flows are again kept for the usual time.
 	ClearUntil clock.Time
 	Dim        map[string]Dimness
+	// CrowdedUntil is when each site stops being Crowded, or 0 until the next cut.
+	CrowdedUntil map[string]clock.Time
 }
 
 // New returns a shard that has seen nothing.

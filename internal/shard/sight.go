@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"hopscope/internal/model/clock"
 	"hopscope/internal/shard/topo"
 )
@@ -18,6 +20,11 @@ type Dimness struct {
 // noteSight is given the flows of a batch's results, with 0 for those that the map lacks.
 func (s *Shard) noteSight(agent topo.AgentID, flows []topo.FlowID) {
 	a, crowded := &s.topo.Agents[agent], s.Rationed > 0 || s.topo.FlowCount() >= s.topo.MostFlows
+	// An agent may go on probing a refused flow without stating it again.
+	site := s.topo.Sites[a.Site].Name
+	if crowded && s.CrowdedUntil[site] != 0 && slices.Contains(flows, 0) {
+		s.crowd(site)
+	}
 	dim, was := s.Dim[a.Name]
 	if !was && !crowded {
 		return

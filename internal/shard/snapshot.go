@@ -75,7 +75,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	c.Topo, c.Tally, c.Planner, c.Chart, c.Desk = c.Topo.Clone(), c.Tally.Clone(), c.Planner.Clone(), c.Chart.Clone(), c.Desk.Clone()
 	c.Own.Waiting, c.Own.Routers, c.Own.Mirrors = slices.Clone(s.Waiting), cloneRouters(s.Routers), slices.Clone(s.Mirrors)
 	c.Own.Shelf, c.Own.Sums, c.Own.Strays = s.Shelf.clone(), slices.Clone(s.Sums), slices.Clone(s.Strays)
-	c.Own.Dim = maps.Clone(s.Dim)
+	c.Own.Dim, c.Own.CrowdedUntil = maps.Clone(s.Dim), maps.Clone(s.CrowdedUntil)
 	for _, part := range append([]flat.Part{c.agents()}, c.sums()...) {
 		snapshot.parts = append(snapshot.parts, part.Take(1))
 	}

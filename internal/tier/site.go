@@ -38,7 +38,7 @@ func (s *siteCore) take(it *Item) ([]Offer, error) {
 	case it.Cut != nil:
 		s.shard.Ration(it.Short.Has(ID(s.config.Index)))
 		counted, series := s.shard.CutSeries(it.Cut.Time)
-		r, o := &report{Report: *counted, Visitors: s.shard.Visitors()}, &Output{Cut: it.Cut.Time, SeriesBytes: len(series)}
+		r, o := &report{Report: *counted, Visitors: s.shard.Visitors(), Crowded: s.shard.Crowded()}, &Output{Cut: it.Cut.Time, SeriesBytes: len(series)}
 		r.Report.Sites = s.lagging(it.Cut, r.Report.Sites)
 		var crash error
 		if r.Report.Crash != "" {

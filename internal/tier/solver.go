@@ -106,6 +106,7 @@ func (s *solverCore) take(it *Item) ([]Offer, error) {
 		}
 	}
 	watched := cut.AsWatched(lateSites(cut, all, plain))
+	watched.Crowded = crowdedSites(all)
 	found, directive, crash := step(plain)
 	offer := s.Heir.rule(&watched, found, &ruling{Directive: *directive})
 	if offer.Answer != nil {
@@ -134,6 +135,14 @@ func lateSites(cut *state.Cut, reports []*report, plain []*shard.Report) map[str
 		r.Sites = lagging
 	}
 	return late
+}
+
+func crowdedSites(reports []*report) (sites []string) {
+	for _, r := range reports {
+		sites = append(sites, r.Crowded...)
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
 }
 
 // overhear skips all. The reports answer orders that this solver has not given.

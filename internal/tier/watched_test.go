@@ -67,6 +67,25 @@ func TestEveryCopyRationsItsFlowsWhileOneHostIsShortOfMemory(t *testing.T) {
 	}
 }
 
+func TestTheAnswerListsASiteWithAFewRefusedFlows(t *testing.T) {
+	s := newSim(t, 3, 1)
+	s.runFor(2 * time.Second)
+	id := ID(shard.Of("ams"))
+	s.Book.setFitness(s.Book.Shards[id].Hosts[1].Addr, Fitness{Short: true})
+	s.commit(state.CutEntry(s.now + 1))
+	for ref := range evidence.Ref(600) {
+		s.report("ams", 1, ref, true)
+	}
+	for range 200 {
+		s.report("ams", 1, 1, false)
+	}
+	s.runFor(2 * time.Second)
+	a := s.State.Latest()
+	if !slices.Equal(a.Crowded, []string{"ams"}) || a.Stale(s.now) != "" || s.Book.Shards[id].Differed > 0 {
+		t.Errorf("%v are crowded, reads are refused for %q, and the copies differed %d times", a.Crowded, a.Stale(s.now), s.Book.Shards[id].Differed)
+	}
+}
+
 func TestCopiesLeaveANodeThatIsShortOfMemoryOnlyForOnesWithRoom(t *testing.T) {
 	b, up := busyCluster(t)
 	for _, n := range up {

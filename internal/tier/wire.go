@@ -53,6 +53,8 @@ type report struct {
 	Report shard.Report
 	// Visitors are the sites of other shards that this one has placed results of.
 	Visitors []topo.Site
+	// Crowded are the sites that it has lately refused flows of.
+	Crowded []string
 }
 
 // ruling is the solver's output.

@@ -45,6 +45,8 @@ type Cut struct {
 	Lagging []SiteTime `json:"lagging,omitempty"`
 	// Blind lists the sites whose agents say that they cannot measure, by name.
 	Blind []api.BlindSite `json:"blind,omitempty"`
+	// Crowded lists the sites that the map has lately had no room for some flows of, by name. The solver fills it in.
+	Crowded []string `json:"crowded,omitempty"`
 	// Fleet lists the sites with agents, by name, as far as their results are acknowledged. It is for AsWatched.
 	Fleet []SiteTime `json:"-"`
 	// Forked marks the first cut after an accepted loss.

@@ -113,13 +113,15 @@ type Answer struct {
 	SitesQuiet []string `json:"sites_quiet,omitempty"`
 	// SitesBlind says why some of SitesBehind are listed though their agents report.
 	SitesBlind []BlindSite `json:"sites_blind,omitempty"`
+	// SitesCrowded are not wholly watched, since the map has lately had no room for some of their flows.
+	SitesCrowded []string `json:"sites_crowded,omitempty"`
 	// MayCross names the other open verdicts that traffic of the site or prefix may meet where no trace shows.
 	MayCross []string `json:"may_cross,omitempty"`
 }
 
 // OnlyHostsFail reports whether the answer is Partial for no other cause than verdicts on single hosts.
 func (a Answer) OnlyHostsFail() bool {
-	return a.Health == Partial && len(a.SitesBehind)+len(a.SitesQuiet) == 0 &&
+	return a.Health == Partial && len(a.SitesBehind)+len(a.SitesQuiet)+len(a.SitesCrowded) == 0 &&
 		slices.ContainsFunc(a.Verdicts, func(v verdict.Verdict) bool { return v.Open() })
 }
 

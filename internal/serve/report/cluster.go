@@ -22,6 +22,9 @@ func Answer(a api.Answer) string {
 	if silent := slices.Concat(SilentSites(a.SitesBehind, a.SitesBlind), a.SitesQuiet); len(silent) > 0 {
 		w.line("Nothing recent from: %s. Links that only they watch are unknown.", strings.Join(silent, ", "))
 	}
+	if len(a.SitesCrowded) > 0 {
+		w.line("The map has no room for some flows from: %s. Add nodes or memory.", strings.Join(a.SitesCrowded, ", "))
+	}
 	for _, site := range a.SitesBlind {
 		w.line("The agents at %s cannot measure: %s. Links that only they watch are unknown.", site.Site, site.Why)
 	}

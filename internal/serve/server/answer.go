@@ -13,9 +13,9 @@ import (
 
 // Network returns the current verdicts, with their evidence, and the health of the whole network. It does not check that they may be served.
 func (v *View) Network() api.Answer {
-	a := api.Answer{Answer: v.Answer(v.Now), SitesBlind: v.Blind}
+	a := api.Answer{Answer: v.Answer(v.Now), SitesBlind: v.Blind, SitesCrowded: v.Crowded}
 	a.SitesQuiet = v.sitesQuiet(a.SitesBehind)
-	facts := api.Facts{Now: v.Now, Watermark: v.Time, Heard: a.EvidenceThrough, Unseen: len(a.SitesBehind) + len(a.SitesQuiet)}
+	facts := api.Facts{Now: v.Now, Watermark: v.Time, Heard: a.EvidenceThrough, Unseen: len(a.SitesBehind) + len(a.SitesQuiet) + len(a.SitesCrowded)}
 	for i := range a.Verdicts {
 		if !api.IsHost(&a.Verdicts[i]) {
 			facts.Verdicts = append(facts.Verdicts, a.Verdicts[i])

@@ -80,7 +80,14 @@ func (v *View) judge(s api.Subject, x *exposed) assessment {
 	}
 	// One fresh witness shows how a link is, but each site has its own way to a prefix.
 	if s.Traffic && !x.AtHop {
-		a.SitesUnseen = slices.DeleteFunc(v.sitesUnseen(), func(site string) bool { return !slices.Contains(x.Sites, site) })
+		unseen := v.sitesUnseen()
+		// A crowded site still vouches for the links that it sees, but not for all of its traffic.
+		for _, site := range v.Crowded {
+			if !slices.Contains(unseen, site) {
+				unseen = append(unseen, site)
+			}
+		}
+		a.SitesUnseen = slices.DeleteFunc(unseen, func(site string) bool { return !slices.Contains(x.Sites, site) })
 	}
 	// The agents that measure it may be silent though others at their sites are not.
 	if a.SilentSince = v.silentSince(x.Sites); v.Now.Sub(x.Heard) > api.SilentAfter {

@@ -44,3 +44,16 @@ func TestAFullNodeTakesEveryBatchAndSaysThatItIsShort(t *testing.T) {
 		t.Errorf("an import gets %v", err)
 	}
 }
+
+func TestWorkThatWasOnlyAskedForEndsAt75PercentOfMemory(t *testing.T) {
+	for _, share := range []float64{0.73, 0.77} {
+		budget := memory.New(memory.Size(float64(memory.New(1).Use().Kept()) / share))
+		n := &Node{config: Config{Memory: budget}}
+		ctx, done := n.whileMemoryLasts(t.Context())
+		// The heap may have changed between the two measurements.
+		if ended := ctx.Err() != nil; ended != (budget.Share() >= 0.75) {
+			t.Errorf("at %.3f, ended is %v", budget.Share(), ended)
+		}
+		done()
+	}
+}

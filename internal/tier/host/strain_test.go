@@ -41,3 +41,15 @@ func TestANodeStaysFullUntilItHasRoomForACopy(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsShortFrom85PercentUntilUnder80(t *testing.T) {
+	var s strain
+	for _, c := range []struct {
+		share float64
+		short bool
+	}{{0.849, false}, {0.851, true}, {0.801, true}, {0.799, false}} {
+		if s.noteMemory(c.share); s.short != c.short {
+			t.Errorf("at %.3f, short is %v", c.share, s.short)
+		}
+	}
+}
