@@ -2,6 +2,8 @@
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../../docs/known-issues.md).
 
+- [A day later, a provider's report dropped harm that it had charged](aged-report-dropped-harm.md)
+- [A site read healthy while its refused flows lost everything](site-with-refused-flows-read-healthy.md)
 - [Loss that eased under a hush was cleared](eased-loss-cleared-after-a-hush.md)
 - [A hush hid the next fault on its flows](hush-hid-later-loss.md)
 - [An agent stayed with a cut-off node behind a load balancer](agent-stayed-behind-a-load-balancer.md)
