@@ -8,6 +8,7 @@ import (
 
 	"hopscope/internal/base/parallel"
 	"hopscope/internal/model/clock"
+	"hopscope/internal/model/seam"
 	"hopscope/internal/model/verdict"
 )
 
@@ -30,7 +31,7 @@ func (s *Solver) tooLarge(w *harm, causes []*problem) bool {
 	if s.outweighs(w, causes) {
 		return true
 	}
-	if w.WayBack && slices.ContainsFunc(causes, (*problem).carriesOnlyReplies) {
+	if slices.ContainsFunc(causes, func(p *problem) bool { return p.carriesOnlyReplies() && (w.WayBack || !w.Outward && p.leadsToSenders(w)) }) {
 		return false
 	}
 	share := w.Reach.Share
@@ -44,6 +45,14 @@ func (s *Solver) tooLarge(w *harm, causes []*problem) bool {
 func (p *problem) carriesOnlyReplies() bool {
 	hurt := p.verdict().Impact
 	return hurt != nil && hurt.TrafficShare == 0
+}
+
+// leadsToSenders reports whether the flows across its place go to the agents that send most of a harm's, as do their replies.
+func (p *problem) leadsToSenders(w *harm) bool {
+	e := p.verdict().Evidence
+	return e != nil && w.mostly(func(f *seam.Flow) bool {
+		return slices.ContainsFunc(e.Flows, func(o verdict.FlowEvidence) bool { return o.Crosses && o.Dst.Addr() == f.Tuple.Src })
+	})
 }
 
 // noteDoubt keeps the size of a harm that may be the problem's echo, in place of the last one at its suspect.
