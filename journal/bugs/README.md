@@ -2,6 +2,8 @@
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../../docs/known-issues.md).
 
+- [A question that was given up raced with a test](abandoned-question-raced-with-a-test.md)
+- [The replies into a site got a page of their own](echo-into-a-site-paged.md)
 - [A day later, a provider's report dropped harm that it had charged](aged-report-dropped-harm.md)
 - [A site read healthy while its refused flows lost everything](site-with-refused-flows-read-healthy.md)
 - [Loss that eased under a hush was cleared](eased-loss-cleared-after-a-hush.md)

@@ -23,6 +23,7 @@ func (c *cluster) letGo(gone int, probes uint64, leaving ...*node) {
 			allowed = append(allowed, n)
 		}
 	}
+	synctest.Wait() // A question that was given up at the deadline may still be reading a node.
 	for _, n := range allowed {
 		n.wipe()
 	}
