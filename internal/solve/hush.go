@@ -30,8 +30,6 @@ const (
 	hushStep, leastDown, mostDown = 8 * time.Second, 32 * time.Second, 56 * time.Second
 	// A calm ends no verdict within returnsWithin of a hush. Loss that is not back within awaitedFor may be a new fault's.
 	returnsWithin, awaitedFor = 10 * time.Second, 30 * time.Second
-	// Loss that was not all gone may have only eased, which the few probes of a hush cannot show.
-	easedShowsWithin = 48 * time.Second
 	// Loss that stays is hushed again after hushAgain, which doubles up to mostHushDoublings times.
 	hushAgain, mostHushDoublings = 30 * time.Second, 6
 	// So many hushes are on at once, each with so many places.
@@ -295,9 +293,7 @@ func (s *Solver) awaitFall(p *problem) {
 	age := s.obeyed().Sub(h.Entered)
 	switch {
 	case down == h.DownFor && left.versus(max(leastBase, h.Left), h.Rate) >= s.params.Margin:
-		if h.Left > slightLoss {
-			p.life.HoldOpen(s.Now.Add(easedShowsWithin))
-		}
+		p.life.Lift(s.Now)
 		s.enter(p, lifted, "has kept the loss down")
 	case down == 0 && (age > fallsWithin || h.Around == nil && age > lightFallsWithin), age > fallsWithin+h.DownFor+hushStep:
 		s.failHush(p, "leaves the loss")

@@ -83,6 +83,15 @@ func (in *Incident) HoldOpen(until clock.Time) {
 	}
 }
 
+// Lift follows a hush that kept the loss down. Loss that took only some flows may have passed to others, so it needs a whole hold-down of full probing.
+func (in *Incident) Lift(now clock.Time) {
+	for _, g := range in.Groups {
+		if g.Share <= 0.5 {
+			g.Settled = max(g.Settled, now.Add(mostHold))
+		}
+	}
+}
+
 // DropTested lets go of the tested witnesses, whose loss has proved to be a limit's. Choked ones count for little from then on.
 // They still lost the share left under the hush. That could hide a light fault, so they stay if nothing else would show one.
 func (in *Incident) DropTested(left float64) {
