@@ -38,7 +38,7 @@ The figures are the policer's load under the hush, from single runs in virtual t
 | Light loss drops no witness. Its limit is learnt, and the usual calm ends the verdict. | A flapping 3% would pass for a limit too often. |
 | It stays down for 32 s, or longer than any pause. | With 48 s and 15 s for the return, a fault that was repaired under a hush cleared 73 s later. |
 | No dose test passes on hushed flows for 100 s after their loss fell. | The first build named a policer 19 s after a lift: the calm under the hush passed for a place that was well. |
-| That holds back a name and no verdict, and ends if the loss stays away. Flows that were well need two hushes. | With one, and no verdict, [a repair under a hush hid the next fault](bugs/hush-hid-later-loss.md). The results below are from before this. |
+| That holds back a name and no verdict, and ends if the loss stays away. Flows that were well need two hushes. | With one, and no verdict, [a repair under a hush hid the next fault](bugs/hush-hid-later-loss.md). The results below are from before this, but for one row. |
 | A verdict under a hush vouches for no other trial. | Its loss passes through every size, and vouched for a light one at another policer, which was named. |
 
 Two cheaper rules keep most such verdicts from needing a hush. Choked witnesses hold no light fault open. And loss at rest opens no verdict on flows that were never seen well, or to one host.
@@ -54,6 +54,7 @@ One run each, in virtual time. "After" also holds that day's rule for echoes, bu
 | --- | --- | --- | --- | --- | --- |
 | The small network above, 50 faults, ending as the last is repaired | 6, 2 | 39, 39 | 3, 6 | 0, 0 | 0, 0 |
 | Tiny 8816 for half an hour, 47 faults, and three calm minutes | 7, 0 | 12, 9 | 27, 35 | 0, 0 | 0, 0 |
+| The same, on the last build. The false all-clear is [a known issue](../docs/known-issues.md). | 7, 0 | 12, 14 | 27, 31 | 0, 0 | 0, 1 |
 | Small 9901 with `policers=0.04`, 16 faults, and three calm minutes | 0, 0 | 12, 13 | 3, 2 | 0, 0 | 0, 0 |
 | 12 tiny networks with `policers=0.15`, 96 faults | 0, 1 | 43, 45 | 51, 50 | 3, 0 | 2, 0 |
 | About 60 fresh days from seed 4410000 | | | | 1, 1 | 0, 0 |
