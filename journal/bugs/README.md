@@ -2,6 +2,11 @@
 
 Each gives who found it, how it showed, its cause, the fix, the test and the cost. The manual lists those that are [still open](../../docs/known-issues.md).
 
+- [A question that was given up raced with a test](abandoned-question-raced-with-a-test.md)
+- [The replies into a site got a page of their own](echo-into-a-site-paged.md)
+- [A day later, a provider's report dropped harm that it had charged](aged-report-dropped-harm.md)
+- [A site read healthy while its refused flows lost everything](site-with-refused-flows-read-healthy.md)
+- [Loss that eased under a hush was cleared](eased-loss-cleared-after-a-hush.md)
 - [A hush hid the next fault on its flows](hush-hid-later-loss.md)
 - [An agent stayed with a cut-off node behind a load balancer](agent-stayed-behind-a-load-balancer.md)
 - [A repaired fault's alert went back to the sample](alert-went-back-to-the-sample.md)
@@ -18,7 +23,7 @@ Each gives who found it, how it showed, its cause, the fix, the test and the cos
 - [Each handover counted as proof of a name](handover-renewed-names.md)
 - [The host's own connections read as loss](hosts-connections-took-the-probes-ports.md)
 - [A first request that came 2 s late failed a test of sites](late-first-request-failed-a-test.md)
-- [Moving traffic off a lossy uplink withdrew its name](name-lost-once-traffic-left.md)
+- [Moving traffic off a lossy uplink withdraws its name](name-lost-once-traffic-left.md) (open)
 - [A name outlasted its repair beside loss on a way back](name-outlasted-its-repair-beside-a-way-back.md)
 - [A paused agent makes other sites lossy (open)](paused-agent-makes-loss.md)
 - [`recover` beside a voter that keeps crashing, or whose disk hangs](recover-beside-a-crashing-or-hung-voter.md)
