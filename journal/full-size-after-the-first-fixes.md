@@ -4,9 +4,47 @@ Three questions need five nodes and 3,000 real agents on machines of their own. 
 
 1. Does a controller at every site with egresses still collapse the cluster? **No, but it is full, and its watermark is 8 s old.**
 2. With 40 faults open, do names get their lists, and are the rows true? **21 of 24 had one. In 4 of 13 that could be checked, only about half of the rows were hurt.**
-3. In half an hour among policers, does every verdict end, and does the watermark keep its age?
+3. In half an hour among policers, does every verdict end, and does the watermark keep its age? **It keeps its age, and verdicts no longer pile up. But about ten are always open.**
 
 Nodes had 4 cores, `--memory-limit 8GiB`, TLS and history. Agents were 20 to 200 ms away. Each column is one run.
+
+## Half an hour among policers
+
+```sh
+hopscope lab gen --size kestrel-wide --quirks shared-limit=0.9 --rate 730 --faults 72 --gap 22 --hold 90 --warm 100 --decoys 1 --seed 8811207
+```
+
+Four faults were open at a time, and the run went on for 200 s after the last repair. The build was e507986e, before the last changes to the hush and to echoes.
+7273763c's column is the first half of an hour on another seed and other machines, so only large differences mean anything.
+
+| | 7273763c | e507986e |
+| --- | --- | --- |
+| most verdicts open by minute 10, 20, 30 | 14, 39, 46 | 12, 13, 16 |
+| watermark's age at a reader then, p50 | 0.9, 1.3, 1.4 s | 0.7, 0.8, 0.6 s |
+| named in 90 s | 112 of 150, in the hour | 55 of 72; the median of all was 13.7 s |
+| false blames; false all-clears | 5 in the hour | **2; 2** |
+| open after the last repair | 62 after the hour, 4 of them critical | 11, all `undetermined` and `info` |
+| unhurt prefixes that read `faulty` | all 46 | 25 of 31 at second 600, 1 of 36 at 1,500, none of 30 at the end |
+
+- One false blame was a target with a reply limit, in the cold fleet. Its id, later on a link, made both false all-clears.
+- Five of the last 11 verdicts had been open for over 10 minutes. They list 1 to 237 prefixes each, but they put every sampled prefix `at_risk`, so **almost nothing read `healthy`**.
+- Four pages outlasted their faults by a minute, one of them by ten. 12 faults had a second id that never merged.
+- Results fell from 1.89M/s in the first third to 1.70M in the last. Why was not traced; hushes and learnt limits cut probes. Four fifths of results are still `unplaced`.
+- No read of verdicts was refused, and no watermark went back. `HopscopeBlind` fired once, and when was not checked.
+
+| seconds, p50; p99 | minutes 2 to 10 | 10 to 20 | 20 to 29 | limit |
+| --- | --- | --- | --- | --- |
+| cut to half of the site shards | 0.06; 0.18 | 0.07; 0.22 | 0.05; 0.19 | |
+| to 90% | 0.10; 0.31 | 0.11; 0.40 | 0.09; 0.38 | |
+| to the last | 0.11; 0.41 | 0.13; 0.54 | 0.11; 0.51 | 0.04 |
+| the solver's step | 0.16; 0.47 | 0.19; 0.63 | 0.17; 0.56 | 0.08 |
+| watermark's age | 0.59; 1.58 | 0.70; 2.55 | 0.61; 1.77 | 0.2 |
+| results/s | 1.89M | 1.79M | 1.70M | 2M |
+| the nodes' cores, of 20 | 13.9 | 13.8 | 13.6 | 0.6 |
+| largest node, GiB | 7.1 | 7.7 | 7.7 | |
+
+In the middle third, a shard up to the 90% spent 31 ms on the cut's way, 7 behind earlier work, 11 waiting for a core and 29 working.
+The last had more work at 33% of cuts, waited for a core at 31%, and was behind at 27%. No one shard was last at over 13%.
 
 ## Controllers
 
