@@ -31,7 +31,10 @@ func (s *Solver) tooLarge(w *harm, causes []*problem) bool {
 	if s.outweighs(w, causes) {
 		return true
 	}
-	if slices.ContainsFunc(causes, func(p *problem) bool { return p.carriesOnlyReplies() && (w.WayBack || !w.Outward && p.leadsToSenders(w)) }) {
+	takesReplies := func(p *problem) bool {
+		return p.carriesOnlyReplies() && (w.WayBack || !w.Outward && p.leadsToSenders(w))
+	}
+	if slices.ContainsFunc(causes, takesReplies) {
 		return false
 	}
 	share := w.Reach.Share
